@@ -1,0 +1,2 @@
+/** Tiering, the wiring of an instance, and its command line. */
+package fleetwarm.app;

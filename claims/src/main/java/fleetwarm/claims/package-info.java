@@ -1,0 +1,2 @@
+/** Claims, shared claim parts, and the ledger that checks and watches them. */
+package fleetwarm.claims;

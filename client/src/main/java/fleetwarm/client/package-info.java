@@ -1,0 +1,2 @@
+/** Fetches, follows and publishes entries, within deadlines. */
+package fleetwarm.client;

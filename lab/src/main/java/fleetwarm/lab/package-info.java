@@ -1,0 +1,2 @@
+/** Sample services, rollouts, fault injection and benchmarks. */
+package fleetwarm.lab;

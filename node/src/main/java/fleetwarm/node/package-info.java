@@ -1,0 +1,2 @@
+/** Stores, replicates and serves entries. */
+package fleetwarm.node;

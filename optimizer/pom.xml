@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>fleetwarm</groupId>
+    <artifactId>fleetwarm</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>fleetwarm-optimizer</artifactId>
+  <description>Turns a routine and its profile into code and claims.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>fleetwarm</groupId>
+      <artifactId>fleetwarm-claims</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>fleetwarm</groupId>
+      <artifactId>fleetwarm-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

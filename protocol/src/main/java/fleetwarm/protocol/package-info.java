@@ -1,0 +1,2 @@
+/** Entries, packs and sealing. */
+package fleetwarm.protocol;

@@ -1,0 +1,2 @@
+/** Modules, hierarchy, interpreter, executor and deoptimization. */
+package fleetwarm.runtime;
