@@ -8,6 +8,7 @@
   <description>A shared cache of optimized code whose entries carry the claims they bet on.</description>
 
   <modules>
+    <module>codec</module>
     <module>claims</module>
     <module>protocol</module>
     <module>client</module>

@@ -8,4 +8,12 @@
   </parent>
   <artifactId>fleetwarm-claims</artifactId>
   <description>Claims, shared claim parts, and the ledger that checks and watches them.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>fleetwarm</groupId>
+      <artifactId>fleetwarm-codec</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
 </project>

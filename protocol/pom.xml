@@ -8,4 +8,12 @@
   </parent>
   <artifactId>fleetwarm-protocol</artifactId>
   <description>Entries, packs and sealing.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>fleetwarm</groupId>
+      <artifactId>fleetwarm-codec</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,0 +1,101 @@
+package fleetwarm.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/**
+ * Reads what {@link ByteWriter} wrote. Bad input throws {@link MalformedException}, and never makes
+ * the reader allocate more than the input's size.
+ */
+public final class ByteReader {
+  private final byte[] buffer;
+  private final int end;
+  private int position;
+
+  public ByteReader(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
+
+  public ByteReader(byte[] buffer, int offset, int length) {
+    this.buffer = buffer;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  public int u8() {
+    if (position == end) {
+      throw new MalformedException("the bytes end too early");
+    }
+    return buffer[position++] & 0xFF;
+  }
+
+  public long unsigned() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = u8();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number is longer than ten bytes");
+  }
+
+  public long signed() {
+    long folded = unsigned();
+    return (folded >>> 1) ^ -(folded & 1);
+  }
+
+  /** Reads an unsigned number that must be below {@code limit}. */
+  public int below(int limit) {
+    long value = unsigned();
+    if (value < 0 || value >= limit) {
+      throw new MalformedException("the number " + value + " is not below " + limit);
+    }
+    return (int) value;
+  }
+
+  /** Reads the number of items that follow, each of which takes at least one byte. */
+  public int count() {
+    return available(unsigned());
+  }
+
+  public byte[] raw(int length) {
+    int start = skip(length);
+    return Arrays.copyOfRange(buffer, start, start + length);
+  }
+
+  public byte[] bytes() {
+    return raw(count());
+  }
+
+  public String string() {
+    int length = count();
+    return new String(buffer, skip(length), length, UTF_8);
+  }
+
+  /** Steps over bytes, and returns the index in the buffer at which they start. */
+  public int skip(int length) {
+    int start = position;
+    position += available(length);
+    return start;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  public void expectEnd() {
+    if (position != end) {
+      throw new MalformedException(remaining() + " bytes are left over");
+    }
+  }
+
+  private int available(long length) {
+    if (length < 0 || length > remaining()) {
+      throw new MalformedException(length + " items cannot fit in " + remaining() + " bytes");
+    }
+    return (int) length;
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * The byte encoding that claims, code and messages share: base-128 numbers, and byte strings with
+ * their length in front. A reader or writer belongs to one thread at a time.
+ */
+package fleetwarm.codec;
