@@ -9,6 +9,10 @@
   <artifactId>fleetwarm-app</artifactId>
   <description>Tiering, the wiring of an instance, and its command line.</description>
 
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-node,io.netty,org.rocksdb</knows.nothing.of>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>
@@ -36,4 +40,33 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- One jar with all that an instance runs, and nothing else. -->
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/instance.jar</outputFile>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/**</exclude>
+                    <exclude>module-info.class</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

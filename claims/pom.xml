@@ -9,6 +9,10 @@
   <artifactId>fleetwarm-claims</artifactId>
   <description>Claims, shared claim parts, and the ledger that checks and watches them.</description>
 
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-protocol,fleetwarm:fleetwarm-runtime,org.ow2.asm,io.netty,org.rocksdb</knows.nothing.of>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>

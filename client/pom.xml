@@ -9,6 +9,10 @@
   <artifactId>fleetwarm-client</artifactId>
   <description>Fetches, follows and publishes entries, within deadlines.</description>
 
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-claims,fleetwarm:fleetwarm-runtime,io.netty,org.rocksdb</knows.nothing.of>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>

@@ -8,4 +8,8 @@
   </parent>
   <artifactId>fleetwarm-codec</artifactId>
   <description>The byte encoding that claims, code and messages share.</description>
+
+  <properties>
+    <knows.nothing.of>fleetwarm:*,io.netty,org.rocksdb</knows.nothing.of>
+  </properties>
 </project>

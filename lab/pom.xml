@@ -25,4 +25,61 @@
       <artifactId>gson</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- The lab is built last, so it lays out the installed form, ahead of its own *IT tests. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <id>install-layout</id>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <!-- Deleted, not overwritten: running processes keep the jars that they opened. -->
+                <delete dir="${fleetwarm.home}"/>
+                <copy todir="${fleetwarm.home}">
+                  <fileset dir="${fleetwarm.root}" includes="fleetwarm,conf/**,deploy/**,docs/**,*.md"/>
+                </copy>
+                <chmod file="${fleetwarm.home}/fleetwarm" perm="755"/>
+                <copy file="${fleetwarm.root}/app/target/instance.jar" todir="${fleetwarm.home}/lib"/>
+                <checksum file="${fleetwarm.home}/lib/instance.jar" algorithm="SHA-256" fileext=".sha256"/>
+                <copy todir="${fleetwarm.home}/lib/tools" flatten="true">
+                  <file file="${project.build.directory}/${project.build.finalName}.jar"/>
+                  <restrict>
+                    <path refid="maven.runtime.classpath"/>
+                    <name name="*.jar"/>
+                  </restrict>
+                </copy>
+                <touch file="${fleetwarm.home}/lib/built" datetime="${maven.build.timestamp}" pattern="${maven.build.timestamp.format}"/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <systemPropertyVariables>
+            <fleetwarm.launcher>${fleetwarm.home}/fleetwarm</fleetwarm.launcher>
+            <fleetwarm.root>${fleetwarm.root}</fleetwarm.root>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -9,6 +9,10 @@
   <artifactId>fleetwarm-node</artifactId>
   <description>Stores, replicates and serves entries.</description>
 
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-claims,fleetwarm:fleetwarm-runtime</knows.nothing.of>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>

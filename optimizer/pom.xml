@@ -9,6 +9,10 @@
   <artifactId>fleetwarm-optimizer</artifactId>
   <description>Turns a routine and its profile into code and claims.</description>
 
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-protocol,io.netty,org.rocksdb</knows.nothing.of>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>

@@ -9,6 +9,10 @@
   <artifactId>fleetwarm-protocol</artifactId>
   <description>Entries, packs and sealing.</description>
 
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-claims,fleetwarm:fleetwarm-runtime,io.netty,org.rocksdb</knows.nothing.of>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>

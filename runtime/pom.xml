@@ -9,6 +9,10 @@
   <artifactId>fleetwarm-runtime</artifactId>
   <description>Modules, hierarchy, interpreter, executor and deoptimization.</description>
 
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-protocol,io.netty,org.rocksdb</knows.nothing.of>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>

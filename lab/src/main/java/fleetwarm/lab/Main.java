@@ -1,0 +1,39 @@
+package fleetwarm.lab;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Hands {@code fleetwarm demo} and {@code fleetwarm lab COMMAND} to the command's own class. */
+public final class Main {
+  /** A command's {@code main}. It calls {@code System.exit} if its status is not 0. */
+  private interface Body {
+    void run(String[] arguments) throws Exception;
+  }
+
+  private record Command(String name, String summary, Body body) {}
+
+  private static final Command[] COMMANDS = {
+    // new Command("name", "what it does", Name::main),
+  };
+
+  private Main() {}
+
+  public static void main(String[] arguments) throws Exception {
+    String name = arguments.length == 0 ? "--help" : arguments[0];
+    for (Command command : COMMANDS) {
+      if (command.name().equals(name)) {
+        command.body().run(Arrays.copyOfRange(arguments, 1, arguments.length));
+        return;
+      }
+    }
+    if (!List.of("--help", "-h", "help").contains(name)) {
+      System.err.println("fleetwarm: no lab command '" + name + "'. Try 'fleetwarm lab --help'.");
+      System.exit(2);
+    }
+    System.out.println("Usage: fleetwarm lab COMMAND [OPTIONS]\n");
+    for (Command command : COMMANDS) {
+      System.out.printf("  %-12s %s%n", command.name(), command.summary());
+    }
+    System.out.println("\n'fleetwarm lab COMMAND --help' lists a command's options.");
+  }
+}
