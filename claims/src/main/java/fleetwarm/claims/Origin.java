@@ -1,0 +1,8 @@
+package fleetwarm.claims;
+
+/** Where a book's claims and parts come from. Both methods throw for an unknown index. */
+interface Origin<W> {
+  int[] part(int partIndex);
+
+  Claim<W> claim(int claimIndex);
+}
