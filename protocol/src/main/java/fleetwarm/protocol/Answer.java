@@ -1,0 +1,141 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a node says to a {@link Request}. */
+public sealed interface Answer
+    permits Answer.Refused,
+        Answer.Published,
+        Answer.Segments,
+        Answer.Found,
+        Answer.Acknowledged,
+        NodeStatus {
+  void write(ByteWriter out);
+
+  /** Reads a whole answer, or throws {@link MalformedException}. */
+  static Answer decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int kind = in.u8();
+    Answer answer =
+        switch (kind) {
+          case Refused.KIND -> Refused.read(in);
+          case Published.KIND -> Published.read(in);
+          case Segments.KIND -> Segments.read(in);
+          case Found.KIND -> Found.read(in);
+          case Acknowledged.KIND -> new Acknowledged(Member.read(in), in.unsigned());
+          case NodeStatus.KIND -> NodeStatus.read(in);
+          default -> throw new MalformedException("no answer is of kind " + kind);
+        };
+    in.expectEnd();
+    return answer;
+  }
+
+  /** Why a node refuses. The order is part of the format. */
+  enum Reason {
+    /** It is catching up or cut off from its peers. This never means "absent". */
+    NOT_READY,
+    /** It has too much to do; the client backs off. */
+    BUSY,
+    /** The build or the disk is past its quota. */
+    FULL,
+    /** The request breaks the format or a limit, and will never succeed. */
+    INVALID
+  }
+
+  record Refused(Reason reason, String message) implements Answer {
+    static final int KIND = 1;
+
+    static Refused read(ByteReader in) {
+      Reason[] reasons = Reason.values();
+      return new Refused(reasons[in.below(reasons.length)], in.string());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND).unsigned(reason.ordinal()).string(message);
+    }
+  }
+
+  /**
+   * With nothing {@code missing}, acknowledges that every entry of the request and all their chunks
+   * are fsynced under the build's {@code epoch}. Otherwise it acknowledges nothing, and the client
+   * sends the same entries again with their code and those chunks.
+   */
+  record Published(Member member, long epoch, List<Hash> missing) implements Answer {
+    static final int KIND = 2;
+
+    static Published read(ByteReader in) {
+      return new Published(
+          Member.read(in), in.unsigned(), Fields.readHashes(in, Limits.MESSAGE_CHUNKS));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      member.write(out.u8(KIND));
+      Fields.writeHashes(out.unsigned(epoch), missing);
+    }
+  }
+
+  /**
+   * Announces the {@link Segment} frames that follow it in the same body. They are sealed once for
+   * all followers, so it is this list of their nonces that binds them to the request.
+   *
+   * @param position the follower's {@link Cursor#position} once it has read them all
+   * @param reportOneIn the follower should report one outcome in so many
+   */
+  record Segments(byte[] position, int reportOneIn, List<byte[]> nonces) implements Answer {
+    static final int KIND = 3;
+
+    static Segments read(ByteReader in) {
+      Segments answer =
+          new Segments(Fields.readPosition(in), Fields.readInt(in), new ArrayList<>());
+      for (int left = in.count(); left > 0; left--) {
+        answer.nonces.add(in.raw(Sealer.NONCE_BYTES));
+      }
+      return answer;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND).bytes(position).unsigned(reportOneIn).unsigned(nonces.size());
+      for (byte[] nonce : nonces) {
+        out.raw(nonce);
+      }
+    }
+  }
+
+  /**
+   * Entries with every chunk that they name, each chunk once. No entries means that none is saved.
+   *
+   * @param truncated whether more entries matched than the limits allow
+   */
+  record Found(List<Entry> entries, List<Chunk> chunks, boolean truncated) implements Answer {
+    static final int KIND = 4;
+
+    static Found read(ByteReader in) {
+      return new Found(Fields.readEntries(in), Fields.readChunks(in), Fields.readFlag(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      Fields.writeEntries(out.u8(KIND), entries);
+      Fields.writeChunks(out, chunks);
+      Fields.writeFlag(out, truncated);
+    }
+  }
+
+  /** The request is done, and the build is in this {@code epoch}. */
+  record Acknowledged(Member member, long epoch) implements Answer {
+    static final int KIND = 5;
+
+    @Override
+    public void write(ByteWriter out) {
+      member.write(out.u8(KIND));
+      out.unsigned(epoch);
+    }
+  }
+}

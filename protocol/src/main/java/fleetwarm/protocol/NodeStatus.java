@@ -1,0 +1,71 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How a node is doing.
+ *
+ * @param state in words, such as what the node is waiting for
+ */
+public record NodeStatus(
+    Member member,
+    boolean ready,
+    String state,
+    long diskBytes,
+    int followers,
+    List<Peer> peers,
+    List<Build> builds)
+    implements Answer {
+  static final int KIND = 6;
+
+  /**
+   * Another member, as this node sees it.
+   *
+   * @param lagMs how long ago this node last had all that the peer had; -1 for never
+   */
+  public record Peer(String name, boolean reachable, long lagMs) {}
+
+  /** What this node holds of one build. */
+  public record Build(
+      Hash fingerprint, long epoch, long entries, long bytes, long lastUsedEpochMs) {}
+
+  static NodeStatus read(ByteReader in) {
+    NodeStatus status =
+        new NodeStatus(
+            Member.read(in),
+            Fields.readFlag(in),
+            in.string(),
+            in.unsigned(),
+            Fields.readInt(in),
+            new ArrayList<>(),
+            new ArrayList<>());
+    for (int left = in.below(Byte.MAX_VALUE); left > 0; left--) {
+      status.peers.add(new Peer(in.string(), Fields.readFlag(in), in.signed()));
+    }
+    for (int left = in.count(); left > 0; left--) {
+      status.builds.add(
+          new Build(Hash.read(in), in.unsigned(), in.unsigned(), in.unsigned(), in.unsigned()));
+    }
+    return status;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    member.write(out.u8(KIND));
+    Fields.writeFlag(out, ready);
+    out.string(state).unsigned(diskBytes).unsigned(followers).unsigned(peers.size());
+    for (Peer peer : peers) {
+      Fields.writeFlag(out.string(peer.name()), peer.reachable());
+      out.signed(peer.lagMs());
+    }
+    out.unsigned(builds.size());
+    for (Build build : builds) {
+      build.fingerprint().write(out);
+      out.unsigned(build.epoch()).unsigned(build.entries()).unsigned(build.bytes());
+      out.unsigned(build.lastUsedEpochMs());
+    }
+  }
+}

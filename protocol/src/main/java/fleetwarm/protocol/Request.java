@@ -1,0 +1,167 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a client asks of a node. Any request may get {@link Answer.Refused}. None does harm if it is
+ * repeated.
+ */
+public sealed interface Request {
+  /** The path to which a sealed request is posted. */
+  String PATH = "/cache";
+
+  void write(ByteWriter out);
+
+  /** Reads a whole request, or throws {@link MalformedException}. */
+  static Request decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int kind = in.u8();
+    Request request =
+        switch (kind) {
+          case Publish.KIND -> Publish.read(in);
+          case Follow.KIND -> Follow.read(in);
+          case FetchRoutine.KIND -> FetchRoutine.read(in);
+          case FetchName.KIND -> new FetchName(Hash.read(in), Hash.read(in));
+          case Report.KIND -> Report.read(in);
+          case Status.KIND -> new Status();
+          case Retire.KIND -> new Retire(Hash.read(in), in.unsigned());
+          default -> throw new MalformedException("no request is of kind " + kind);
+        };
+    in.expectEnd();
+    return request;
+  }
+
+  /**
+   * Stores entries of one build; answered by {@link Answer.Published}. The first request carries
+   * their code only, and a second one the parts that the node said it lacks.
+   */
+  record Publish(Hash fingerprint, List<Entry> entries, List<Chunk> chunks) implements Request {
+    static final int KIND = 1;
+
+    public Publish {
+      for (Entry entry : entries) {
+        if (!entry.label().fingerprint().equals(fingerprint)) {
+          throw new MalformedException("a publish holds entries of more than one build");
+        }
+      }
+    }
+
+    static Publish read(ByteReader in) {
+      return new Publish(Hash.read(in), Fields.readEntries(in), Fields.readChunks(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      Fields.writeEntries(out, entries);
+      Fields.writeChunks(out, chunks);
+    }
+  }
+
+  /**
+   * Reads the boot pack (from {@link Cursor#START}) or the feed; answered by {@link
+   * Answer.Segments}. A node with nothing new holds the request for up to {@code waitMs}.
+   */
+  record Follow(Hash fingerprint, String cohort, Cursor cursor, int waitMs) implements Request {
+    static final int KIND = 2;
+
+    static Follow read(ByteReader in) {
+      return new Follow(
+          Hash.read(in),
+          Fields.readCohort(in),
+          new Cursor(in.unsigned(), Fields.readPosition(in)),
+          in.below(Limits.FOLLOW_WAIT_MS + 1));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(cohort).unsigned(cursor.chain()).bytes(cursor.position()).unsigned(waitMs);
+    }
+  }
+
+  /**
+   * Asks for up to {@code limit} entries of a routine, the best for the cohort first; answered by
+   * {@link Answer.Found}.
+   */
+  record FetchRoutine(Hash fingerprint, String routine, String cohort, int limit)
+      implements Request {
+    static final int KIND = 3;
+
+    static FetchRoutine read(ByteReader in) {
+      return new FetchRoutine(
+          Hash.read(in), in.string(), Fields.readCohort(in), in.below(Limits.MESSAGE_ENTRIES + 1));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(routine).string(cohort).unsigned(limit);
+    }
+  }
+
+  /** Asks for one entry; answered by {@link Answer.Found}. */
+  record FetchName(Hash fingerprint, Hash name) implements Request {
+    static final int KIND = 4;
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      name.write(out);
+    }
+  }
+
+  /** Whether an instance could use an {@link Entry#variant}. */
+  record Outcome(long variant, boolean installed) {}
+
+  /** A sample of one instance's outcomes, for ranking; answered by {@link Answer.Acknowledged}. */
+  record Report(Hash fingerprint, String cohort, List<Outcome> outcomes) implements Request {
+    static final int KIND = 5;
+
+    static Report read(ByteReader in) {
+      Report report = new Report(Hash.read(in), Fields.readCohort(in), new ArrayList<>());
+      int count = Limits.check("a count of outcomes", in.count(), Limits.REPORT_OUTCOMES);
+      for (int i = 0; i < count; i++) {
+        report.outcomes.add(new Outcome(in.unsigned(), Fields.readFlag(in)));
+      }
+      return report;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(cohort).unsigned(outcomes.size());
+      for (Outcome outcome : outcomes) {
+        Fields.writeFlag(out.unsigned(outcome.variant()), outcome.installed());
+      }
+    }
+  }
+
+  /** Answered by {@link NodeStatus}, also by a node that is not ready. */
+  record Status() implements Request {
+    static final int KIND = 6;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND);
+    }
+  }
+
+  /**
+   * Raises a build's epoch to {@code epoch} if it is lower, which drops its entries; answered by
+   * {@link Answer.Acknowledged} once that is durable. Epochs start at 0, so 0 only asks.
+   */
+  record Retire(Hash fingerprint, long epoch) implements Request {
+    static final int KIND = 7;
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.unsigned(epoch);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.MalformedException;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
+
+/**
+ * A compressed piece of a pack or a feed: the claims and parts that are new to the reader's {@link
+ * Catalog}, and entries that refer to them by index. Segments form a chain, and must be read in its
+ * order.
+ */
+public final class Segment {
+  private final byte[] encoded;
+  private final Hash fingerprint;
+  private final long previous;
+  private final long chain;
+  private final int claimBytes;
+  private final int entryBytes;
+  private final int deflatedAt;
+
+  /** The two sections, in arrays of their own so that the catalog keeps no code alive. */
+  record Inflated(byte[] claims, byte[] entries) {}
+
+  private Segment(byte[] encoded) {
+    ByteReader in = new ByteReader(encoded);
+    this.encoded = encoded;
+    fingerprint = Hash.read(in);
+    previous = in.unsigned();
+    chain = in.unsigned();
+    claimBytes = in.below(Limits.SEGMENT_BYTES);
+    entryBytes = in.below(Limits.SEGMENT_BYTES - claimBytes);
+    deflatedAt = in.skip(0);
+  }
+
+  static Segment decode(byte[] encoded) {
+    return new Segment(encoded);
+  }
+
+  static Segment of(Hash fingerprint, long previous, byte[] claims, byte[] entries, int level) {
+    ByteWriter named = new ByteWriter().unsigned(previous).bytes(claims).raw(entries);
+    fingerprint.write(named);
+    ByteWriter out = new ByteWriter();
+    fingerprint.write(out);
+    out.unsigned(previous).unsigned(Hash.of(named.toByteArray()).prefix() | 1);
+    out.unsigned(claims.length).unsigned(entries.length);
+    Deflater deflater = new Deflater(level, /* nowrap= */ true);
+    try {
+      deflater.setInput(new ByteWriter().raw(claims).raw(entries).toByteArray());
+      deflater.finish();
+      byte[] piece = new byte[16 << 10];
+      while (!deflater.finished()) {
+        out.raw(piece, 0, deflater.deflate(piece));
+      }
+    } finally {
+      deflater.end();
+    }
+    return new Segment(out.toByteArray());
+  }
+
+  /** The build of all its entries. */
+  public Hash fingerprint() {
+    return fingerprint;
+  }
+
+  /** The {@link #chain} of the segment before it, or 0 if it starts a new catalog. */
+  public long previous() {
+    return previous;
+  }
+
+  /** A hash of its content and that of all segments before it; never 0. */
+  public long chain() {
+    return chain;
+  }
+
+  byte[] encoded() {
+    return encoded;
+  }
+
+  Inflated inflate() {
+    Inflater inflater = new Inflater(/* nowrap= */ true);
+    try {
+      inflater.setInput(encoded, deflatedAt, encoded.length - deflatedAt);
+      return new Inflated(inflate(inflater, claimBytes), inflate(inflater, entryBytes));
+    } catch (DataFormatException e) {
+      throw new MalformedException("a segment does not inflate: " + e.getMessage());
+    } finally {
+      inflater.end();
+    }
+  }
+
+  private static byte[] inflate(Inflater inflater, int length) throws DataFormatException {
+    byte[] bytes = new byte[length];
+    for (int filled = 0; filled < length; ) {
+      int count = inflater.inflate(bytes, filled, length - filled);
+      if (count == 0) {
+        throw new DataFormatException("it ends too early");
+      }
+      filled += count;
+    }
+    return bytes;
+  }
+}

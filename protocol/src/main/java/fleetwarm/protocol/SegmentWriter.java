@@ -1,0 +1,140 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Writes one chain of segments: a pack, and then the feed that continues it. Each distinct claim,
+ * part and variant stands once in the chain. Equal calls give equal chains, so nodes that hold the
+ * same entries can continue each other's packs. It belongs to one thread at a time.
+ */
+public final class SegmentWriter {
+  /** Small enough to be usable early and to lose little when a download breaks. */
+  private static final int TARGET_BYTES = 384 << 10;
+
+  private static final int DEFLATE_LEVEL = 6;
+
+  private final Hash fingerprint;
+  private final Map<ByteBuffer, Integer> claimIndexes = new HashMap<>();
+  private final Map<Hash, Integer> partIndexes = new HashMap<>();
+  private final Set<Long> variants = new HashSet<>();
+  private final List<Segment> finished = new ArrayList<>();
+  private Section claims = new Section();
+  private Section parts = new Section();
+  private Section entries = new Section();
+  private long chain;
+
+  public SegmentWriter(Hash fingerprint) {
+    this.fingerprint = fingerprint;
+  }
+
+  /**
+   * Appends an entry, unless the chain holds its variant already. Add hotter routines first, and a
+   * routine's best variant first.
+   *
+   * @param chunks gives a chunk's bytes; it is asked for a part only once
+   * @throws MalformedException if the entry is of another build, or names a part that is none; the
+   *     writer stays usable
+   */
+  public void add(Entry entry, Function<Hash, byte[]> chunks) {
+    Label label = entry.label();
+    if (!label.fingerprint().equals(fingerprint)) {
+      throw new MalformedException("the entry " + entry + " is of another build");
+    }
+    long variant = entry.variant();
+    if (variants.contains(variant)) {
+      return;
+    }
+    int[] indexes = new int[entry.parts().size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = partIndex(entry.parts().get(i), chunks);
+    }
+    byte[] code = chunks.apply(entry.code());
+    ByteWriter out = entries.next().string(label.routine()).unsigned(label.hotness());
+    writeIndexes(out.unsigned(label.publisher()).unsigned(variant).bytes(code), indexes);
+    variants.add(variant);
+    cutAt(TARGET_BYTES);
+  }
+
+  /** Returns the segments for all that was added since the last call; none if nothing was. */
+  public List<Segment> flush() {
+    cutAt(1);
+    List<Segment> segments = List.copyOf(finished);
+    finished.clear();
+    return segments;
+  }
+
+  private int partIndex(Hash part, Function<Hash, byte[]> chunks) {
+    Integer known = partIndexes.get(part);
+    if (known != null) {
+      return known;
+    }
+    List<byte[]> members = Part.decode(chunks.apply(part));
+    int[] indexes = new int[members.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = claimIndex(members.get(i));
+    }
+    writeIndexes(parts.next(), indexes);
+    int index = partIndexes.size();
+    partIndexes.put(part, index);
+    cutAt(TARGET_BYTES);
+    return index;
+  }
+
+  private int claimIndex(byte[] claim) {
+    int next = claimIndexes.size();
+    Integer known = claimIndexes.putIfAbsent(ByteBuffer.wrap(claim), next);
+    if (known != null) {
+      return known;
+    }
+    claims.next().bytes(claim);
+    return next;
+  }
+
+  /** Neighbours tend to have been defined together, so differences are small and repeat. */
+  private static void writeIndexes(ByteWriter out, int[] indexes) {
+    out.unsigned(indexes.length);
+    int previous = 0;
+    for (int index : indexes) {
+      out.signed(index - previous);
+      previous = index;
+    }
+  }
+
+  private void cutAt(int bytes) {
+    if (claims.out.size() + parts.out.size() + entries.out.size() < bytes) {
+      return;
+    }
+    byte[] claimSection = claims.appendTo(new ByteWriter()).toByteArray();
+    byte[] entrySection = entries.appendTo(parts.appendTo(new ByteWriter())).toByteArray();
+    Segment segment = Segment.of(fingerprint, chain, claimSection, entrySection, DEFLATE_LEVEL);
+    finished.add(segment);
+    chain = segment.chain();
+    claims = new Section();
+    parts = new Section();
+    entries = new Section();
+  }
+
+  /** Items that will stand behind their count. */
+  private static final class Section {
+    private final ByteWriter out = new ByteWriter();
+    private int count;
+
+    ByteWriter next() {
+      count++;
+      return out;
+    }
+
+    ByteWriter appendTo(ByteWriter target) {
+      return target.unsigned(count).raw(out.toByteArray());
+    }
+  }
+}
