@@ -1,5 +1,6 @@
 package fleetwarm.lab;
 
+import fleetwarm.lab.validation.ValidationBenchmark;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,6 +14,7 @@ public final class Main {
   private record Command(String name, String summary, Body body) {}
 
   private static final Command[] COMMANDS = {
+    new Command("validation", "time the checking of claims", ValidationBenchmark::main),
     // new Command("name", "what it does", Name::main),
   };
 
