@@ -1,6 +1,7 @@
 package fleetwarm.lab;
 
 import fleetwarm.lab.validation.ValidationBenchmark;
+import fleetwarm.lab.services.GenerateCommand;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,6 +17,7 @@ public final class Main {
   private static final Command[] COMMANDS = {
     new Command("validation", "time the checking of claims", ValidationBenchmark::main),
     // new Command("name", "what it does", Name::main),
+    new Command("generate", "write a sample service and its requests", GenerateCommand::main),
   };
 
   private Main() {}

@@ -1,0 +1,51 @@
+package fleetwarm.lab.support;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A temporary folder and the processes that work in it. Both end when it is closed, and also when
+ * the user interrupts the command.
+ */
+public final class Scratch implements AutoCloseable {
+  private final Path folder = Files.createTempDirectory("fleetwarm-");
+  private final List<Process> processes = new ArrayList<>();
+  private boolean closed;
+
+  public Scratch() throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  /** A new empty file in the folder. */
+  public Path newFile(String suffix) throws IOException {
+    return Files.createTempFile(folder, "", suffix);
+  }
+
+  public synchronized Process start(ProcessBuilder builder) throws IOException {
+    if (closed) {
+      throw new LabException("interrupted");
+    }
+    Process process = builder.start();
+    processes.add(process);
+    return process;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    processes.forEach(process -> process.toHandle().destroyForcibly());
+    processes.forEach(process -> process.onExit().join());
+    try {
+      Folders.delete(folder);
+    } catch (IOException e) {
+      System.err.println("fleetwarm: cannot delete " + folder + ": " + e);
+    }
+  }
+}
