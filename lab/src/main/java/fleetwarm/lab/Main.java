@@ -1,7 +1,7 @@
 package fleetwarm.lab;
 
-import fleetwarm.lab.validation.ValidationBenchmark;
 import fleetwarm.lab.services.GenerateCommand;
+import fleetwarm.lab.validation.ValidationBenchmark;
 import java.util.Arrays;
 import java.util.List;
 
