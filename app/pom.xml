@@ -43,6 +43,27 @@
 
   <build>
     <plugins>
+      <!-- The digest of all of an instance's own classes, which goes into every fingerprint. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>engine-digest</id>
+            <phase>process-classes</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <java classname="fleetwarm.app.classpath.EngineDigest" classpathref="maven.runtime.classpath" fork="true" failonerror="true" inputstring="">
+                  <arg pathref="maven.runtime.classpath"/>
+                  <arg file="${project.build.outputDirectory}"/>
+                </java>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- One jar with all that an instance runs, and nothing else. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>

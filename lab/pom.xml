@@ -36,7 +36,6 @@
       <!-- The lab is built last, so it lays out the installed form, ahead of its own *IT tests. -->
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.2.0</version>
         <executions>
           <execution>
             <id>install-layout</id>

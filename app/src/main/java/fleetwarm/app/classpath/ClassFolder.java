@@ -1,0 +1,63 @@
+package fleetwarm.app.classpath;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads class files from a folder tree. */
+final class ClassFolder {
+  static final String SUFFIX = ".class";
+
+  /** No class file comes near this size; one that claims to is damaged. */
+  static final int MAX_CLASS_BYTES = 64 << 20;
+
+  private final Map<String, byte[]> classes = new HashMap<>();
+  private final Set<String> ancestors = new HashSet<>();
+
+  private ClassFolder() {}
+
+  /** Returns every class under {@code folder}, by internal name. */
+  static Map<String, byte[]> read(File folder) throws IOException {
+    ClassFolder reader = new ClassFolder();
+    reader.walk(folder, "");
+    return reader.classes;
+  }
+
+  static byte[] readClass(File file) throws IOException {
+    try (InputStream in = new FileInputStream(file)) {
+      if (in.available() > MAX_CLASS_BYTES) {
+        throw new IOException(file + " is larger than 64 MiB");
+      }
+      return in.readAllBytes();
+    }
+  }
+
+  static String withoutSuffix(String fileName) {
+    return fileName.substring(0, fileName.length() - SUFFIX.length());
+  }
+
+  private void walk(File folder, String prefix) throws IOException {
+    String realPath = folder.getCanonicalPath();
+    if (!ancestors.add(realPath)) {
+      return; // A symbolic link that leads back up.
+    }
+    String[] names = folder.list();
+    if (names == null) {
+      throw new IOException("cannot list " + folder);
+    }
+    for (String name : names) {
+      File file = new File(folder, name);
+      if (name.endsWith(SUFFIX) && file.isFile()) {
+        classes.put(prefix + withoutSuffix(name), readClass(file));
+      } else if (file.isDirectory()) {
+        walk(file, prefix + name + "/");
+      }
+    }
+    ancestors.remove(realPath);
+  }
+}
