@@ -1,0 +1,127 @@
+package fleetwarm.app.replay;
+
+import fleetwarm.app.requests.Handler;
+import fleetwarm.app.requests.RequestLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers each line of the input with a line of output.
+ *
+ * <p>While input is waiting the guest thread reads it itself. A read that might block goes to a
+ * second thread, which leaves the guest thread free to install code that arrives meanwhile.
+ */
+public final class Replay implements RequestLoop {
+  private final InputStream in;
+  private final PrintStream out;
+
+  /** The reader thread's while {@code reading} is set, otherwise the guest thread's. */
+  private final Lines lines = new Lines();
+
+  private volatile boolean stopping;
+  private @Nullable Reader reader;
+
+  // Guarded by this.
+  private boolean reading;
+  private boolean woken;
+  private @Nullable IOException readFailure;
+
+  public Replay(InputStream in, PrintStream out) {
+    this.in = in;
+    this.out = out;
+  }
+
+  @Override
+  public void run(Handler handler) throws IOException, InterruptedException {
+    while (!stopping) {
+      String request = lines.next();
+      if (request != null) {
+        handler.work();
+        out.println(handler.handle(request));
+      } else if (out.checkError()) { // Which also flushes.
+        throw new IOException("cannot write to standard output: it is closed, or its disk is full");
+      } else if (lines.ended()) {
+        return;
+      } else if (in.available() > 0) {
+        lines.fill(in);
+      } else {
+        workUntilInput(handler);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void wake() {
+    woken = true;
+    notifyAll();
+  }
+
+  @Override
+  public void stop() {
+    stopping = true;
+    wake();
+  }
+
+  private void workUntilInput(Handler handler) throws IOException, InterruptedException {
+    startReading();
+    while (stillReading(handler.work())) {}
+  }
+
+  private synchronized void startReading() {
+    if (reader == null) {
+      reader = new Reader();
+      reader.start();
+    }
+    reading = true;
+    notifyAll();
+  }
+
+  /** Unless there is work to do, waits for input or for new work. */
+  private synchronized boolean stillReading(boolean workWaits)
+      throws IOException, InterruptedException {
+    while (reading && !workWaits && !woken) {
+      wait();
+    }
+    woken = false;
+    if (readFailure != null) {
+      throw readFailure;
+    }
+    return reading && !stopping;
+  }
+
+  private synchronized void awaitTurnToRead() throws InterruptedException {
+    while (!reading) {
+      wait();
+    }
+  }
+
+  private synchronized void endReading(@Nullable IOException failure) {
+    readFailure = failure;
+    reading = false;
+    notifyAll();
+  }
+
+  private final class Reader extends Thread {
+    Reader() {
+      super("fleetwarm-input");
+      setDaemon(true);
+    }
+
+    @Override
+    public void run() {
+      try {
+        while (true) {
+          awaitTurnToRead();
+          lines.fill(in);
+          endReading(null);
+        }
+      } catch (IOException e) {
+        endReading(e);
+      } catch (InterruptedException | OutOfMemoryError e) {
+        endReading(new IOException("cannot read standard input: " + e, e));
+      }
+    }
+  }
+}

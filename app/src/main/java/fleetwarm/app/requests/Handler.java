@@ -1,0 +1,25 @@
+package fleetwarm.app.requests;
+
+import java.util.Map;
+
+/** A guest service and its instance, as a {@link RequestLoop} sees them. Guest thread only. */
+public interface Handler {
+  /** Returns the response line. */
+  String handle(String request);
+
+  /** Does one short slice of the instance's own work, and says whether more is waiting. */
+  boolean work();
+
+  /** The instance's statistics, by name. */
+  Map<String, ? extends Number> statistics();
+
+  /** Answers an operator's sealed question. A question that is not authentic throws. */
+  byte[] explain(byte[] sealedQuestion) throws Refusal;
+
+  /** Why a question got no answer, in words that are safe to show to anybody. */
+  final class Refusal extends Exception {
+    public Refusal(String reason) {
+      super(reason);
+    }
+  }
+}

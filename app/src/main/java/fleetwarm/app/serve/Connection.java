@@ -1,0 +1,146 @@
+package fleetwarm.app.serve;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection. It reads no further while a response is unsent, so a client that does
+ * not read holds one response and one buffer of input at most.
+ */
+final class Connection {
+  /** For a request to arrive whole after its first byte, or for a response to be taken. */
+  static final long TRANSFER_LIMIT_NS = 10_000_000_000L;
+
+  /** Longer than load balancers keep an idle connection, so that they are the ones to close it. */
+  static final long IDLE_LIMIT_NS = 620_000_000_000L;
+
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
+
+  private final SocketChannel channel;
+  private final SelectionKey key;
+  private final Endpoints endpoints;
+
+  /** The request that is arriving. */
+  private @Nullable RequestParser parser;
+
+  private @Nullable ByteBuffer unsent;
+
+  /** Input that came behind the request whose response is unsent. */
+  private @Nullable ByteBuffer unparsed;
+
+  private boolean answeredAny;
+  private boolean closing;
+  private long deadlineNs = System.nanoTime() + IDLE_LIMIT_NS;
+
+  Connection(SelectionKey key, Endpoints endpoints) {
+    this.channel = (SocketChannel) key.channel();
+    this.key = key;
+    this.endpoints = endpoints;
+  }
+
+  /**
+   * Does what the socket is ready for.
+   *
+   * @param scratch a heap buffer that all connections share
+   * @param keepOpen false once the server is stopping
+   */
+  void onReady(ByteBuffer scratch, boolean keepOpen) throws IOException {
+    ByteBuffer input;
+    if (unsent != null) {
+      write(unsent);
+      input = unparsed;
+    } else if (channel.read(scratch.clear()) < 0) {
+      close();
+      return;
+    } else {
+      input = scratch.flip();
+    }
+    while (input != null && input.hasRemaining() && unsent == null && !closing) {
+      consume(input, keepOpen);
+    }
+    unparsed =
+        input == null || !input.hasRemaining() || closing
+            ? null
+            : ByteBuffer.allocate(input.remaining()).put(input).flip();
+  }
+
+  private void consume(ByteBuffer input, boolean keepOpen) throws IOException {
+    if (parser == null) {
+      parser = new RequestParser();
+      deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
+    }
+    try {
+      Request request = parser.parse(input);
+      if (request != null) {
+        boolean withBody = !request.method().equals("HEAD");
+        respond(endpoints.answer(request), keepOpen && request.keepAlive(), withBody);
+      } else if (parser.takeExpectation()) {
+        write(ByteBuffer.wrap(CONTINUE));
+      }
+    } catch (BadRequest e) {
+      respond(e.response, false, true);
+    }
+  }
+
+  /** Turns away the request that is arriving, to free its memory. */
+  void shed() throws IOException {
+    if (unsent != null) {
+      close();
+    } else if (parser != null) {
+      String reason = "too many large requests are arriving at once: try again\n";
+      respond(Response.text("503 Service Unavailable", reason), false, true);
+    }
+  }
+
+  private void respond(Response response, boolean keepAlive, boolean withBody) throws IOException {
+    parser = null;
+    answeredAny = true;
+    closing = !keepAlive;
+    deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
+    write(response.encode(keepAlive, withBody));
+  }
+
+  private void write(ByteBuffer bytes) throws IOException {
+    channel.write(bytes);
+    unsent = bytes.hasRemaining() ? bytes : null;
+    key.interestOps(unsent == null ? SelectionKey.OP_READ : SelectionKey.OP_WRITE);
+    if (unsent == null && closing) {
+      // Closing with input unread would reset the connection, and could destroy the response.
+      // So the rest of the input is read and dropped, until the client closes or time is up.
+      channel.shutdownOutput();
+    } else if (unsent == null && parser == null) {
+      deadlineNs = System.nanoTime() + IDLE_LIMIT_NS;
+    }
+  }
+
+  /** Whether a client is owed a response, or has connected to ask for its first. */
+  boolean busy() {
+    return parser != null || unsent != null || !answeredAny;
+  }
+
+  boolean overdue(long nowNs) {
+    return nowNs - deadlineNs > 0;
+  }
+
+  int heldBytes() {
+    return (parser == null ? 0 : parser.heldBytes())
+        + (unsent == null ? 0 : unsent.capacity())
+        + (unparsed == null ? 0 : unparsed.capacity());
+  }
+
+  void close() {
+    parser = null;
+    unsent = null;
+    unparsed = null;
+    try {
+      channel.close();
+    } catch (IOException e) {
+      key.cancel(); // Nothing more can be done for this client.
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package fleetwarm.app.serve;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.app.requests.Handler;
+
+/** What each path of {@code serve} answers. */
+final class Endpoints {
+  private final Handler handler;
+  private final Metrics metrics = new Metrics();
+
+  Endpoints(Handler handler) {
+    this.handler = handler;
+  }
+
+  Response answer(Request request) {
+    boolean post = request.method().equals("POST");
+    boolean get = request.method().equals("GET") || request.method().equals("HEAD");
+    return switch (request.path()) {
+      case "/handle" -> post ? handle(request.body()) : only("POST");
+      case "/explain" -> post ? explain(request.body()) : only("POST");
+      // The server runs only once the service is initialized, and the cache plays no part in that.
+      case "/live", "/ready" -> get ? Response.text(Response.OK, "ok\n") : only("GET, HEAD");
+      case "/metrics" -> get ? metrics.report(handler.statistics()) : only("GET, HEAD");
+      default -> Response.text("404 Not Found", "try POST /handle, or /live, /ready or /metrics\n");
+    };
+  }
+
+  private Response handle(byte[] body) {
+    long startNs = System.nanoTime();
+    handler.work();
+    String response = handler.handle(new String(body, UTF_8));
+    metrics.record(System.nanoTime() - startNs);
+    return Response.text(Response.OK, response);
+  }
+
+  private Response explain(byte[] question) {
+    try {
+      String type = "Content-Type: application/octet-stream\r\n";
+      return new Response(Response.OK, type, handler.explain(question));
+    } catch (Handler.Refusal e) {
+      return Response.text("403 Forbidden", e.getMessage() + "\n");
+    }
+  }
+
+  private static Response only(String methods) {
+    byte[] advice = ("use " + methods + "\n").getBytes(UTF_8);
+    String headers = Response.TEXT + "Allow: " + methods + "\r\n";
+    return new Response("405 Method Not Allowed", headers, advice);
+  }
+}

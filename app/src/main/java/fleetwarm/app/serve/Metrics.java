@@ -1,0 +1,54 @@
+package fleetwarm.app.serve;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+
+/** Times requests, and writes them and the instance's statistics in Prometheus's text format. */
+final class Metrics {
+  private static final String PREFIX = "fleetwarm_instance_";
+  private static final long[] BOUNDS_US = {
+    25, 100, 250, 1000, 2500, 10_000, 25_000, 100_000, 250_000, 1_000_000
+  };
+
+  /** Requests by the first bound that they kept to. The last holds the rest. */
+  private final long[] buckets = new long[BOUNDS_US.length + 1];
+
+  private long totalNs;
+
+  void record(long durationNs) {
+    int bucket = 0;
+    while (bucket < BOUNDS_US.length && durationNs > BOUNDS_US[bucket] * 1000) {
+      bucket++;
+    }
+    buckets[bucket]++;
+    totalNs += durationNs;
+  }
+
+  Response report(Map<String, ? extends Number> statistics) {
+    StringBuilder text = new StringBuilder();
+    for (Map.Entry<String, ? extends Number> statistic : statistics.entrySet()) {
+      writeStatistic(text, statistic.getKey(), statistic.getValue());
+    }
+    writeDurations(text, PREFIX + "request_seconds");
+    String type = "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n";
+    return new Response(Response.OK, type, text.toString().getBytes(UTF_8));
+  }
+
+  private static void writeStatistic(StringBuilder text, String key, Number value) {
+    text.append(PREFIX + key + " " + value + "\n");
+  }
+
+  private void writeDurations(StringBuilder text, String name) {
+    text.append("# HELP " + name + " Time spent answering POST /handle.\n");
+    text.append("# TYPE " + name + " histogram\n");
+    long count = 0;
+    for (int i = 0; i < buckets.length; i++) {
+      count += buckets[i];
+      String bound = i < BOUNDS_US.length ? Double.toString(BOUNDS_US[i] / 1e6) : "+Inf";
+      text.append(name + "_bucket{le=\"" + bound + "\"} " + count + "\n");
+    }
+    text.append(name + "_sum " + totalNs / 1e9 + "\n");
+    text.append(name + "_count " + count + "\n");
+  }
+}

@@ -1,0 +1,30 @@
+package fleetwarm.app.serve;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+
+/**
+ * An HTTP response.
+ *
+ * @param status the code and its phrase
+ * @param headers whole lines, each with its CRLF
+ */
+record Response(String status, String headers, byte[] body) {
+  static final String OK = "200 OK";
+  static final String TEXT =
+      "Content-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\n";
+
+  static Response text(String status, String text) {
+    return new Response(status, TEXT, text.getBytes(UTF_8));
+  }
+
+  ByteBuffer encode(boolean keepAlive, boolean withBody) {
+    String connection = keepAlive ? "Connection: keep-alive" : "Connection: close";
+    String lines = headers + connection + "\r\nContent-Length: " + body.length;
+    byte[] head = ("HTTP/1.1 " + status + "\r\n" + lines + "\r\n\r\n").getBytes(ISO_8859_1);
+    int bodyLength = withBody ? body.length : 0;
+    return ByteBuffer.allocate(head.length + bodyLength).put(head).put(body, 0, bodyLength).flip();
+  }
+}

@@ -1,0 +1,169 @@
+package fleetwarm.app.serve;
+
+import fleetwarm.app.requests.Handler;
+import fleetwarm.app.requests.RequestLoop;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.Set;
+
+/**
+ * Accepts connections and serves those that are ready, all on the thread that calls {@code run}.
+ */
+public final class Server implements RequestLoop {
+  /** Clients beyond this wait in the kernel's queue. */
+  private static final int MAX_CONNECTIONS = 10_000;
+
+  /** The limit on unfinished requests and unsent responses, over all connections. */
+  private static final long MAX_HELD_BYTES = 32 << 20;
+
+  /** A connection that holds less is never shed, so that small requests always get through. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  private static final int BACKLOG = 4096;
+  private static final long SWEEP_MS = 1000;
+  private static final long DRAIN_LIMIT_NS = 2_000_000_000L;
+
+  private final Selector selector;
+  private final ServerSocketChannel listener;
+  private final SelectionKey accepting;
+  private final PrintStream log;
+  private final ByteBuffer scratch = ByteBuffer.allocate(32 << 10);
+  private volatile boolean stopping;
+  private long heldBytes;
+  private long lastSweepNs = System.nanoTime();
+
+  /** Binds the address. Connections wait in the kernel's queue until {@link #run} is called. */
+  public Server(InetSocketAddress address, PrintStream log) throws IOException {
+    this.log = log;
+    selector = Selector.open();
+    listener = ServerSocketChannel.open();
+    listener.bind(address, BACKLOG);
+    accepting = listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+  }
+
+  public InetSocketAddress address() throws IOException {
+    return (InetSocketAddress) listener.getLocalAddress();
+  }
+
+  @Override
+  public void run(Handler handler) throws IOException {
+    Endpoints endpoints = new Endpoints(handler);
+    InetSocketAddress address = address();
+    log.println("fleetwarm: serving on " + address.getHostString() + ":" + address.getPort());
+    try {
+      while (!stopping) {
+        poll(endpoints, handler.work() ? 0 : SWEEP_MS);
+      }
+      drain(endpoints);
+    } finally {
+      for (SelectionKey key : selector.keys()) {
+        key.channel().close();
+      }
+      selector.close();
+    }
+  }
+
+  @Override
+  public void wake() {
+    selector.wakeup();
+  }
+
+  @Override
+  public void stop() {
+    stopping = true;
+    wake();
+  }
+
+  /** Takes no new clients, and answers the requests that have begun to arrive. */
+  private void drain(Endpoints endpoints) throws IOException {
+    accept(endpoints);
+    listener.close();
+    poll(endpoints, 0);
+    long startNs = System.nanoTime();
+    while (anyBusy() && System.nanoTime() - startNs < DRAIN_LIMIT_NS) {
+      poll(endpoints, 50);
+    }
+  }
+
+  private boolean anyBusy() {
+    for (SelectionKey key : selector.keys()) {
+      if (key.isValid() && key.attachment() instanceof Connection client && client.busy()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void poll(Endpoints endpoints, long waitMs) throws IOException {
+    if (waitMs == 0) {
+      selector.selectNow();
+    } else {
+      selector.select(waitMs);
+    }
+    // Taken before the guest runs, so that its slowness is never held against a client.
+    long polledNs = System.nanoTime();
+    Set<SelectionKey> ready = selector.selectedKeys();
+    for (SelectionKey key : ready) {
+      if (key.attachment() instanceof Connection client) {
+        serve(client);
+      } else {
+        accept(endpoints);
+      }
+    }
+    ready.clear();
+    if (polledNs - lastSweepNs >= SWEEP_MS * 1_000_000) {
+      sweep(polledNs);
+    }
+  }
+
+  private void serve(Connection client) {
+    heldBytes -= client.heldBytes();
+    try {
+      client.onReady(scratch, !stopping);
+      if (heldBytes > MAX_HELD_BYTES && client.heldBytes() > SMALL_BYTES) {
+        client.shed();
+      }
+    } catch (IOException e) {
+      client.close(); // The client has gone.
+    }
+    heldBytes += client.heldBytes();
+  }
+
+  private void accept(Endpoints endpoints) {
+    try {
+      while (selector.keys().size() <= MAX_CONNECTIONS) {
+        SocketChannel channel = listener.accept();
+        if (channel == null) {
+          return;
+        }
+        SelectionKey key =
+            channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+        key.attach(new Connection(key, endpoints));
+        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      }
+    } catch (IOException e) {
+      log.println("fleetwarm: cannot accept a connection: " + e.getMessage());
+    }
+    accepting.interestOps(0); // Out of connections or descriptors: rest until the next sweep.
+  }
+
+  private void sweep(long nowNs) {
+    lastSweepNs = nowNs;
+    for (SelectionKey key : selector.keys()) {
+      if (key.attachment() instanceof Connection client && client.overdue(nowNs)) {
+        heldBytes -= client.heldBytes();
+        client.close();
+      }
+    }
+    if (accepting.isValid()) {
+      accepting.interestOps(SelectionKey.OP_ACCEPT);
+    }
+  }
+}
