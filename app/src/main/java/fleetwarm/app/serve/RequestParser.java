@@ -64,7 +64,7 @@ final class RequestParser {
 
   private void readBody(ByteBuffer input) {
     int length = Math.min(outstanding, input.remaining());
-    body.write(input.array(), input.position(), length);
+    body.write(input.array(), input.arrayOffset() + input.position(), length);
     input.position(input.position() + length);
     outstanding -= length;
     if (outstanding == 0) {
@@ -74,8 +74,8 @@ final class RequestParser {
 
   private void readLine(ByteBuffer input) throws BadRequest {
     byte[] bytes = input.array();
-    int start = input.position();
-    int limit = input.limit();
+    int start = input.arrayOffset() + input.position();
+    int limit = start + input.remaining();
     int end = start;
     while (end < limit && bytes[end] != '\n') {
       end++;
@@ -84,7 +84,7 @@ final class RequestParser {
     if (headBytes + line.length() >= MAX_HEAD_BYTES) {
       throw new BadRequest("431 Request Header Fields Too Large", "headers may have 16 KiB");
     }
-    input.position(Math.min(end + 1, limit));
+    input.position(Math.min(end + 1, limit) - input.arrayOffset());
     if (end == limit) {
       partialLine = line;
     } else {
