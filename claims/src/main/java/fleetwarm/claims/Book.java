@@ -2,6 +2,7 @@ package fleetwarm.claims;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Book<W> {
-  // Bits, so that the states of a part's claims can be combined without a branch.
-  private static final byte UNSEEN = 0;
-  private static final byte HOLDS = 1;
-  private static final byte NOT_YET = 2;
-  private static final byte BROKEN = 4;
+  // The bitwise "and" of some states is the worst of them.
+  private static final byte UNSEEN = 0b000;
+  private static final byte BROKEN = 0b001;
+  private static final byte NOT_YET = 0b011;
+  private static final byte HOLDS = 0b111;
 
   final Ledger<W> ledger;
   private final W world;
@@ -95,20 +96,26 @@ final class Book<W> {
   }
 
   /** One bit for each run of 64 claims. Claims that arrive together have neighbouring indexes. */
-  static long signature(int claimIndex) {
+  private static long signature(int claimIndex) {
     return 1L << (claimIndex >>> 6);
+  }
+
+  private static long signature(int[] claims) {
+    long signature = 0;
+    for (int at = 0; at < claims.length && signature != -1; at++) {
+      signature |= signature(claims[at]);
+    }
+    return signature;
   }
 
   private Part admitPart(int index) {
     int[] claims = origin.part(index);
-    int combined = HOLDS;
-    long signature = 0;
-    for (int claim : claims) {
-      int state = claim < states.length ? states[claim] : UNSEEN;
-      combined |= state != UNSEEN ? state : admitClaim(claim);
-      signature |= signature(claim);
+    int state = worstState(claims, states);
+    if (state == UNSEEN) {
+      admitClaims(claims);
+      state = worstState(claims, states);
     }
-    Part part = new Part(claims, signature, verdictOf(combined));
+    Part part = new Part(claims, signature(claims), verdictOf(state));
     if (index >= parts.length) {
       parts = Arrays.copyOf(parts, Math.max(index + 1, parts.length * 2));
     }
@@ -119,20 +126,36 @@ final class Book<W> {
     return part;
   }
 
-  private byte admitClaim(int index) {
+  /** Calls nothing, so that the host compiles this loop over all references early and cheaply. */
+  private static int worstState(int[] claims, byte[] states) {
+    int worst = HOLDS;
+    for (int claim : claims) {
+      if (claim >= states.length) {
+        return UNSEEN;
+      }
+      worst &= states[claim];
+    }
+    return worst;
+  }
+
+  private void admitClaims(int[] claims) {
+    for (int index : claims) {
+      if (index >= states.length || states[index] == UNSEEN) {
+        admitClaim(index);
+      }
+    }
+  }
+
+  private void admitClaim(int index) {
     // The origin vouches for the index before anything grows to its size.
     Cell<W> cell = new Cell<>(this, index, origin.claim(index));
     if (index >= states.length) {
       states = Arrays.copyOf(states, Math.max(index + 1, states.length * 2));
-    }
-    while (cells.size() <= index) {
-      cells.add(null);
+      cells.addAll(Collections.nCopies(states.length - cells.size(), null));
     }
     cells.set(index, cell);
     claimCount++;
-    byte state = stateOf(cell.check(world));
-    states[index] = state;
-    return state;
+    states[index] = stateOf(cell.check(world));
   }
 
   private void sweep(long brokenSignature) {
@@ -140,20 +163,10 @@ final class Book<W> {
       if (part != null
           && (part.signature & brokenSignature) != 0
           && part.verdict != Verdict.BROKEN
-          && hasBrokenClaim(part)) {
+          && worstState(part.claims, states) == BROKEN) {
         part.become(Verdict.BROKEN);
       }
     }
-  }
-
-  private boolean hasBrokenClaim(Part part) {
-    byte[] known = states;
-    for (int claim : part.claims) {
-      if (known[claim] == BROKEN) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void wakeWaiters(Cell<W> cell) {
@@ -195,7 +208,7 @@ final class Book<W> {
     return verdict == Verdict.HOLDS ? HOLDS : verdict == Verdict.NOT_YET ? NOT_YET : BROKEN;
   }
 
-  private static Verdict verdictOf(int states) {
-    return states >= BROKEN ? Verdict.BROKEN : states >= NOT_YET ? Verdict.NOT_YET : Verdict.HOLDS;
+  private static Verdict verdictOf(int state) {
+    return state == HOLDS ? Verdict.HOLDS : state == NOT_YET ? Verdict.NOT_YET : Verdict.BROKEN;
   }
 }

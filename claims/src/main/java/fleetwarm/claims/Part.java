@@ -10,7 +10,7 @@ final class Part {
   /** The indexes of its claims. */
   final int[] claims;
 
-  /** The union of {@link Book#signature} over its claims. */
+  /** The union of its claims' signature bits. */
   final long signature;
 
   Verdict verdict;
