@@ -1,2 +1,5 @@
-/** Modules, hierarchy, interpreter, executor and deoptimization. */
+/**
+ * A small runtime for guest programs, and its front door, {@link fleetwarm.runtime.Guest}. It knows
+ * nothing of the cache. Everything here belongs to the guest thread.
+ */
 package fleetwarm.runtime;
