@@ -1,2 +1,6 @@
-/** Fetches, follows and publishes entries, within deadlines. */
+/**
+ * An instance's way to the cache ({@link fleetwarm.client.CacheClient}) and a tool's ({@link
+ * fleetwarm.client.CacheAdmin}). Any thread may call either. All networking happens on the client's
+ * own daemon threads: one that follows the feed, and others only while there is something to send.
+ */
 package fleetwarm.client;

@@ -4,7 +4,11 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.Deflater;
 
 /** What a node says to a {@link Request}. */
 public sealed interface Answer
@@ -118,6 +122,42 @@ public sealed interface Answer
 
     static Found read(ByteReader in) {
       return new Found(Fields.readEntries(in), Fields.readChunks(in), Fields.readFlag(in));
+    }
+
+    /**
+     * Returns the chunks by hash.
+     *
+     * @throws MalformedException if an entry is of another build, or lacks a chunk
+     */
+    public Map<Hash, byte[]> check(Hash fingerprint) {
+      Map<Hash, byte[]> byHash = new HashMap<>();
+      for (Chunk chunk : chunks) {
+        byHash.put(chunk.hash(), chunk.bytes());
+      }
+      for (Entry entry : entries) {
+        if (!entry.label().fingerprint().equals(fingerprint)) {
+          throw new MalformedException("the entry " + entry + " is of another build");
+        }
+        if (!byHash.containsKey(entry.code()) || !byHash.keySet().containsAll(entry.parts())) {
+          throw new MalformedException("the entry " + entry + " lacks a chunk");
+        }
+      }
+      return byHash;
+    }
+
+    /** Checks the entries, and returns their distinct variants over a catalog of their own. */
+    public List<Received> toReceived(Hash fingerprint) {
+      Map<Hash, byte[]> byHash = check(fingerprint);
+      SegmentWriter writer = new SegmentWriter(fingerprint, Deflater.NO_COMPRESSION);
+      for (Entry entry : entries) {
+        writer.add(entry, hash -> Objects.requireNonNull(byHash.get(hash)));
+      }
+      SegmentReader reader = new SegmentReader(fingerprint);
+      List<Received> received = new ArrayList<>();
+      for (Segment segment : writer.flush()) {
+        received.addAll(reader.read(segment));
+      }
+      return received;
     }
 
     @Override

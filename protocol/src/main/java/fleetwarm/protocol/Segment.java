@@ -75,6 +75,11 @@ public final class Segment {
     return chain;
   }
 
+  /** Its compressed size. */
+  public int bytes() {
+    return encoded.length;
+  }
+
   byte[] encoded() {
     return encoded;
   }

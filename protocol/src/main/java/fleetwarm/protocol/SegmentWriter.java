@@ -23,6 +23,7 @@ public final class SegmentWriter {
   private static final int DEFLATE_LEVEL = 6;
 
   private final Hash fingerprint;
+  private final int deflateLevel;
   private final Map<ByteBuffer, Integer> claimIndexes = new HashMap<>();
   private final Map<Hash, Integer> partIndexes = new HashMap<>();
   private final Set<Long> variants = new HashSet<>();
@@ -33,7 +34,12 @@ public final class SegmentWriter {
   private long chain;
 
   public SegmentWriter(Hash fingerprint) {
+    this(fingerprint, DEFLATE_LEVEL);
+  }
+
+  SegmentWriter(Hash fingerprint, int deflateLevel) {
     this.fingerprint = fingerprint;
+    this.deflateLevel = deflateLevel;
   }
 
   /**
@@ -115,7 +121,7 @@ public final class SegmentWriter {
     }
     byte[] claimSection = claims.appendTo(new ByteWriter()).toByteArray();
     byte[] entrySection = entries.appendTo(parts.appendTo(new ByteWriter())).toByteArray();
-    Segment segment = Segment.of(fingerprint, chain, claimSection, entrySection, DEFLATE_LEVEL);
+    Segment segment = Segment.of(fingerprint, chain, claimSection, entrySection, deflateLevel);
     finished.add(segment);
     chain = segment.chain();
     claims = new Section();

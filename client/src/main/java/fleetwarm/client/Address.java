@@ -1,0 +1,52 @@
+package fleetwarm.client;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Where a node listens. A name is looked up for each new connection, on a client thread. */
+public record Address(String host, int port) {
+  private static final int MAX_ADDRESSES = 64;
+
+  /**
+   * Reads {@code HOST:PORT,...}, with IPv6 addresses in brackets.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  public static List<Address> parseList(String text) {
+    List<Address> addresses = new ArrayList<>();
+    for (String item : text.split(",")) {
+      if (!item.isBlank()) {
+        addresses.add(parse(item.strip()));
+      }
+    }
+    if (addresses.isEmpty() || addresses.size() > MAX_ADDRESSES) {
+      throw new IllegalArgumentException("name 1 to 64 cache nodes, as HOST:PORT,HOST:PORT,...");
+    }
+    return addresses;
+  }
+
+  private static Address parse(String text) {
+    int colon = text.lastIndexOf(':');
+    String host = text.substring(0, Math.max(colon, 0));
+    boolean valid = !host.isEmpty() && (host.startsWith("[") || host.indexOf(':') < 0);
+    for (int i = 0; i < host.length(); i++) {
+      valid &= host.charAt(i) > ' ' && host.charAt(i) != '/';
+    }
+    int port;
+    try {
+      port = Integer.parseInt(text.substring(colon + 1));
+    } catch (NumberFormatException e) {
+      port = 0;
+    }
+    if (!valid || port < 1 || port > 0xFFFF) {
+      throw new IllegalArgumentException(
+          "the cache address '" + text + "' is not HOST:PORT with a port from 1 to 65535");
+    }
+    return new Address(host, port);
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

@@ -1,0 +1,21 @@
+package fleetwarm.client;
+
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Pauses between tries that double, and are random so that a crowd spreads out. */
+final class Backoff {
+  private static final int FIRST_MS = 25;
+  private static final int LAST_MS = 1_600;
+
+  private int boundMs = FIRST_MS;
+
+  int nextMs() {
+    int pauseMs = boundMs / 2 + ThreadLocalRandom.current().nextInt(boundMs / 2);
+    boundMs = Math.min(2 * boundMs, LAST_MS);
+    return pauseMs;
+  }
+
+  void reset() {
+    boundMs = FIRST_MS;
+  }
+}

@@ -1,0 +1,51 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One request to every address at once, under one deadline. It belongs to one thread. */
+final class Broadcast {
+  private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
+  private final List<Call> calls = new ArrayList<>();
+  private final long deadlineNs;
+  private int unfinished;
+
+  Broadcast(List<Link> links, Request request, long deadlineNs) {
+    this.deadlineNs = deadlineNs;
+    for (Link link : links) {
+      send(link, request);
+    }
+  }
+
+  void send(Link link, Request request) {
+    Call call = new Call(link, request, deadlineNs, Integer.MAX_VALUE, events);
+    calls.add(call);
+    unfinished++;
+    link.submit(call);
+  }
+
+  /** The next call that was answered or failed; null once none is left or the time is up. */
+  Call.@Nullable Event next() throws InterruptedException {
+    while (unfinished > 0) {
+      Call.Event event = events.poll(Clock.msUntil(deadlineNs), TimeUnit.MILLISECONDS);
+      if (event == null) {
+        return null;
+      }
+      if (event.kind() != Call.Kind.SILENT) {
+        unfinished--;
+        return event;
+      }
+    }
+    return null;
+  }
+
+  /** The calls, in the order of the links. */
+  List<Call> calls() {
+    return calls;
+  }
+}

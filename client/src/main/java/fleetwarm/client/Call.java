@@ -1,0 +1,277 @@
+package fleetwarm.client;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.SealException;
+import fleetwarm.protocol.Segment;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to one address, with one deadline. It runs on its link's thread and tells its owner
+ * what happens through a queue. Any thread may abort it.
+ *
+ * <p>Silence is judged by the socket's own timeout and not by the owner's clock. An answer that
+ * lies in the kernel's buffer while this process waits for a core is therefore no silence.
+ */
+final class Call implements Runnable {
+  /** A call posts any number of {@code SILENT} events, then exactly one of the others. */
+  enum Kind {
+    SILENT,
+    ANSWERED,
+    FAILED
+  }
+
+  record Event(Call call, Kind kind) {}
+
+  final Link link;
+
+  private final Request request;
+  private final long deadlineNs;
+  private final int silenceMs;
+  private final Queue<Event> events;
+  private volatile boolean lookingUp;
+  private volatile boolean sealing;
+  private volatile boolean finished;
+  private volatile String problem = "no answer in time";
+  private @Nullable Socket socket;
+  private boolean aborted;
+  private @Nullable Connection connection;
+  private @Nullable Outgoing outgoing;
+  private @Nullable Answer answer;
+
+  /** A call that reports silence after {@code silenceMs}, and keeps waiting. */
+  Call(Link link, Request request, long deadlineNs, int silenceMs, Queue<Event> events) {
+    this.link = link;
+    this.request = request;
+    this.deadlineNs = deadlineNs;
+    this.silenceMs = silenceMs;
+    this.events = events;
+  }
+
+  /**
+   * Sends the request on the link's kept connection, on the caller's thread, and waits {@code
+   * silenceMs} for the response to start. Either way the call must still be run.
+   */
+  boolean startOnKeptConnection() {
+    Connection kept = link.takeIdle();
+    try {
+      return kept != null && send(kept);
+    } catch (IOException closedMeanwhile) {
+      closeConnection();
+      return false;
+    } catch (MalformedException | SealException metAgainWhenRun) {
+      return true;
+    }
+  }
+
+  @Override
+  public void run() {
+    Kind outcome = Kind.FAILED;
+    try {
+      answer = exchange();
+      if (answer instanceof Answer.Refused refused) {
+        note(refused.message());
+      }
+      if (!(answer instanceof Answer.Segments)) {
+        release();
+      }
+      outcome = Kind.ANSWERED;
+    } catch (IOException | MalformedException | SealException e) {
+      fail(e);
+    } finally {
+      finished = true;
+      link.markActive();
+      events.add(new Event(this, outcome));
+    }
+  }
+
+  /** The answer, once {@link Kind#ANSWERED} was posted. */
+  Answer answer() {
+    return Objects.requireNonNull(answer);
+  }
+
+  /** Reads the next frame after an {@link Answer.Segments}, on the owner's thread. */
+  Segment readSegment(byte[] nonce, long frameDeadlineNs) throws IOException {
+    byte[] frame = Objects.requireNonNull(connection).readFrame(frameDeadlineNs);
+    return Objects.requireNonNull(outgoing).openSegment(nonce, frame);
+  }
+
+  /** Hands the connection back to the link, once the whole response was read. */
+  void release() {
+    Connection used = Objects.requireNonNull(connection);
+    if (!used.atEndOfResponse()) {
+      throw new MalformedException("the answer is longer than its frames");
+    }
+    synchronized (this) {
+      socket = null;
+    }
+    link.keepIdle(used);
+  }
+
+  /** Ends the call, and counts and notes why unless its owner gave it up. */
+  void fail(Exception cause) {
+    if (!abort()) {
+      if (!(cause instanceof IOException)) {
+        link.network.tally.malformed.incrementAndGet();
+      }
+      note(
+          cause instanceof UnknownHostException
+              ? "the name does not resolve"
+              : String.valueOf(cause.getMessage()));
+    }
+  }
+
+  /** Ends the call wherever it is. Returns whether that had happened already. */
+  synchronized boolean abort() {
+    boolean before = aborted;
+    aborted = true;
+    if (socket != null) {
+      Connection.close(socket);
+    }
+    return before;
+  }
+
+  /** Ends a call that will never run. */
+  void drop() {
+    abort();
+    events.add(new Event(this, Kind.FAILED));
+  }
+
+  /** Why there is no useful answer, in words for the user. */
+  String problem() {
+    return link.address + ": " + (lookingUp ? "the name lookup hangs" : problem);
+  }
+
+  boolean lookingUp() {
+    return lookingUp;
+  }
+
+  boolean sealing() {
+    return sealing;
+  }
+
+  boolean finished() {
+    return finished;
+  }
+
+  boolean overdue() {
+    return !finished && Clock.msUntil(deadlineNs) == 0;
+  }
+
+  private Answer exchange() throws IOException {
+    for (int keysLeft = link.network.sealer().keys(); ; ) {
+      Connection current = connectAndSend();
+      long status = current.readHead(deadlineNs);
+      if (status == Connection.HTTP_OK) {
+        return Objects.requireNonNull(outgoing).openAnswer(current.readFrame(deadlineNs));
+      }
+      if (status != Connection.HTTP_UNAUTHORIZED) {
+        throw new IOException("it answers with HTTP status " + status);
+      }
+      link.key = (link.key + 1) % link.network.sealer().keys();
+      if (--keysLeft == 0) {
+        throw new IOException("it has another fleet key or format version");
+      }
+      closeConnection();
+    }
+  }
+
+  /** A kept connection that turns out to be closed says nothing about the node: try a new one. */
+  private Connection connectAndSend() throws IOException {
+    Connection kept = connection != null ? connection : link.takeIdle();
+    if (kept != null) {
+      try {
+        if (connection == null && !send(kept)) {
+          events.add(new Event(this, Kind.SILENT));
+        }
+        kept.awaitResponse(deadlineNs);
+        return kept;
+      } catch (IOException closedMeanwhile) {
+        closeConnection();
+      }
+    }
+    Connection fresh = connect();
+    if (!send(fresh)) {
+      events.add(new Event(this, Kind.SILENT));
+    }
+    return fresh;
+  }
+
+  private Connection connect() throws IOException {
+    Socket first = own(new Socket(Proxy.NO_PROXY));
+    InetSocketAddress target;
+    lookingUp = true;
+    try {
+      target =
+          new InetSocketAddress(
+              link.network.resolver.resolve(link.address.host()), link.address.port());
+    } finally {
+      lookingUp = false;
+    }
+    try {
+      return connect(first, target, Math.min(silenceMs, Clock.msUntil(deadlineNs)));
+    } catch (SocketTimeoutException silence) {
+      // A connect that timed out has closed its socket.
+      events.add(new Event(this, Kind.SILENT));
+      return connect(own(new Socket(Proxy.NO_PROXY)), target, Clock.msUntil(deadlineNs));
+    }
+  }
+
+  private static Connection connect(Socket socket, InetSocketAddress target, int timeoutMs)
+      throws IOException {
+    if (timeoutMs == 0) {
+      throw new SocketTimeoutException("no connection in time");
+    }
+    socket.connect(target, timeoutMs);
+    return new Connection(socket);
+  }
+
+  /** Returns whether the response started within {@code silenceMs}. */
+  private boolean send(Connection chosen) throws IOException {
+    own(chosen.socket());
+    connection = chosen;
+    sealing = true;
+    try {
+      outgoing = new Outgoing(link.network.sealer(), link.key, request);
+    } finally {
+      link.markActive();
+      sealing = false;
+    }
+    chosen.post(link.address, outgoing.body());
+    return chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));
+  }
+
+  private synchronized Socket own(Socket next) throws IOException {
+    if (socket != null) {
+      Connection.close(socket);
+    }
+    socket = next;
+    if (aborted) {
+      Connection.close(next);
+      throw new IOException("the call was given up");
+    }
+    return next;
+  }
+
+  private void closeConnection() {
+    if (connection != null) {
+      Connection.close(connection.socket());
+      connection = null;
+    }
+  }
+
+  private void note(String cause) {
+    problem = cause;
+    link.network.tally.problem = problem();
+  }
+}

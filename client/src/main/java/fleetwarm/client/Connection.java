@@ -1,0 +1,151 @@
+package fleetwarm.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.Arrays;
+
+/**
+ * The little of HTTP/1.1 that the cache needs: post a frame, read frames. The JDK's own clients
+ * take a cold JVM 130 to 940 ms to load. It belongs to one thread at a time, but any may close it.
+ */
+final class Connection {
+  static final int HTTP_OK = 200;
+  static final int HTTP_UNAUTHORIZED = 401;
+
+  private static final int MAX_HEAD_BYTES = 8_192;
+  private static final int PEEK_BYTES = 4_096;
+  private static final String STATUS_LINE = "HTTP/1.1 ";
+  private static final String CONTENT_LENGTH = "content-length:";
+
+  private final Socket socket;
+  private final DeadlineInput timed;
+  private final BufferedInputStream in;
+  private int headLeft;
+  private long bodyLeft;
+
+  Connection(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+    timed = new DeadlineInput(socket);
+    in = new BufferedInputStream(timed, 1_024);
+  }
+
+  /** Blocks only if the body outgrows the socket's buffer; closing the socket ends that. */
+  void post(Address address, byte[] body) throws IOException {
+    String head =
+        ("POST " + Request.PATH + " HTTP/1.1\r\nHost: " + address)
+            + ("\r\nContent-Length: " + body.length + "\r\n\r\n");
+    byte[] message = new ByteWriter().raw(head.getBytes(ISO_8859_1)).raw(body).toByteArray();
+    socket.getOutputStream().write(message);
+  }
+
+  /**
+   * Waits until the response's head and first frame are here, without consuming them. After a false
+   * the connection is still good. Of a large frame the start is enough.
+   */
+  boolean awaitResponse(long deadlineNs) throws IOException {
+    in.mark(MAX_HEAD_BYTES + Sealer.LENGTH_BYTES + PEEK_BYTES);
+    try {
+      if (readHead(deadlineNs) == HTTP_OK) {
+        byte[] start = new byte[Sealer.LENGTH_BYTES];
+        readBody(start, 0);
+        readBody(new byte[Math.min(Sealer.frameLength(start), PEEK_BYTES)], start.length);
+      }
+      return true;
+    } catch (SocketTimeoutException silence) {
+      return false;
+    } finally {
+      in.reset();
+    }
+  }
+
+  /** Reads the response's head, and returns its status code. */
+  long readHead(long deadlineNs) throws IOException {
+    timed.setDeadline(deadlineNs);
+    headLeft = MAX_HEAD_BYTES;
+    bodyLeft = 0;
+    String first = readLine();
+    if (!first.startsWith(STATUS_LINE) || first.length() < STATUS_LINE.length() + 3) {
+      throw new MalformedException("the answer is not HTTP/1.1");
+    }
+    for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+      if (line.regionMatches(true, 0, CONTENT_LENGTH, 0, CONTENT_LENGTH.length())) {
+        bodyLeft = number(line.substring(CONTENT_LENGTH.length()));
+      }
+    }
+    return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
+  }
+
+  byte[] readFrame(long deadlineNs) throws IOException {
+    timed.setDeadline(deadlineNs);
+    byte[] start = new byte[Sealer.LENGTH_BYTES];
+    readBody(start, 0);
+    byte[] frame = Arrays.copyOf(start, Sealer.frameLength(start));
+    readBody(frame, start.length);
+    return frame;
+  }
+
+  boolean atEndOfResponse() {
+    return bodyLeft == 0;
+  }
+
+  Socket socket() {
+    return socket;
+  }
+
+  /** Resets the connection, which makes the node drop what it was still going to send. */
+  static void close(Socket socket) {
+    try (socket) {
+      socket.setSoLinger(true, 0);
+    } catch (IOException alreadyClosed) {
+      // Closed is all that was wanted.
+    }
+  }
+
+  private void readBody(byte[] bytes, int offset) throws IOException {
+    int length = bytes.length - offset;
+    if (length > bodyLeft) {
+      throw new MalformedException("a frame runs past the end of the answer");
+    }
+    bodyLeft -= length;
+    if (in.readNBytes(bytes, offset, length) < length) {
+      throw new EOFException("the connection ended in the middle of an answer");
+    }
+  }
+
+  private String readLine() throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int next = 0; next != '\n'; line.append((char) next)) {
+      if (--headLeft < 0) {
+        throw new MalformedException("the answer's head is longer than 8 KiB");
+      }
+      next = readByte();
+    }
+    return line.toString().strip();
+  }
+
+  private int readByte() throws IOException {
+    int next = in.read();
+    if (next < 0) {
+      throw new EOFException("the node closed the connection");
+    }
+    return next;
+  }
+
+  private static long number(String text) {
+    try {
+      return Long.parseLong(text.strip());
+    } catch (NumberFormatException e) {
+      throw new MalformedException("the answer's head has text in place of a number");
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package fleetwarm.client;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.SealException;
+import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.SegmentReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.SocketTimeoutException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The thread that reads the boot pack and then the feed, staying with a node while it serves. */
+final class Follower implements Runnable {
+  /** For the start of an answer, from whichever node. */
+  private static final int ANSWER_MS = 3_000;
+
+  /** For all of an answer's segments. The next request goes on where this one stopped. */
+  private static final int DOWNLOAD_MS = 60_000;
+
+  /** How late a long poll may be before another node is asked too. */
+  private static final int POLL_SLACK_MS = 500;
+
+  /** For one segment at first. It doubles while downloads time out, as on a slow link. */
+  private static final int SEGMENT_MS = 1_000;
+
+  /** The shortest time between polls that bring nothing. */
+  private static final int EMPTY_POLL_MS = 50;
+
+  private final CacheClient.Config config;
+  private final Network network;
+  private final Inbox inbox;
+  private final List<Link> links;
+  private final SegmentReader reader;
+  private final Backoff backoff = new Backoff();
+  private byte[] position = Cursor.START.position();
+  private int node;
+  private int failures;
+  private boolean connected;
+  private int segmentMs = SEGMENT_MS;
+  private volatile int reportOneIn = 1;
+  private volatile boolean closed;
+
+  Follower(CacheClient.Config config, Network network, Inbox inbox) {
+    this.config = config;
+    this.network = network;
+    this.inbox = inbox;
+    this.links = network.newLinks();
+    this.reader = new SegmentReader(config.fingerprint());
+    this.node = ThreadLocalRandom.current().nextInt(links.size());
+  }
+
+  /** The sampling of reports that the cache last asked for. */
+  int reportOneIn() {
+    return reportOneIn;
+  }
+
+  void close() {
+    closed = true;
+    for (Link link : links) {
+      link.close();
+    }
+  }
+
+  @Override
+  public void run() {
+    // Slow to load, and not to be mistaken for a node's silence or a hanging lookup.
+    network.sealer();
+    var unused = InetAddress.getLoopbackAddress();
+    try {
+      while (!closed) {
+        Thread.sleep(step());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Makes one request, and returns how long to pause before the next. */
+  private int step() throws InterruptedException {
+    long earliestNs = Clock.after(connected ? EMPTY_POLL_MS : 0);
+    Call call;
+    try {
+      call = ask();
+    } catch (IOException nobodyAnswered) {
+      network.tally.problem = String.valueOf(nobodyAnswered.getMessage());
+      inbox.reachable(false);
+      return moveOn();
+    }
+    node = call.link.index;
+    Answer.Segments answer = (Answer.Segments) call.answer();
+    try {
+      download(call, answer);
+    } catch (IOException | MalformedException | SealException e) {
+      call.fail(e);
+      if (e instanceof SocketTimeoutException && failures > 0) {
+        segmentMs = Math.min(2 * segmentMs, DOWNLOAD_MS);
+      }
+      if (failures >= links.size()) {
+        inbox.reachable(false);
+      }
+      return moveOn();
+    }
+    position = answer.position();
+    reportOneIn = Math.max(1, answer.reportOneIn());
+    connected = true;
+    failures = 0;
+    segmentMs = SEGMENT_MS;
+    backoff.reset();
+    inbox.reachable(true);
+    inbox.booted();
+    return answer.nonces().isEmpty() ? Clock.msUntil(earliestNs) : 0;
+  }
+
+  private Call ask() throws IOException, InterruptedException {
+    Race race = new Race(links, node, Clock.after(ANSWER_MS));
+    try {
+      if (connected) {
+        race.startOnKeptConnection(
+            request(Limits.FOLLOW_WAIT_MS), Limits.FOLLOW_WAIT_MS + POLL_SLACK_MS);
+      }
+      return race.run(request(0), Answer.Segments.class);
+    } finally {
+      network.tally.requests.addAndGet(race.asked());
+    }
+  }
+
+  private Request request(int waitMs) {
+    Cursor cursor = new Cursor(reader.chain(), position);
+    return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs);
+  }
+
+  private void download(Call call, Answer.Segments answer) throws IOException {
+    Tally tally = network.tally;
+    long deadlineNs = Clock.after(DOWNLOAD_MS);
+    for (byte[] nonce : answer.nonces()) {
+      if (closed) {
+        throw new IOException("the client is closed");
+      }
+      Segment segment = call.readSegment(nonce, Clock.earlier(Clock.after(segmentMs), deadlineNs));
+      List<Received> entries = reader.read(segment);
+      (tally.bootNs == 0 ? tally.packBytes : tally.feedBytes).addAndGet(segment.bytes());
+      inbox.deliver(entries);
+    }
+    call.release();
+  }
+
+  private int moveOn() {
+    connected = false;
+    failures++;
+    node = (node + 1) % links.size();
+    return backoff.nextMs();
+  }
+}

@@ -1,0 +1,56 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Received;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Stands before the {@link Receiver}, and keeps its promises. Any client thread may call it. */
+final class Inbox {
+  private final Receiver receiver;
+  private final long publisher;
+  private final Tally tally;
+  private final long startNs = System.nanoTime();
+  private final Set<Long> variants = new HashSet<>();
+  private boolean reachableKnown;
+  private volatile boolean closed;
+
+  Inbox(Receiver receiver, long publisher, Tally tally) {
+    this.receiver = receiver;
+    this.publisher = publisher;
+    this.tally = tally;
+  }
+
+  synchronized void deliver(List<Received> entries) {
+    List<Received> fresh = new ArrayList<>(entries.size());
+    for (Received entry : entries) {
+      if (entry.publisher() != publisher && variants.add(entry.variant())) {
+        fresh.add(entry);
+      }
+    }
+    if (!fresh.isEmpty() && !closed) {
+      tally.received.addAndGet(fresh.size());
+      receiver.received(fresh);
+    }
+  }
+
+  synchronized void booted() {
+    if (tally.bootNs == 0 && !closed) {
+      tally.bootNs = System.nanoTime() - startNs;
+      receiver.booted();
+    }
+  }
+
+  synchronized void reachable(boolean reachable) {
+    if ((!reachableKnown || reachable != tally.reachable) && !closed) {
+      reachableKnown = true;
+      tally.reachable = reachable;
+      receiver.reachable(reachable);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+}

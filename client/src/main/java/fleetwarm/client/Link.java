@@ -1,0 +1,138 @@
+package fleetwarm.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to one address: a kept connection, and a thread that runs one {@link Call} at a time and
+ * ends when it is idle. One more call may wait, and a newer one takes its place. So a node that
+ * hangs, or a name lookup, holds one thread and two calls at most. Any thread may call it.
+ */
+final class Link implements Runnable {
+  private static final int LINGER_MS = 500;
+
+  final Network network;
+  final Address address;
+  final int index;
+
+  /** The key to seal with. It moves on when the node doesn't know it, as during a rotation. */
+  volatile int key;
+
+  /** When a request last left or an answer came. */
+  private volatile long activeNs = System.nanoTime();
+
+  private @Nullable Connection idle;
+  private @Nullable Call running;
+  private @Nullable Call waiting;
+  private boolean hasThread;
+  private boolean closed;
+
+  Link(Network network, Address address, int index) {
+    this.network = network;
+    this.address = address;
+    this.index = index;
+  }
+
+  /** Runs the call on this link's thread. Returns whether it is next in line. */
+  synchronized boolean submit(Call call) {
+    if (closed) {
+      call.drop();
+      return false;
+    }
+    abortIfOverdue();
+    if (waiting != null) {
+      waiting.drop();
+    }
+    waiting = call;
+    if (hasThread) {
+      notifyAll();
+    } else {
+      Network.startThread("link", this);
+      hasThread = true;
+    }
+    return running == null || running.finished();
+  }
+
+  /** Ends a call that is stuck in a write, which has no timeout of its own. */
+  synchronized void abortIfOverdue() {
+    if (running != null && running.overdue()) {
+      running.abort();
+    }
+  }
+
+  void markActive() {
+    activeNs = System.nanoTime();
+  }
+
+  /** How long nothing has happened here, not counting this process's own work on a request. */
+  synchronized long quietMs() {
+    boolean working = running != null ? running.sealing() : waiting != null;
+    return working ? 0 : (System.nanoTime() - activeNs) / 1_000_000;
+  }
+
+  synchronized @Nullable Connection takeIdle() {
+    Connection connection = idle;
+    idle = null;
+    return connection;
+  }
+
+  synchronized void keepIdle(Connection connection) {
+    closeIdle();
+    idle = connection;
+    if (closed) {
+      closeIdle();
+    }
+  }
+
+  synchronized void closeIdle() {
+    if (idle != null) {
+      Connection.close(idle.socket());
+      idle = null;
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    closeIdle();
+    if (running != null) {
+      running.abort();
+    }
+    if (waiting != null) {
+      waiting.abort();
+    }
+    notifyAll();
+  }
+
+  @Override
+  public void run() {
+    boolean endedIdle = false;
+    try {
+      for (Call call = next(); call != null; call = next()) {
+        call.run();
+      }
+      endedIdle = true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      if (!endedIdle) {
+        forgetThread();
+      }
+    }
+  }
+
+  private synchronized @Nullable Call next() throws InterruptedException {
+    running = null;
+    long deadlineNs = Clock.after(LINGER_MS);
+    while (waiting == null && !closed && Clock.msUntil(deadlineNs) > 0) {
+      wait(Clock.msUntil(deadlineNs) + 1L);
+    }
+    running = waiting;
+    waiting = null;
+    hasThread = running != null;
+    return running;
+  }
+
+  private synchronized void forgetThread() {
+    running = null;
+    hasThread = false;
+  }
+}

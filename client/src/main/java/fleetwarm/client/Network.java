@@ -1,0 +1,50 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Sealer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What all of one client's links share. Any thread may call it. */
+final class Network {
+  final Tally tally = new Tally();
+  final Resolver resolver;
+
+  private final List<Address> addresses;
+  private final FleetKey key;
+  private @Nullable Sealer sealer;
+
+  Network(List<Address> addresses, FleetKey key, Resolver resolver) {
+    if (addresses.isEmpty()) {
+      throw new IllegalArgumentException("the cache needs at least one address");
+    }
+    this.addresses = List.copyOf(addresses);
+    this.key = key;
+    this.resolver = resolver;
+  }
+
+  /** Made on first use, which is never on the caller's thread: ciphers are slow to set up. */
+  synchronized Sealer sealer() {
+    if (sealer == null) {
+      sealer = new Sealer(key);
+    }
+    return sealer;
+  }
+
+  /** A new link to every address. Each job has its own, so that none waits behind another. */
+  List<Link> newLinks() {
+    List<Link> links = new ArrayList<>();
+    for (Address address : addresses) {
+      links.add(new Link(this, address, links.size()));
+    }
+    return links;
+  }
+
+  static Thread startThread(String job, Runnable body) {
+    Thread thread = new Thread(body, "fleetwarm-" + job);
+    thread.setDaemon(true);
+    thread.start();
+    return thread;
+  }
+}

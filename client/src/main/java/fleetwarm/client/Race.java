@@ -1,0 +1,106 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Request;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gets one request answered by any node. It asks one at a time, and adds the next when that one
+ * fails, refuses or stays silent. A silent node stays in the race, so when all nodes are merely
+ * slow no work is thrown away. It is used once, by one thread.
+ */
+final class Race {
+  private static final int FIRST_SILENCE_MS = 100;
+  private static final int LATER_SILENCE_MS = 200;
+
+  private final List<Link> links;
+  private final int first;
+  private final long deadlineNs;
+  private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
+  private final List<Call> calls = new ArrayList<>();
+
+  /** A race that starts at {@code links[first % size]}, and asks each link once at most. */
+  Race(List<Link> links, int first, long deadlineNs) {
+    this.links = links;
+    this.first = first;
+    this.deadlineNs = deadlineNs;
+  }
+
+  /**
+   * Asks the first link on its kept connection and on this thread, which is all that a healthy long
+   * poll needs. Its silence counts after {@code silenceMs}. Then {@link #run} must be called.
+   */
+  void startOnKeptConnection(Request request, int silenceMs) {
+    Call call = newCall(request, silenceMs);
+    if (call.startOnKeptConnection()) {
+      call.run();
+    } else {
+      call.link.submit(call);
+      events.add(new Call.Event(call, Call.Kind.SILENT));
+    }
+  }
+
+  /** Returns the first call whose answer is of the wanted kind, and aborts all others. */
+  Call run(Request request, Class<? extends Answer> wanted)
+      throws IOException, InterruptedException {
+    Call winner = null;
+    try {
+      winner = awaitWinner(request, wanted);
+      return winner;
+    } finally {
+      for (Call call : calls) {
+        if (!call.equals(winner)) {
+          call.abort();
+          call.link.closeIdle();
+        }
+      }
+    }
+  }
+
+  /** How many nodes were asked. */
+  int asked() {
+    return calls.size();
+  }
+
+  private Call awaitWinner(Request request, Class<? extends Answer> wanted)
+      throws IOException, InterruptedException {
+    boolean askNext = calls.isEmpty();
+    for (int ended = 0; ended < links.size(); ) {
+      while (askNext && calls.size() < links.size()) {
+        Call call = newCall(request, calls.isEmpty() ? FIRST_SILENCE_MS : LATER_SILENCE_MS);
+        askNext = !call.link.submit(call);
+      }
+      int leftMs = Clock.msUntil(deadlineNs);
+      Call.Event event = events.poll(Math.min(leftMs, FIRST_SILENCE_MS), TimeUnit.MILLISECONDS);
+      Call latest = calls.get(calls.size() - 1);
+      if (event == null) {
+        if (leftMs == 0) {
+          break;
+        }
+        askNext = latest.lookingUp();
+      } else if (event.kind() == Call.Kind.ANSWERED && wanted.isInstance(event.call().answer())) {
+        return event.call();
+      } else {
+        ended += event.kind() == Call.Kind.SILENT ? 0 : 1;
+        askNext = event.call().equals(latest);
+      }
+    }
+    List<String> problems = new ArrayList<>();
+    for (Call call : calls) {
+      problems.add(call.problem());
+    }
+    throw new IOException(String.join("; ", problems));
+  }
+
+  private Call newCall(Request request, int silenceMs) {
+    Link link = links.get((first + calls.size()) % links.size());
+    Call call = new Call(link, request, deadlineNs, silenceMs, events);
+    calls.add(call);
+    return call;
+  }
+}

@@ -1,0 +1,94 @@
+package fleetwarm.client;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Request;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches variants that the pack left out, one routine at a time, on a thread that exists while
+ * there are any to fetch. A request that fails is not repeated: the routine is being compiled.
+ */
+final class VariantFetcher implements Runnable {
+  private static final int MAX_QUEUED = 4_096;
+  private static final int VARIANTS = 16;
+  private static final int DEADLINE_MS = 2_000;
+
+  private final CacheClient.Config config;
+  private final Tally tally;
+  private final Inbox inbox;
+  private final List<Link> links;
+  private final Queue<String> routines = new ArrayDeque<>();
+  private int node;
+  private boolean hasThread;
+  private boolean closed;
+
+  VariantFetcher(CacheClient.Config config, Network network, Inbox inbox) {
+    this.config = config;
+    this.tally = network.tally;
+    this.inbox = inbox;
+    this.links = network.newLinks();
+    this.node = ThreadLocalRandom.current().nextInt(links.size());
+  }
+
+  synchronized void request(String routine) {
+    if (closed
+        || !tally.reachable
+        || routines.size() == MAX_QUEUED
+        || routine.length() > Limits.ROUTINE_CHARS) {
+      return;
+    }
+    routines.add(routine);
+    if (!hasThread) {
+      Network.startThread("variants", this);
+      hasThread = true;
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    for (Link link : links) {
+      link.close();
+    }
+  }
+
+  @Override
+  public void run() {
+    try {
+      for (String routine = next(); routine != null; routine = next()) {
+        fetch(routine);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized @Nullable String next() {
+    if (closed || !tally.reachable) {
+      routines.clear();
+    }
+    hasThread = !routines.isEmpty();
+    return routines.poll();
+  }
+
+  private void fetch(String routine) throws InterruptedException {
+    Request request =
+        new Request.FetchRoutine(config.fingerprint(), routine, config.cohort(), VARIANTS);
+    try {
+      Call call = new Race(links, node, Clock.after(DEADLINE_MS)).run(request, Answer.Found.class);
+      node = call.link.index;
+      inbox.deliver(((Answer.Found) call.answer()).toReceived(config.fingerprint()));
+    } catch (IOException nobodyAnswered) {
+      node = (node + 1) % links.size();
+    } catch (MalformedException e) {
+      tally.malformed.incrementAndGet();
+      node = (node + 1) % links.size();
+    }
+  }
+}
