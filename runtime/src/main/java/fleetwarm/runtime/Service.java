@@ -1,0 +1,29 @@
+package fleetwarm.runtime;
+
+import fleetwarm.runtime.exec.Machine;
+import fleetwarm.runtime.exec.Thrown;
+import fleetwarm.runtime.model.Frame;
+import fleetwarm.runtime.model.Routine;
+
+/** A guest's {@code public static String handle(String)}, ready for requests. */
+public final class Service {
+  private final Machine machine;
+  private final Routine handle;
+
+  Service(Machine machine, Routine handle) {
+    this.machine = machine;
+    this.handle = handle;
+  }
+
+  /** Returns the response, or "! " and the class name of a throwable that escaped. */
+  public String handle(String request) {
+    Frame frame = machine.frameAt(0);
+    frame.refs[0] = request;
+    try {
+      machine.call(handle, frame);
+      return String.valueOf(frame.result);
+    } catch (Thrown thrown) {
+      return "! " + thrown.throwable.module;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package fleetwarm.runtime.exec;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.model.GuestArray;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Modules;
+import java.lang.reflect.Array;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Arrays and type checks, with the exceptions that the JVM specifies. Both tiers use it. */
+public final class Heap {
+  private final Modules modules;
+  private final Throwables throwables;
+
+  Heap(Modules modules, Throwables throwables) {
+    this.modules = modules;
+    this.throwables = throwables;
+  }
+
+  /** Names the array type that a {@code NEWARRAY} operand stands for. */
+  public static String primitiveArrayName(int operand) {
+    return "[" + "ZCFDBSIJ".charAt(operand - T_BOOLEAN);
+  }
+
+  public Object newArray(GuestModule type, int length) {
+    if (length < 0) {
+      throw throwables.make("NegativeArraySizeException", Integer.toString(length));
+    }
+    try {
+      return switch (type.name.charAt(1)) {
+        case 'Z' -> new boolean[length];
+        case 'B' -> new byte[length];
+        case 'C' -> new char[length];
+        case 'S' -> new short[length];
+        case 'I' -> new int[length];
+        case 'J' -> new long[length];
+        case 'F' -> new float[length];
+        case 'D' -> new double[length];
+        default -> new GuestArray(type, new Object[length]);
+      };
+    } catch (OutOfMemoryError e) {
+      throw throwables.make("OutOfMemoryError", "Java heap space");
+    }
+  }
+
+  /** Makes nested arrays whose lengths stand from {@code from} up to {@code to}. */
+  Object newArrays(GuestModule type, long[] lengths, int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (lengths[i] < 0) {
+        return newArray(type, (int) lengths[i]);
+      }
+    }
+    Object array = newArray(type, (int) lengths[from]);
+    if (from + 1 < to) {
+      @Nullable Object[] rows = ((GuestArray) array).elements;
+      for (int i = 0; i < rows.length; i++) {
+        rows[i] = newArrays(Objects.requireNonNull(type.element()), lengths, from + 1, to);
+      }
+    }
+    return array;
+  }
+
+  public int length(@Nullable Object array) {
+    return array instanceof GuestArray references
+        ? references.elements.length
+        : Array.getLength(throwables.nonNull(array));
+  }
+
+  /** Loads from a primitive array. */
+  long load(int opcode, @Nullable Object array, int index) {
+    Object checked = checked(array, index);
+    return switch (opcode) {
+      case IALOAD -> ((int[]) checked)[index];
+      case LALOAD -> ((long[]) checked)[index];
+      case FALOAD -> Arithmetic.bits(((float[]) checked)[index]);
+      case DALOAD -> Arithmetic.bits(((double[]) checked)[index]);
+      case CALOAD -> ((char[]) checked)[index];
+      case SALOAD -> ((short[]) checked)[index];
+      default -> checked instanceof byte[] bytes ? bytes[index] : ((boolean[]) checked)[index] ? 1 : 0;
+    };
+  }
+
+  /** Stores into a primitive array. */
+  void store(int opcode, @Nullable Object array, int index, long value) {
+    Object checked = checked(array, index);
+    switch (opcode) {
+      case IASTORE -> ((int[]) checked)[index] = (int) value;
+      case LASTORE -> ((long[]) checked)[index] = value;
+      case FASTORE -> ((float[]) checked)[index] = Arithmetic.asFloat(value);
+      case DASTORE -> ((double[]) checked)[index] = Arithmetic.asDouble(value);
+      case CASTORE -> ((char[]) checked)[index] = (char) value;
+      case SASTORE -> ((short[]) checked)[index] = (short) value;
+      default -> {
+        if (checked instanceof byte[] bytes) {
+          bytes[index] = (byte) value;
+        } else {
+          ((boolean[]) checked)[index] = (value & 1) != 0;
+        }
+      }
+    }
+  }
+
+  @Nullable Object loadRef(@Nullable Object array, int index) {
+    return ((GuestArray) checked(array, index)).elements[index];
+  }
+
+  public void storeRef(@Nullable Object array, int index, @Nullable Object value) {
+    GuestArray references = (GuestArray) checked(array, index);
+    if (value != null && !isInstance(value, Objects.requireNonNull(references.module.element()))) {
+      throw throwables.make("ArrayStoreException", modules.typeOf(value).toString());
+    }
+    references.elements[index] = value;
+  }
+
+  public boolean isInstance(@Nullable Object value, GuestModule type) {
+    return value != null && modules.typeOf(value).isSubtypeOf(type);
+  }
+
+  void checkCast(@Nullable Object value, GuestModule type) {
+    if (value != null && !isInstance(value, type)) {
+      throw badCast(value, type);
+    }
+  }
+
+  private Thrown badCast(Object value, GuestModule type) {
+    return throwables.make(
+        "ClassCastException", "class " + modules.typeOf(value) + " cannot be cast to class " + type);
+  }
+
+  private Object checked(@Nullable Object array, int index) {
+    Object present = throwables.nonNull(array);
+    int length = length(present);
+    if (index < 0 || index >= length) {
+      throw badIndex(index, length);
+    }
+    return present;
+  }
+
+  private Thrown badIndex(int index, int length) {
+    return throwables.make(
+        "ArrayIndexOutOfBoundsException", "Index " + index + " out of bounds for length " + length);
+  }
+}

@@ -1,0 +1,60 @@
+package fleetwarm.runtime.exec;
+
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Routine;
+
+/** Module initialization for one thread, as in JLS 12.4.2. */
+final class Initializer {
+  private final Machine machine;
+
+  Initializer(Machine machine) {
+    this.machine = machine;
+  }
+
+  /** Runs the initializers that are due in a frame at {@code depth}. */
+  void initialize(GuestModule module, int depth) {
+    if (module.state() == GuestModule.State.FAILED) {
+      throw machine.throwables.make("NoClassDefFoundError", "Could not initialize class " + module);
+    }
+    if (module.state() != GuestModule.State.LOADED) {
+      return;
+    }
+    machine.modules.beginInitialization(module);
+    try {
+      if (!module.isInterface() && module.superclass != null) {
+        initialize(module.superclass, depth);
+        initializeInterfaces(module, depth);
+      }
+      runInitializer(module, depth);
+    } catch (Thrown thrown) {
+      machine.modules.endInitialization(module, false);
+      throw thrown;
+    }
+    machine.modules.endInitialization(module, true);
+  }
+
+  private void initializeInterfaces(GuestModule module, int depth) {
+    for (GuestModule implemented : module.interfaces) {
+      initializeInterfaces(implemented, depth);
+      if (implemented.declaresDefaultMethod()) {
+        initialize(implemented, depth);
+      }
+    }
+  }
+
+  private void runInitializer(GuestModule module, int depth) {
+    Routine routine = module.initializer();
+    if (routine == null) {
+      return;
+    }
+    try {
+      machine.interpreter.enter(routine, machine.frameAt(depth));
+    } catch (Thrown thrown) {
+      if (thrown.throwable.module.extendsNamed("java/lang/Error")) {
+        throw thrown;
+      }
+      GuestModule wrapper = machine.modules.require("java/lang/ExceptionInInitializerError");
+      throw machine.throwables.make(wrapper, null, thrown.throwable);
+    }
+  }
+}

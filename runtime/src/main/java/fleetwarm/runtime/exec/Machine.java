@@ -1,0 +1,133 @@
+package fleetwarm.runtime.exec;
+
+import fleetwarm.runtime.model.Frame;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.LinkedCode;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+
+/**
+ * The guest's stack, and the one place where a call finds its tier.
+ *
+ * <p>To call a routine, take {@link #frameAt} the caller's depth plus one, put the arguments in it
+ * and pass it to {@link #call}. An inlined call skips a depth, so the stack overflows at the same
+ * call in every tier.
+ */
+public final class Machine {
+  /** The depth at which a call throws {@code StackOverflowError}. */
+  public static final int DEPTH_LIMIT = 25_000;
+
+  public final Modules modules;
+  public final Throwables throwables;
+  public final Heap heap;
+
+  final Interpreter interpreter;
+  final Executor executor;
+  final Deoptimizer deoptimizer;
+  Tier tier = new Tier() {};
+
+  private final Initializer initializer;
+  private Frame[] frames = {};
+
+  public Machine(Modules modules) {
+    this.modules = modules;
+    this.throwables = new Throwables(modules);
+    this.heap = new Heap(modules, throwables);
+    this.initializer = new Initializer(this);
+    this.interpreter = new Interpreter(this);
+    this.deoptimizer = new Deoptimizer(this);
+    this.executor = new Executor(this);
+  }
+
+  public void setTier(Tier tier) {
+    this.tier = tier;
+  }
+
+  /** Returns how many running optimized frames have gone back to the interpreter. */
+  public long framesDeoptimized() {
+    return deoptimizer.frames;
+  }
+
+  public Frame frameAt(int depth) {
+    return depth < frames.length ? frames[depth] : grow(depth);
+  }
+
+  private Frame grow(int depth) {
+    if (depth >= DEPTH_LIMIT) {
+      throw throwables.make("StackOverflowError", null);
+    }
+    int first = frames.length;
+    frames = Arrays.copyOf(frames, Math.min(DEPTH_LIMIT, 2 * depth + 32));
+    for (int i = first; i < frames.length; i++) {
+      frames[i] = new Frame(i);
+    }
+    return frames[depth];
+  }
+
+  /** Runs a routine. A reference result is left in {@link Frame#result}. */
+  public long call(Routine routine, Frame frame) {
+    LinkedCode code = routine.code;
+    return code != null && fits(code, frame) ? executor.run(code, frame) : callSlowly(routine, frame);
+  }
+
+  static boolean fits(LinkedCode code, Frame frame) {
+    return frame.depth + code.code.depth() < DEPTH_LIMIT;
+  }
+
+  private long callSlowly(Routine routine, Frame frame) {
+    if (!routine.hasBody()) {
+      return callNative(routine, frame);
+    }
+    if (routine.code == null && --routine.callsUntilAttention < 0) {
+      tier.called(routine);
+      if (routine.code != null) {
+        return call(routine, frame);
+      }
+    }
+    return interpreter.enter(routine, frame);
+  }
+
+  private long callNative(Routine routine, Frame frame) {
+    if (routine.is(Opcodes.ACC_ABSTRACT)) {
+      throw throwables.make("AbstractMethodError", routine.toString());
+    }
+    try {
+      return routine.nativeCode().call(frame);
+    } catch (Thrown | LinkException e) {
+      throw e;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      throw throwables.translate(e);
+    }
+  }
+
+  /** Returns what a virtual call of {@code resolved} runs on an object of the given type. */
+  public Routine select(Routine resolved, GuestModule receiver) {
+    Routine target = receiver.dispatch.selectCached(resolved);
+    if (target == null) {
+      throw noTarget(resolved, receiver);
+    }
+    return target;
+  }
+
+  private Thrown noTarget(Routine resolved, GuestModule receiver) {
+    return throwables.make(
+        "IncompatibleClassChangeError", receiver + " has no single implementation of " + resolved);
+  }
+
+  /** Makes a virtual call whose receiver and arguments are in {@code frame}. */
+  public long callVirtual(Routine resolved, Frame frame) {
+    @Nullable Object receiver = frame.refs[0];
+    return call(select(resolved, modules.typeOf(throwables.nonNull(receiver))), frame);
+  }
+
+  /** Initializes a module, unless that is done or under way, for a caller at the given depth. */
+  public void initialize(GuestModule module, int callerDepth) {
+    if (!module.isInitialized()) {
+      initializer.initialize(module, callerDepth + 1);
+    }
+  }
+}

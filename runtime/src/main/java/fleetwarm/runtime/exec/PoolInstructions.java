@@ -1,0 +1,153 @@
+package fleetwarm.runtime.exec;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import fleetwarm.runtime.model.Body;
+import fleetwarm.runtime.model.ConstantPool;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.Frame;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.GuestObject;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Literal;
+import fleetwarm.runtime.model.Routine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The interpreter's instructions that name a constant, field, routine or type. Each method takes the
+ * first free slot and returns the new one.
+ */
+final class PoolInstructions {
+  private final Machine machine;
+
+  PoolInstructions(Machine machine) {
+    this.machine = machine;
+  }
+
+  int constant(Object entry, Frame frame, int sp) {
+    if (entry instanceof ConstantPool.Primitive primitive) {
+      frame.prims[sp] = primitive.bits();
+      return sp + Kinds.slots(primitive.kind());
+    }
+    frame.refs[sp] = entry instanceof Literal literal ? literal.value() : (GuestModule) entry;
+    return sp + 1;
+  }
+
+  int staticField(int opcode, Object entry, Frame frame, int sp) {
+    Field field = (Field) entry;
+    if (!field.isStatic()) {
+      throw incompatible(field);
+    }
+    machine.initialize(field.module, frame.depth);
+    if (opcode == GETSTATIC) {
+      return push(field.kind, field.prim(), field.ref(), frame, sp);
+    }
+    int value = sp - Kinds.slots(field.kind);
+    if (field.kind == Kinds.REFERENCE) {
+      field.set(0, frame.refs[value]);
+    } else {
+      field.set(frame.prims[value], null);
+    }
+    return value;
+  }
+
+  int field(int opcode, Object entry, Frame frame, int sp) {
+    Field field = (Field) entry;
+    if (field.isStatic()) {
+      throw incompatible(field);
+    }
+    int at = sp - 1 - (opcode == GETFIELD ? 0 : Kinds.slots(field.kind));
+    GuestObject object = (GuestObject) machine.throwables.nonNull(frame.refs[at]);
+    if (opcode == GETFIELD) {
+      return field.kind == Kinds.REFERENCE
+          ? push(field.kind, 0, object.refs[field.index], frame, at)
+          : push(field.kind, object.prims[field.index], null, frame, at);
+    }
+    if (field.kind == Kinds.REFERENCE) {
+      object.refs[field.index] = frame.refs[at + 1];
+    } else {
+      object.prims[field.index] = frame.prims[at + 1];
+    }
+    return at;
+  }
+
+  int invoke(int opcode, Routine resolved, Body caller, Frame frame, int sp) {
+    if (resolved.isStatic() != (opcode == INVOKESTATIC)) {
+      throw incompatible(resolved);
+    }
+    int first = sp - resolved.argumentSlots;
+    Routine target = resolved;
+    if (opcode == INVOKESTATIC) {
+      machine.initialize(resolved.module, frame.depth);
+    } else if (opcode == INVOKEVIRTUAL) {
+      GuestModule type = machine.modules.typeOf(machine.throwables.nonNull(frame.refs[first]));
+      caller.countReceiver(frame.pc, type);
+      target = machine.select(resolved, type);
+    }
+    Frame callee = machine.frameAt(frame.depth + 1);
+    callee.reserve(resolved.argumentSlots);
+    for (int slot = first; slot < sp; slot++) {
+      callee.prims[slot - first] = frame.prims[slot];
+      callee.refs[slot - first] = frame.refs[slot];
+    }
+    return pushResult(target, machine.call(target, callee), callee.result, frame, first);
+  }
+
+  /** Pushes what {@code callee} returned, once its arguments are gone from the operands. */
+  static int pushResult(Routine callee, long prim, @Nullable Object ref, Frame frame, int sp) {
+    return push(callee.resultKind, prim, ref, frame, callee.isFactory() ? sp - 1 : sp);
+  }
+
+  private static int push(char kind, long prim, @Nullable Object ref, Frame frame, int sp) {
+    if (kind == Kinds.REFERENCE) {
+      frame.refs[sp] = ref;
+    } else {
+      frame.prims[sp] = prim;
+    }
+    return sp + Kinds.slots(kind);
+  }
+
+  int typed(int opcode, ConstantPool pool, int operand, Frame frame, int sp) {
+    long[] p = frame.prims;
+    @Nullable Object[] r = frame.refs;
+    Heap heap = machine.heap;
+    int top = sp - 1;
+    switch (opcode) {
+      case NEW -> {
+        r[sp] = newObject((GuestModule) pool.get(operand), frame);
+        return sp + 1;
+      }
+      case NEWARRAY ->
+          r[top] = heap.newArray(machine.modules.require(Heap.primitiveArrayName(operand)), (int) p[top]);
+      case ANEWARRAY ->
+          r[top] = heap.newArray(machine.modules.arrayOf((GuestModule) pool.get(operand)), (int) p[top]);
+      case MULTIANEWARRAY -> {
+        int first = sp - (operand >> 16 & 0xFF);
+        r[first] = heap.newArrays((GuestModule) pool.get(operand & 0xFFFF), p, first, sp);
+        return first + 1;
+      }
+      case CHECKCAST -> {
+        if (r[top] != null) {
+          heap.checkCast(r[top], (GuestModule) pool.get(operand));
+        }
+      }
+      default -> p[top] = r[top] != null && heap.isInstance(r[top], (GuestModule) pool.get(operand)) ? 1 : 0;
+    }
+    return sp;
+  }
+
+  private @Nullable GuestObject newObject(GuestModule type, Frame frame) {
+    if (type.hostValued) {
+      return null; // The constructor makes it.
+    }
+    if (type.is(ACC_ABSTRACT | ACC_INTERFACE)) {
+      throw machine.throwables.make("InstantiationError", type.toString());
+    }
+    machine.initialize(type, frame.depth);
+    return new GuestObject(type);
+  }
+
+  private Thrown incompatible(Object member) {
+    return machine.throwables.make("IncompatibleClassChangeError", member.toString());
+  }
+}

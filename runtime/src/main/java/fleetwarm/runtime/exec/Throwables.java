@@ -1,0 +1,58 @@
+package fleetwarm.runtime.exec;
+
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.GuestObject;
+import fleetwarm.runtime.model.Modules;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the exceptions that the runtime itself throws. It runs no guest code, so it also works at the
+ * limit of the stack.
+ */
+public final class Throwables {
+  private final Modules modules;
+
+  Throwables(Modules modules) {
+    this.modules = modules;
+  }
+
+  /** Makes an exception of {@code java.lang} by its simple name. */
+  public Thrown make(String name, @Nullable String message) {
+    return make(modules.require("java/lang/" + name), message, null);
+  }
+
+  public Thrown make(GuestModule type, @Nullable String message, @Nullable GuestObject cause) {
+    GuestObject throwable = new GuestObject(type);
+    throwable.refs[field("message").index] = message;
+    throwable.refs[field("cause").index] = cause;
+    return new Thrown(throwable);
+  }
+
+  /** Makes the library's nearest counterpart of a host exception. */
+  Thrown translate(Throwable host) {
+    for (Class<?> type = host.getClass(); ; type = type.getSuperclass()) {
+      GuestModule counterpart = modules.peek(type.getName().replace('.', '/'));
+      if (counterpart != null && counterpart.isLibrary()) {
+        // The host drops the message of an exception that its compiled code throws often.
+        boolean unsteady =
+            host instanceof NullPointerException
+                || host instanceof ArrayIndexOutOfBoundsException
+                || host instanceof ClassCastException;
+        return make(counterpart, unsteady ? null : host.getMessage(), null);
+      }
+    }
+  }
+
+  public Object nonNull(@Nullable Object value) {
+    if (value == null) {
+      throw make("NullPointerException", null);
+    }
+    return value;
+  }
+
+  private Field field(String name) {
+    return Objects.requireNonNull(modules.require("java/lang/Throwable").declaredField(name));
+  }
+}

@@ -1,0 +1,2 @@
+/** The classes that guest programs may use. Natives run on the guest thread. */
+package fleetwarm.runtime.library;

@@ -1,0 +1,211 @@
+package fleetwarm.runtime.model;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import fleetwarm.runtime.code.JumpTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.objectweb.asm.ClassReader;
+
+/**
+ * Turns one routine's {@code Code} attribute into a {@link Body}. It reads at offsets because ASM's
+ * visitors go through the whole class each time, and a start decodes few of a module's routines.
+ */
+final class BodyDecoder {
+  // The forms that ASM's Opcodes leaves out.
+  private static final int LDC_W = 19;
+  private static final int LDC2_W = 20;
+  private static final int ILOAD_0 = 26;
+  private static final int ISTORE_0 = 59;
+  private static final int WIDE = 196;
+  private static final int GOTO_W = 200;
+
+  /** From the order int, long, float, double, reference to the opcode that moves that size. */
+  private static final int[] BY_SIZE = {0, 1, 0, 1, 4};
+
+  /** Room above the operands for a swap, and for reading the absent operand of a negation. */
+  private static final int SPARE_SLOTS = 1;
+
+  private final Routine routine;
+  private final ClassReader reader;
+  private final int attribute;
+  private final int start;
+  private final List<JumpTable> tables = new ArrayList<>();
+  private int[] out = {};
+  private int size;
+  private int at;
+  private boolean branches;
+
+  BodyDecoder(Routine routine, int attribute) {
+    this.routine = routine;
+    this.reader = routine.module.pool().reader;
+    this.attribute = attribute;
+    this.start = attribute + 8;
+  }
+
+  Body decode() {
+    try {
+      int length = routine.bytecodeSize();
+      out = new int[length];
+      int[] indexAt = new int[length + 1];
+      for (at = start; at < start + length; ) {
+        indexAt[at - start] = size;
+        instruction(at - start, u8());
+      }
+      indexAt[length] = size;
+      retarget(indexAt);
+      int locals = reader.readUnsignedShort(attribute + 2);
+      return new Body(
+          Arrays.copyOf(out, size),
+          locals,
+          locals + reader.readUnsignedShort(attribute) + SPARE_SLOTS,
+          tables.toArray(new JumpTable[0]),
+          handlers(indexAt),
+          branches);
+    } catch (IndexOutOfBoundsException | NegativeArraySizeException e) {
+      throw damaged();
+    }
+  }
+
+  private void instruction(int offset, int opcode) {
+    if (opcode >= ILOAD_0 && opcode < IALOAD) {
+      emit(ILOAD + BY_SIZE[(opcode - ILOAD_0) / 4], (opcode - ILOAD_0) % 4);
+    } else if (opcode >= ISTORE_0 && opcode < IASTORE) {
+      emit(ISTORE + BY_SIZE[(opcode - ISTORE_0) / 4], (opcode - ISTORE_0) % 4);
+    } else if (opcode >= ICONST_M1 && opcode <= ICONST_5) {
+      emit(SIPUSH, opcode - ICONST_0);
+    } else if (isJump(opcode)) {
+      branches |= opcode != GOTO;
+      emit(opcode, offset + (short) u16());
+    } else {
+      otherInstruction(offset, opcode);
+    }
+  }
+
+  private void otherInstruction(int offset, int opcode) {
+    switch (opcode) {
+      case LCONST_0, LCONST_1 -> emit(LCONST_0, opcode - LCONST_0);
+      case FCONST_0, FCONST_1, FCONST_2 -> emit(FCONST_0, opcode - FCONST_0);
+      case DCONST_0, DCONST_1 -> emit(DCONST_0, opcode - DCONST_0);
+      case BIPUSH -> emit(SIPUSH, (byte) u8());
+      case SIPUSH -> emit(SIPUSH, (short) u16());
+      case LDC -> emit(LDC, u8());
+      case LDC_W, LDC2_W -> emit(LDC, u16());
+      case ILOAD, LLOAD, FLOAD, DLOAD, ALOAD, ISTORE, LSTORE, FSTORE, DSTORE, ASTORE ->
+          local(opcode, u8());
+      case IINC -> increment(u8(), (byte) u8());
+      case WIDE -> {
+        int widened = u8();
+        if (widened == IINC) {
+          increment(u16(), (short) u16());
+        } else {
+          local(widened, u16());
+        }
+      }
+      case GOTO_W -> emit(GOTO, offset + s32());
+      case TABLESWITCH, LOOKUPSWITCH -> table(offset, opcode == TABLESWITCH);
+      case IRETURN, LRETURN, FRETURN, DRETURN, ARETURN ->
+          emit(IRETURN + BY_SIZE[opcode - IRETURN], 0);
+      case GETSTATIC, PUTSTATIC, GETFIELD, PUTFIELD, NEW, ANEWARRAY, CHECKCAST, INSTANCEOF ->
+          emit(opcode, u16());
+      case INVOKEVIRTUAL, INVOKESPECIAL, INVOKESTATIC -> emit(opcode, u16());
+      case INVOKEINTERFACE, INVOKEDYNAMIC -> {
+        emit(opcode == INVOKEINTERFACE ? INVOKEVIRTUAL : INVOKESTATIC, u16());
+        at += 2;
+      }
+      case NEWARRAY -> emit(opcode, u8());
+      case MULTIANEWARRAY -> emit(opcode, u16() | u8() << 16);
+      case JSR, RET -> throw damaged();
+      default -> {
+        if (opcode > MONITOREXIT) {
+          throw damaged();
+        }
+        emit(opcode, 0);
+      }
+    }
+  }
+
+  private void local(int opcode, int slot) {
+    int family = opcode < ISTORE ? ILOAD : ISTORE;
+    emit(family + BY_SIZE[opcode - family], slot);
+  }
+
+  private void increment(int slot, int amount) {
+    emit(IINC, slot);
+    emit(NOP, amount);
+  }
+
+  private void table(int offset, boolean dense) {
+    at = start + ((offset + 4) & ~3);
+    int otherwise = offset + s32();
+    int low = dense ? s32() : 0;
+    int count = dense ? s32() - low + 1 : s32();
+    if (count > out.length) {
+      throw damaged();
+    }
+    int[] keys = new int[count];
+    int[] targets = new int[count + 1];
+    for (int i = 0; i < count; i++) {
+      keys[i] = dense ? low + i : s32();
+      targets[i] = offset + s32();
+    }
+    targets[count] = otherwise;
+    emit(LOOKUPSWITCH, tables.size());
+    tables.add(new JumpTable(keys, targets));
+  }
+
+  private void retarget(int[] indexAt) {
+    for (int i = 0; i < size; i++) {
+      int opcode = Body.opcode(out[i]);
+      if (isJump(opcode)) {
+        out[i] = opcode | indexAt[Body.operand(out[i])] << 8;
+      }
+    }
+    for (JumpTable table : tables) {
+      int[] targets = table.targets();
+      for (int i = 0; i < targets.length; i++) {
+        targets[i] = indexAt[targets[i]];
+      }
+    }
+  }
+
+  private Body.Handler[] handlers(int[] indexAt) {
+    Body.Handler[] handlers = new Body.Handler[u16()];
+    for (int i = 0; i < handlers.length; i++) {
+      int from = indexAt[u16()];
+      int to = indexAt[u16()];
+      int target = indexAt[u16()];
+      int type = u16();
+      String name = type == 0 ? null : routine.module.pool().className(type);
+      handlers[i] = new Body.Handler(from, to, target, name);
+    }
+    return handlers;
+  }
+
+  private static boolean isJump(int opcode) {
+    return opcode == GOTO || Body.isBranch(opcode);
+  }
+
+  private void emit(int opcode, int operand) {
+    out[size++] = opcode | operand << 8;
+  }
+
+  private int u8() {
+    return reader.readByte(at++);
+  }
+
+  private int u16() {
+    at += 2;
+    return reader.readUnsignedShort(at - 2);
+  }
+
+  private int s32() {
+    at += 4;
+    return reader.readInt(at - 4);
+  }
+
+  private LinkException damaged() {
+    return new LinkException("the bytecode of " + routine + " is damaged");
+  }
+}

@@ -1,0 +1,93 @@
+package fleetwarm.runtime.model;
+
+import fleetwarm.claims.Fact;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+
+/** A field. A static one also holds its value, and knows whether that is still a constant. */
+public final class Field {
+  public final GuestModule module;
+  public final String name;
+  public final String descriptor;
+  public final char kind;
+
+  /**
+   * For an instance field, its index in {@link GuestObject#prims} or {@link GuestObject#refs}. For a
+   * static, the index of its first value in the constant pool, or zero.
+   */
+  public final int index;
+
+  private final int access;
+  private long prim;
+  private @Nullable Object ref;
+  private boolean written;
+  private @Nullable Fact fact;
+
+  Field(GuestModule module, int access, String name, String descriptor, int index) {
+    this.module = module;
+    this.access = access;
+    this.name = name;
+    this.descriptor = descriptor;
+    this.kind = Kinds.of(descriptor.charAt(0));
+    this.index = index;
+  }
+
+  public boolean isStatic() {
+    return (access & Opcodes.ACC_STATIC) != 0;
+  }
+
+  public boolean isFinal() {
+    return (access & Opcodes.ACC_FINAL) != 0;
+  }
+
+  public long prim() {
+    return prim;
+  }
+
+  public @Nullable Object ref() {
+    return ref;
+  }
+
+  /** Tells whether this static still has the value that its module's initializer left. */
+  public boolean isConstant() {
+    return !written && module.isInitialized();
+  }
+
+  /** Stores a static's value, and tells the watchers if that ends its life as a constant. */
+  public void set(long newPrim, @Nullable Object newRef) {
+    if (setQuietly(newPrim, newRef)) {
+      return;
+    }
+    if (isFinal()) {
+      throw new LinkException("the final field " + this + " is written after initialization");
+    }
+    written = true;
+    setQuietly(newPrim, newRef);
+    if (fact != null) {
+      fact.changed();
+    }
+  }
+
+  /** Stores a static's value unless that would change a fact, and tells whether it did. */
+  public boolean setQuietly(long newPrim, @Nullable Object newRef) {
+    if (isConstant() && (newPrim != prim || newRef != ref)) {
+      return false;
+    }
+    prim = newPrim;
+    ref = newRef;
+    return true;
+  }
+
+  /** Changes when this static stops being a constant. Guest thread only. */
+  public Fact fact() {
+    if (fact == null) {
+      fact = new Fact();
+    }
+    return fact;
+  }
+
+  @Override
+  public String toString() {
+    return module + "." + name;
+  }
+}

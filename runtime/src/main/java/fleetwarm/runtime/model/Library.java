@@ -1,0 +1,34 @@
+package fleetwarm.runtime.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The classes that the runtime itself provides, and the meaning of {@code invokedynamic}. The compile
+ * thread calls these methods too, so none may have an effect that a guest can see.
+ */
+public interface Library {
+  /** Returns the class file of a library module, or null if the library has none of that name. */
+  byte @Nullable [] classFile(String name);
+
+  /**
+   * Tells whether the instances of a library module are objects of the host's class of the same
+   * name. Its constructors are then factories: they get null for {@code this} and answer the object.
+   */
+  boolean isHostValued(String name);
+
+  /** Returns the implementation of a routine that a library module declares as native. */
+  Native bind(Routine routine);
+
+  /** Makes a native routine that a library module offers without declaring it, or returns null. */
+  @Nullable Routine bridge(GuestModule module, String name, String descriptor);
+
+  /**
+   * Returns the static routine that an {@code invokedynamic} site calls.
+   *
+   * @param index the site's index in the constant pool of {@code module}
+   */
+  Routine linkSite(GuestModule module, int index);
+
+  /** Writes the class file named by {@link Modules#siteModuleName}, such as a lambda's class. */
+  byte[] siteClassFile(GuestModule module, int index);
+}

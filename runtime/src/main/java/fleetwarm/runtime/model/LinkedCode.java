@@ -1,0 +1,65 @@
+package fleetwarm.runtime.model;
+
+import fleetwarm.runtime.code.Code;
+import fleetwarm.runtime.code.Symbol;
+import org.jspecify.annotations.Nullable;
+
+/** Optimized code whose symbols are bound to this process. Guest thread only. */
+public final class LinkedCode {
+  public final Routine routine;
+  public final Code code;
+
+  /** What each of the code's symbols means here. */
+  public final @Nullable Object[] links;
+
+  /** Cleared when the code is discarded. Running frames look at it after every call. */
+  public boolean valid = true;
+
+  /** How often the code has been entered. It may wrap around. */
+  public int entries;
+
+  /** Whatever the tiering policy keeps about this code. */
+  public @Nullable Object tieringState;
+
+  /**
+   * Links code whose claims all hold. This has no effect that a guest can see.
+   *
+   * @throws LinkException if a symbol means nothing here, which no well-formed entry causes
+   */
+  public LinkedCode(Routine routine, Code code) {
+    this.routine = routine;
+    this.code = code;
+    Symbol[] symbols = code.symbols();
+    this.links = new Object[symbols.length];
+    for (int i = 0; i < symbols.length; i++) {
+      links[i] = link(routine.module.modules, symbols[i]);
+    }
+  }
+
+  private static @Nullable Object link(Modules modules, Symbol symbol) {
+    if (symbol.kind() == Symbol.Kind.NULL) {
+      return null;
+    }
+    GuestModule module = modules.peek(symbol.module());
+    Object link = module == null ? null : member(module, symbol);
+    if (link == null) {
+      throw new LinkException("cannot link " + symbol);
+    }
+    return symbol.kind() == Symbol.Kind.STATIC_VALUE ? ((Field) link).ref() : link;
+  }
+
+  private static @Nullable Object member(GuestModule module, Symbol symbol) {
+    return switch (symbol.kind()) {
+      case NULL, MODULE -> module;
+      case FIELD, STATIC_VALUE -> module.declaredField(symbol.name());
+      case ROUTINE -> module.declaredRoutine(symbol.name(), symbol.descriptor());
+      case LITERAL -> poolEntry(module, symbol) instanceof Literal literal ? literal : null;
+      case SITE -> poolEntry(module, symbol) instanceof Routine site ? site : null;
+    };
+  }
+
+  private static @Nullable Object poolEntry(GuestModule module, Symbol symbol) {
+    boolean exists = !module.isArray() && symbol.index() < module.pool().size();
+    return exists ? module.pool().peek(symbol.index()) : null;
+  }
+}

@@ -1,0 +1,28 @@
+package fleetwarm.runtime.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A string literal. It is interned when the guest first evaluates it and not when code that holds it
+ * is linked, because {@code String.intern} can tell the difference.
+ */
+public final class Literal {
+  private final Modules modules;
+  private final String text;
+  private @Nullable String interned;
+
+  Literal(Modules modules, String text) {
+    this.modules = modules;
+    this.text = text;
+  }
+
+  /** Evaluates the literal. Guest thread only. */
+  public String value() {
+    String value = interned;
+    if (value == null) {
+      value = modules.intern(text);
+      interned = value;
+    }
+    return value;
+  }
+}

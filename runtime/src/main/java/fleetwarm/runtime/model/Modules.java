@@ -1,0 +1,299 @@
+package fleetwarm.runtime.model;
+
+import fleetwarm.claims.Fact;
+import fleetwarm.runtime.ClassSource;
+import fleetwarm.runtime.model.GuestModule.Origin;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+
+/**
+ * All modules of a guest process, loaded on first use. This is the world that claims are about.
+ *
+ * <p>A guest cannot tell when a module of the build or the library is loaded, so the optimizer, the
+ * linker and the claims may {@link #peek} at any. A plugin's file can change at any time, so only the
+ * guest's own use loads one.
+ */
+public final class Modules {
+  private static final String SITE_MARK = "$$Lambda$";
+
+  public final Library library;
+
+  /** Scratch space for reading texts, under this object's lock. */
+  final char[] textBuffer = new char[Character.MAX_VALUE];
+
+  private final ClassSource source;
+  private final Map<String, GuestModule> loaded = new ConcurrentHashMap<>();
+  private final Set<String> loading = new HashSet<>();
+  private final Map<String, @Nullable Routine> bridged = new HashMap<>();
+  private final IdentityHashMap<Class<?>, GuestModule> hostTypes = new IdentityHashMap<>();
+  private final Map<String, String> interned = new HashMap<>();
+  private final Map<String, Fact> initializationFacts = new HashMap<>();
+  private final Fact pluginsFact = new Fact();
+  private @Nullable GuestModule stringType;
+  private boolean peeking;
+  private int dispatchHashes;
+
+  public Modules(ClassSource source, Library library) {
+    this.source = source;
+    this.library = library;
+  }
+
+  /** Names the module that the library writes for an {@code invokedynamic} site. */
+  public static String siteModuleName(GuestModule module, int index) {
+    return module.name + SITE_MARK + index;
+  }
+
+  /** Returns a module only if it is loaded already. */
+  public @Nullable GuestModule find(String name) {
+    return loaded.get(name);
+  }
+
+  /** Loads a module for the guest's own use, or returns null if there is none of that name. */
+  public @Nullable GuestModule load(String name) {
+    GuestModule module = loaded.get(name);
+    return module != null ? module : define(name);
+  }
+
+  public GuestModule require(String name) {
+    GuestModule module = load(name);
+    if (module == null) {
+      String problem = name.startsWith("java/") ? " is not supported" : " is missing";
+      throw new LinkException("the class " + name.replace('/', '.') + problem);
+    }
+    return module;
+  }
+
+  /** Loads a module, or returns null where that would fail or load a plugin. */
+  public @Nullable GuestModule peek(String name) {
+    GuestModule module = loaded.get(name);
+    if (module != null) {
+      return module;
+    }
+    synchronized (this) {
+      peeking = true;
+      try {
+        return define(name);
+      } catch (LinkException e) {
+        return null;
+      } finally {
+        peeking = false;
+      }
+    }
+  }
+
+  synchronized @Nullable Object peek(ConstantPool pool, int index) {
+    peeking = true;
+    try {
+      return pool.resolve(index);
+    } catch (RuntimeException e) {
+      return null; // The interpreter reports it, if the guest ever gets there.
+    } finally {
+      peeking = false;
+    }
+  }
+
+  private synchronized @Nullable GuestModule define(String name) {
+    GuestModule module = loaded.get(name);
+    if (module != null) {
+      return module;
+    }
+    if (!loading.add(name)) {
+      throw new LinkException("the class " + name.replace('/', '.') + " is its own supertype");
+    }
+    try {
+      module = name.startsWith("[") ? defineArray(name) : defineClass(name);
+    } finally {
+      loading.remove(name);
+    }
+    if (module != null) {
+      if (module.isArray() || (module.isLibrary() && !module.mayRunInitializer())) {
+        module.state = GuestModule.State.INITIALIZED;
+      }
+      loaded.put(name, module);
+      if (module.origin == Origin.PLUGIN && !peeking) {
+        pluginsFact.changed();
+      }
+    }
+    return module;
+  }
+
+  private @Nullable GuestModule defineClass(String name) {
+    if (name.startsWith("java/")) {
+      byte[] bytes = library.classFile(name);
+      return bytes != null ? ModuleReader.read(this, name, Origin.LIBRARY, bytes) : defineSite(name);
+    }
+    byte[] bytes = source.buildClass(name);
+    if (bytes != null) {
+      return ModuleReader.read(this, name, Origin.BUILD, bytes);
+    }
+    if (name.contains(SITE_MARK)) {
+      return defineSite(name);
+    }
+    bytes = peeking ? null : source.pluginClass(name);
+    if (bytes == null) {
+      return null;
+    }
+    GuestModule plugin = ModuleReader.read(this, name, Origin.PLUGIN, bytes);
+    plugin.dependOn(List.of(new GuestModule.Plugin(name, sha256(bytes))));
+    return plugin;
+  }
+
+  private @Nullable GuestModule defineSite(String name) {
+    int mark = name.lastIndexOf(SITE_MARK);
+    GuestModule host = mark < 0 ? null : load(name.substring(0, mark));
+    if (host == null) {
+      return null;
+    }
+    byte[] bytes;
+    try {
+      bytes = library.siteClassFile(host, Integer.parseInt(name, mark + SITE_MARK.length(), name.length(), 10));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      return null;
+    }
+    GuestModule site = ModuleReader.read(this, name, Origin.BUILD, bytes);
+    site.dependOn(host.plugins());
+    return site;
+  }
+
+  private @Nullable GuestModule defineArray(String name) {
+    GuestModule element = null;
+    if (name.length() != 2 || "ZBCSIJFD".indexOf(name.charAt(1)) < 0) {
+      if (name.startsWith("[[")) {
+        element = load(name.substring(1));
+      } else if (name.startsWith("[L") && name.endsWith(";") && !name.startsWith("[L[")) {
+        element = load(name.substring(2, name.length() - 1));
+      }
+      if (element == null) {
+        return null;
+      }
+    }
+    GuestModule[] interfaces = {require("java/lang/Cloneable")};
+    GuestModule array =
+        new GuestModule(
+            this, name, Origin.BUILD, Opcodes.ACC_PUBLIC, require("java/lang/Object"), interfaces);
+    if (element != null) {
+      array.element = element;
+      array.dependOn(element.plugins());
+    }
+    return array;
+  }
+
+  /** Returns the type of an array of {@code element}. */
+  public GuestModule arrayOf(GuestModule element) {
+    GuestModule array = element.arrayType;
+    if (array == null) {
+      array = require(element.isArray() ? "[" + element.name : "[L" + element.name + ";");
+      element.arrayType = array;
+    }
+    return array;
+  }
+
+  /** Returns the class of any guest value. */
+  public GuestModule typeOf(Object value) {
+    if (value instanceof GuestObject object) {
+      return object.module;
+    }
+    if (value instanceof GuestArray array) {
+      return array.module;
+    }
+    GuestModule string = stringType;
+    return value instanceof String && string != null ? string : hostTypeOf(value);
+  }
+
+  private synchronized GuestModule hostTypeOf(Object value) {
+    GuestModule type = hostTypes.get(value.getClass());
+    if (type == null) {
+      String name = value instanceof GuestModule ? "java.lang.Class" : value.getClass().getName();
+      type = require(name.replace('.', '/'));
+      hostTypes.put(value.getClass(), type);
+      if (value instanceof String) {
+        stringType = type;
+      }
+    }
+    return type;
+  }
+
+  /** Returns the guest's one string with this text. Guest thread only. */
+  public String intern(String text) {
+    String earlier = interned.putIfAbsent(text, text);
+    return earlier != null ? earlier : text;
+  }
+
+  /**
+   * Marks the start of a module's initialization. From here on it may have instances, so this is
+   * when the hierarchy changes.
+   */
+  public void beginInitialization(GuestModule module) {
+    module.state = GuestModule.State.INITIALIZING;
+    if (!module.is(Opcodes.ACC_ABSTRACT | Opcodes.ACC_INTERFACE)) {
+      for (GuestModule ancestor : module.ancestors) {
+        if (!ancestor.isLibrary()) {
+          ancestor.addLiveSubtype(module);
+        }
+      }
+    }
+    for (Field field : module.fields) {
+      if (field.isStatic() && field.index != 0) {
+        Object first = module.pool().get(field.index);
+        if (first instanceof Literal literal) {
+          field.set(0, literal.value());
+        } else {
+          field.set(((ConstantPool.Primitive) first).bits(), null);
+        }
+      }
+    }
+  }
+
+  public void endInitialization(GuestModule module, boolean succeeded) {
+    module.state = succeeded ? GuestModule.State.INITIALIZED : GuestModule.State.FAILED;
+    Fact fact = initializationFacts.remove(module.name);
+    if (fact != null) {
+      fact.changed();
+    }
+  }
+
+  /** Changes when the named module's initialization ends, either way. Guest thread only. */
+  public Fact initializationFact(String name) {
+    Fact fact = initializationFacts.get(name);
+    if (fact == null) {
+      fact = new Fact();
+      initializationFacts.put(name, fact);
+    }
+    return fact;
+  }
+
+  /** Changes whenever a plugin is loaded. */
+  public Fact pluginsFact() {
+    return pluginsFact;
+  }
+
+  synchronized @Nullable Routine bridge(GuestModule module, String name, String descriptor) {
+    String key = module.name + "." + name + descriptor;
+    if (!bridged.containsKey(key)) {
+      bridged.put(key, name.equals("<clinit>") ? null : library.bridge(module, name, descriptor));
+    }
+    return bridged.get(key);
+  }
+
+  int nextDispatchHash() {
+    dispatchHashes += 0x9E3779B9;
+    return dispatchHashes >>> 16;
+  }
+
+  private static byte[] sha256(byte[] bytes) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform has SHA-256", e);
+    }
+  }
+}
