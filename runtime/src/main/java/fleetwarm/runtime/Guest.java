@@ -51,7 +51,8 @@ public final class Guest {
       machine.call(main, frame);
       return 0;
     } catch (Thrown thrown) {
-      host.err().println("Exception in thread \"main\" " + describe(thrown.throwable, "\nCaused by: "));
+      host.err()
+          .println("Exception in thread \"main\" " + describe(thrown.throwable, "\nCaused by: "));
       return 1;
     } catch (LinkException e) {
       throw new GuestFailure(String.valueOf(e.getMessage()));
@@ -62,13 +63,17 @@ public final class Guest {
   public Service service(String className) {
     GuestModule module = entryModule(className);
     Routine handle =
-        entryPoint(module, "handle", "(Ljava/lang/String;)Ljava/lang/String;", "String handle(String)");
+        entryPoint(
+            module, "handle", "(Ljava/lang/String;)Ljava/lang/String;", "String handle(String)");
     try {
       machine.initialize(module, 0);
       handle.body();
     } catch (Thrown thrown) {
       throw new GuestFailure(
-          "the service " + module + " failed to start: " + describe(thrown.throwable, ", caused by "));
+          "the service "
+              + module
+              + " failed to start: "
+              + describe(thrown.throwable, ", caused by "));
     } catch (LinkException e) {
       throw new GuestFailure(String.valueOf(e.getMessage()));
     }
@@ -87,9 +92,13 @@ public final class Guest {
     }
   }
 
-  private static Routine entryPoint(GuestModule module, String name, String descriptor, String shown) {
+  private static Routine entryPoint(
+      GuestModule module, String name, String descriptor, String shown) {
     Routine routine = module.dispatch.resolve(name, descriptor);
-    if (routine == null || !routine.isStatic() || !routine.is(Opcodes.ACC_PUBLIC) || !routine.hasBody()) {
+    if (routine == null
+        || !routine.isStatic()
+        || !routine.is(Opcodes.ACC_PUBLIC)
+        || !routine.hasBody()) {
       throw new GuestFailure("the class " + module + " has no method public static " + shown);
     }
     return routine;
@@ -100,7 +109,8 @@ public final class Guest {
     try {
       Object next = throwable;
       for (int i = 0; next != null && i < MAX_CAUSES_PRINTED; i++) {
-        text.append(i == 0 ? "" : beforeCause).append(ask(next, "toString", "()Ljava/lang/String;"));
+        text.append(i == 0 ? "" : beforeCause)
+            .append(ask(next, "toString", "()Ljava/lang/String;"));
         next = ask(next, "getCause", "()Ljava/lang/Throwable;");
       }
     } catch (Thrown again) {

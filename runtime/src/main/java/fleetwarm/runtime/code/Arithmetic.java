@@ -3,9 +3,10 @@ package fleetwarm.runtime.code;
 import static org.objectweb.asm.Opcodes.*;
 
 /**
- * The JVM's arithmetic on values as frames hold them, for the interpreter, the executor and constant
- * folding alike. The frequent operations have methods of their own, so that a loop which has already
- * dispatched on the opcode need not do so again. Division by zero throws the host's exception.
+ * The JVM's arithmetic on values as frames hold them, for the interpreter, the executor and
+ * constant folding alike. The frequent operations have methods of their own, so that a loop which
+ * has already dispatched on the opcode need not do so again. Division by zero throws the host's
+ * exception.
  */
 public final class Arithmetic {
   private Arithmetic() {}
@@ -159,7 +160,7 @@ public final class Arithmetic {
   }
 
   public static long ishl(long a, long b) {
-    return (int) (a << (b & 31));
+    return l2i(a << (b & 31));
   }
 
   public static long ishr(long a, long b) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An opcode's shape has a letter for each operand, and drives the codec, its checks and the
  * printer: P and R are a primitive and a reference register, N a number, S a frame state, T a jump
- * target, J a jump table, and M, F, X, L, O a symbol for a module, field, routine, literal or object.
+ * target, J a jump table, and M, F, X, L, O a symbol for a module, field, routine, literal or
+ * object.
  */
 public final class Op {
   public static final int MOVE = 1;
@@ -147,7 +148,8 @@ public final class Op {
       case IF_ICMPEQ, IF_ICMPNE, IF_ICMPLT, IF_ICMPGE -> "PP-T";
       case IF_ACMPEQ, IF_ACMPNE -> "RR-T";
       case IFNULL, IFNONNULL -> "R--T";
-      default -> !Arithmetic.isArithmetic(opcode) ? null : Arithmetic.isUnary(opcode) ? "PP--" : "PPP-";
+      default ->
+          !Arithmetic.isArithmetic(opcode) ? null : Arithmetic.isUnary(opcode) ? "PP--" : "PPP-";
     };
   }
 

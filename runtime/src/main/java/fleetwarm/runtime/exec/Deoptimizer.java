@@ -12,13 +12,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a running optimized frame into one interpreter frame for each routine inlined at that point,
- * and finishes them from the innermost out.
+ * Turns a running optimized frame into one interpreter frame for each routine inlined at that
+ * point, and finishes them from the innermost out.
  *
  * <p>The innermost frame goes on in one of three ways. After a call that returned into discarded
- * code, it takes the result and goes on behind the call. After a call or barrier that threw, it looks
- * for a handler. In every other case it runs again from its frame state, since which the code has had
- * no effect.
+ * code, it takes the result and goes on behind the call. After a call or barrier that threw, it
+ * looks for a handler. In every other case it runs again from its frame state, since which the code
+ * has had no effect.
  */
 final class Deoptimizer {
   private final Machine machine;
@@ -59,13 +59,17 @@ final class Deoptimizer {
         continue;
       }
       if (thrown == null && returned) {
-        rebuilt.sp = PoolInstructions.pushResult(calleeAt(routine, rebuilt.pc), prim, ref, rebuilt, rebuilt.sp);
+        rebuilt.sp =
+            PoolInstructions.pushResult(
+                calleeAt(routine, rebuilt.pc), prim, ref, rebuilt, rebuilt.sp);
         rebuilt.pc++;
       }
       frames++;
       if (level == 0) {
         // Interpreting a loop's frame from here would pile up host frames with every exit.
-        return linked.code.loopPc() == Code.CALL_ENTRY ? machine.interpreter.resume(routine, frame) : 0;
+        return linked.code.loopPc() == Code.CALL_ENTRY
+            ? machine.interpreter.resume(routine, frame)
+            : 0;
       }
       try {
         prim = machine.interpreter.resume(routine, rebuilt);

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs optimized code, local and cached alike.
  *
- * <p>The loop makes no checks of its own. A null, a bad index or a zero divisor makes the host throw
- * before anything has changed, and the {@link Deoptimizer} lets the interpreter do that instruction
- * again. The loop is kept small, because every start pays for the host's compiling it.
+ * <p>The loop makes no checks of its own. A null, a bad index or a zero divisor makes the host
+ * throw before anything has changed, and the {@link Deoptimizer} lets the interpreter do that
+ * instruction again. The loop is kept small, because every start pays for the host's compiling it.
  */
 @SuppressWarnings("NullAway") // As above: the host's null checks are the guest's.
 final class Executor {
@@ -153,7 +153,8 @@ final class Executor {
     return ((Routine) links[Op.b(word)]).nativeCode();
   }
 
-  private static long ask(Native.Query query, Object receiver, @Nullable Object other, long number) {
+  private static long ask(
+      Native.Query query, Object receiver, @Nullable Object other, long number) {
     return query.ask(Objects.requireNonNull(receiver), other, number);
   }
 
@@ -224,7 +225,8 @@ final class Executor {
         return linked.valid;
       }
       case FALOAD, DALOAD, BALOAD, CALOAD, SALOAD -> p[a] = heap.load(opcode, r[b], (int) p[c]);
-      case FASTORE, DASTORE, BASTORE, CASTORE, SASTORE -> heap.store(opcode, r[b], (int) p[c], p[a]);
+      case FASTORE, DASTORE, BASTORE, CASTORE, SASTORE ->
+          heap.store(opcode, r[b], (int) p[c], p[a]);
       case AASTORE -> heap.storeRef(r[b], (int) p[c], r[a]);
       case Op.EXIT, Op.HAND_OVER -> {
         return false;

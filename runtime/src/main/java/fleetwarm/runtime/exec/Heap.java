@@ -79,7 +79,8 @@ public final class Heap {
       case DALOAD -> Arithmetic.bits(((double[]) checked)[index]);
       case CALOAD -> ((char[]) checked)[index];
       case SALOAD -> ((short[]) checked)[index];
-      default -> checked instanceof byte[] bytes ? bytes[index] : ((boolean[]) checked)[index] ? 1 : 0;
+      default ->
+          checked instanceof byte[] bytes ? bytes[index] : ((boolean[]) checked)[index] ? 1 : 0;
     };
   }
 
@@ -127,7 +128,8 @@ public final class Heap {
 
   private Thrown badCast(Object value, GuestModule type) {
     return throwables.make(
-        "ClassCastException", "class " + modules.typeOf(value) + " cannot be cast to class " + type);
+        "ClassCastException",
+        "class " + modules.typeOf(value) + " cannot be cast to class " + type);
   }
 
   private Object checked(@Nullable Object array, int index) {

@@ -15,8 +15,8 @@ import fleetwarm.runtime.model.Routine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link Body} and profiles its branches. This is the loop and the control flow; instructions
- * that name something in the constant pool are in {@link PoolInstructions}.
+ * Runs a {@link Body} and profiles its branches. This is the loop and the control flow;
+ * instructions that name something in the constant pool are in {@link PoolInstructions}.
  */
 final class Interpreter {
   private final Machine machine;
@@ -168,7 +168,23 @@ final class Interpreter {
           p[sp - 2] = Arithmetic.apply(opcode, p[sp - 2], p[sp]);
         }
         case I2L -> sp++;
-        case IFEQ, IFNE, IFLT, IFGE, IFGT, IFLE, IF_ICMPEQ, IF_ICMPNE, IF_ICMPLT, IF_ICMPGE, IF_ICMPGT, IF_ICMPLE, IF_ACMPEQ, IF_ACMPNE, IFNULL, IFNONNULL, GOTO -> {
+        case IFEQ,
+            IFNE,
+            IFLT,
+            IFGE,
+            IFGT,
+            IFLE,
+            IF_ICMPEQ,
+            IF_ICMPNE,
+            IF_ICMPLT,
+            IF_ICMPGE,
+            IF_ICMPGT,
+            IF_ICMPLE,
+            IF_ACMPEQ,
+            IF_ACMPNE,
+            IFNULL,
+            IFNONNULL,
+            GOTO -> {
           boolean taken = true;
           if (opcode != GOTO) {
             sp -= opcode >= IF_ICMPEQ && opcode <= IF_ACMPNE ? 2 : 1;
@@ -201,7 +217,8 @@ final class Interpreter {
         case ATHROW -> throw new Thrown((GuestObject) machine.throwables.nonNull(r[sp - 1]));
         case MONITORENTER, MONITOREXIT -> machine.throwables.nonNull(r[--sp]);
         case LDC -> sp = instructions.constant(pool.get(operand), frame, sp);
-        case GETSTATIC, PUTSTATIC -> sp = instructions.staticField(opcode, pool.get(operand), frame, sp);
+        case GETSTATIC, PUTSTATIC ->
+            sp = instructions.staticField(opcode, pool.get(operand), frame, sp);
         case GETFIELD, PUTFIELD -> sp = instructions.field(opcode, pool.get(operand), frame, sp);
         case INVOKEVIRTUAL, INVOKESPECIAL, INVOKESTATIC ->
             sp = instructions.invoke(opcode, (Routine) pool.get(operand), body, frame, sp);

@@ -71,7 +71,9 @@ public final class Machine {
   /** Runs a routine. A reference result is left in {@link Frame#result}. */
   public long call(Routine routine, Frame frame) {
     LinkedCode code = routine.code;
-    return code != null && fits(code, frame) ? executor.run(code, frame) : callSlowly(routine, frame);
+    return code != null && fits(code, frame)
+        ? executor.run(code, frame)
+        : callSlowly(routine, frame);
   }
 
   static boolean fits(LinkedCode code, Frame frame) {

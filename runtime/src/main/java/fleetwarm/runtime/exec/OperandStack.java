@@ -7,8 +7,8 @@ public final class OperandStack {
   private OperandStack() {}
 
   /**
-   * Rearranges the top of {@code slots}, and returns the new first free slot. {@code SWAP} uses that
-   * slot as scratch space.
+   * Rearranges the top of {@code slots}, and returns the new first free slot. {@code SWAP} uses
+   * that slot as scratch space.
    */
   public static int shuffle(int opcode, Object slots, int sp) {
     int copied = opcode >= DUP2 && opcode != SWAP ? 2 : 1;

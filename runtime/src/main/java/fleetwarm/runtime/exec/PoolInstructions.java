@@ -14,8 +14,8 @@ import fleetwarm.runtime.model.Routine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The interpreter's instructions that name a constant, field, routine or type. Each method takes the
- * first free slot and returns the new one.
+ * The interpreter's instructions that name a constant, field, routine or type. Each method takes
+ * the first free slot and returns the new one.
  */
 final class PoolInstructions {
   private final Machine machine;
@@ -118,9 +118,12 @@ final class PoolInstructions {
         return sp + 1;
       }
       case NEWARRAY ->
-          r[top] = heap.newArray(machine.modules.require(Heap.primitiveArrayName(operand)), (int) p[top]);
+          r[top] =
+              heap.newArray(
+                  machine.modules.require(Heap.primitiveArrayName(operand)), (int) p[top]);
       case ANEWARRAY ->
-          r[top] = heap.newArray(machine.modules.arrayOf((GuestModule) pool.get(operand)), (int) p[top]);
+          r[top] =
+              heap.newArray(machine.modules.arrayOf((GuestModule) pool.get(operand)), (int) p[top]);
       case MULTIANEWARRAY -> {
         int first = sp - (operand >> 16 & 0xFF);
         r[first] = heap.newArrays((GuestModule) pool.get(operand & 0xFFFF), p, first, sp);
@@ -131,7 +134,9 @@ final class PoolInstructions {
           heap.checkCast(r[top], (GuestModule) pool.get(operand));
         }
       }
-      default -> p[top] = r[top] != null && heap.isInstance(r[top], (GuestModule) pool.get(operand)) ? 1 : 0;
+      default ->
+          p[top] =
+              r[top] != null && heap.isInstance(r[top], (GuestModule) pool.get(operand)) ? 1 : 0;
     }
     return sp;
   }

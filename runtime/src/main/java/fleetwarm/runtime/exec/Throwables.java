@@ -8,8 +8,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the exceptions that the runtime itself throws. It runs no guest code, so it also works at the
- * limit of the stack.
+ * Makes the exceptions that the runtime itself throws. It runs no guest code, so it also works at
+ * the limit of the stack.
  */
 public final class Throwables {
   private final Modules modules;

@@ -7,9 +7,9 @@ import org.objectweb.asm.Opcodes;
 /**
  * A routine's decoded bytecode, and the profile that the interpreter gathers on it.
  *
- * <p>An instruction is one int: a JVM opcode in the low byte and a signed operand above it. The short
- * and wide forms are gone, floats use the opcodes of ints and doubles those of longs wherever only
- * the size matters, and a jump names an instruction's index. {@code SIPUSH} and the three
+ * <p>An instruction is one int: a JVM opcode in the low byte and a signed operand above it. The
+ * short and wide forms are gone, floats use the opcodes of ints and doubles those of longs wherever
+ * only the size matters, and a jump names an instruction's index. {@code SIPUSH} and the three
  * {@code xCONST_0} push their operand, {@code IINC} finds its increment in a following {@code NOP},
  * {@code INVOKEVIRTUAL} also stands for interface calls, and {@code INVOKESTATIC} for dynamic ones.
  */

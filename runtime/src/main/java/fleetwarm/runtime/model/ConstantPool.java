@@ -128,8 +128,10 @@ public final class ConstantPool {
     Object member =
         field ? findField(owner, name, descriptor) : owner.dispatch.resolve(name, descriptor);
     if (member == null) {
-      String what = field ? "field " + owner + "." + name : "method " + owner + "." + name + descriptor;
-      throw new LinkException("the " + what + (owner.isLibrary() ? " is not supported" : " is missing"));
+      String what =
+          field ? "field " + owner + "." + name : "method " + owner + "." + name + descriptor;
+      throw new LinkException(
+          "the " + what + (owner.isLibrary() ? " is not supported" : " is missing"));
     }
     return member;
   }

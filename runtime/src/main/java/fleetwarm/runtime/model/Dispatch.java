@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Method resolution and selection for one module (JVMS 5.4.3.3 to 5.4.6). Calls and hierarchy claims
- * both ask here, so they cannot disagree.
+ * Method resolution and selection for one module (JVMS 5.4.3.3 to 5.4.6). Calls and hierarchy
+ * claims both ask here, so they cannot disagree.
  */
 public final class Dispatch {
   private static final Routine[] EMPTY = new Routine[2];

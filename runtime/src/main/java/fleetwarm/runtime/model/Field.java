@@ -12,8 +12,8 @@ public final class Field {
   public final char kind;
 
   /**
-   * For an instance field, its index in {@link GuestObject#prims} or {@link GuestObject#refs}. For a
-   * static, the index of its first value in the constant pool, or zero.
+   * For an instance field, its index in {@link GuestObject#prims} or {@link GuestObject#refs}. For
+   * a static, the index of its first value in the constant pool, or zero.
    */
   public final int index;
 

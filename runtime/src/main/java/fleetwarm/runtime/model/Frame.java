@@ -5,13 +5,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage of one activation. There is one frame for each depth of the guest stack, used again by
- * every call at that depth.
+ * The storage of one activation. There is one frame for each depth of the guest stack, used again
+ * by every call at that depth.
  *
  * <p>A slot has a primitive and a reference half, of which the code uses one. Integers are
  * sign-extended, floats and doubles are their raw bits, and a long or double takes two slots and
- * lives in the first. Arguments arrive from slot 0 on. The interpreter keeps locals and then operands
- * in the slots; optimized code keeps its registers there.
+ * lives in the first. Arguments arrive from slot 0 on. The interpreter keeps locals and then
+ * operands in the slots; optimized code keeps its registers there.
  */
 public final class Frame {
   private static final int FIRST_CAPACITY = 16;

@@ -184,7 +184,8 @@ public final class GuestModule {
 
   /** Finds a field by name alone, which is unique in what javac writes. */
   public @Nullable Field declaredField(String fieldName) {
-    // Initializers and claims mostly go through the fields in order, so start at the last one found.
+    // Initializers and claims mostly go through the fields in order, so start at the last one
+    // found.
     int index = lastField;
     for (int tried = 0; tried < fields.length; tried++) {
       if (fields[index].name.equals(fieldName)) {

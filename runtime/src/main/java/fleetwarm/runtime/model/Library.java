@@ -3,8 +3,8 @@ package fleetwarm.runtime.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The classes that the runtime itself provides, and the meaning of {@code invokedynamic}. The compile
- * thread calls these methods too, so none may have an effect that a guest can see.
+ * The classes that the runtime itself provides, and the meaning of {@code invokedynamic}. The
+ * compile thread calls these methods too, so none may have an effect that a guest can see.
  */
 public interface Library {
   /** Returns the class file of a library module, or null if the library has none of that name. */
@@ -12,7 +12,8 @@ public interface Library {
 
   /**
    * Tells whether the instances of a library module are objects of the host's class of the same
-   * name. Its constructors are then factories: they get null for {@code this} and answer the object.
+   * name. Its constructors are then factories: they get null for {@code this} and answer the
+   * object.
    */
   boolean isHostValued(String name);
 

@@ -3,8 +3,8 @@ package fleetwarm.runtime.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A string literal. It is interned when the guest first evaluates it and not when code that holds it
- * is linked, because {@code String.intern} can tell the difference.
+ * A string literal. It is interned when the guest first evaluates it and not when code that holds
+ * it is linked, because {@code String.intern} can tell the difference.
  */
 public final class Literal {
   private final Modules modules;

@@ -40,7 +40,8 @@ final class ModuleReader {
       GuestModule superclass = name.equals("java/lang/Object") ? null : modules.require(parent);
       GuestModule[] interfaces = new GuestModule[reader.readUnsignedShort(reader.header + 6)];
       for (int i = 0; i < interfaces.length; i++) {
-        interfaces[i] = modules.require(reader.readClass(reader.header + 8 + 2 * i, modules.textBuffer));
+        interfaces[i] =
+            modules.require(reader.readClass(reader.header + 8 + 2 * i, modules.textBuffer));
       }
       GuestModule module =
           new GuestModule(modules, name, origin, reader.getAccess(), superclass, interfaces);

@@ -19,8 +19,8 @@ import org.objectweb.asm.Opcodes;
  * All modules of a guest process, loaded on first use. This is the world that claims are about.
  *
  * <p>A guest cannot tell when a module of the build or the library is loaded, so the optimizer, the
- * linker and the claims may {@link #peek} at any. A plugin's file can change at any time, so only the
- * guest's own use loads one.
+ * linker and the claims may {@link #peek} at any. A plugin's file can change at any time, so only
+ * the guest's own use loads one.
  */
 public final class Modules {
   private static final String SITE_MARK = "$$Lambda$";
@@ -129,7 +129,9 @@ public final class Modules {
   private @Nullable GuestModule defineClass(String name) {
     if (name.startsWith("java/")) {
       byte[] bytes = library.classFile(name);
-      return bytes != null ? ModuleReader.read(this, name, Origin.LIBRARY, bytes) : defineSite(name);
+      return bytes != null
+          ? ModuleReader.read(this, name, Origin.LIBRARY, bytes)
+          : defineSite(name);
     }
     byte[] bytes = source.buildClass(name);
     if (bytes != null) {
@@ -155,7 +157,9 @@ public final class Modules {
     }
     byte[] bytes;
     try {
-      bytes = library.siteClassFile(host, Integer.parseInt(name, mark + SITE_MARK.length(), name.length(), 10));
+      bytes =
+          library.siteClassFile(
+              host, Integer.parseInt(name, mark + SITE_MARK.length(), name.length(), 10));
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       return null;
     }

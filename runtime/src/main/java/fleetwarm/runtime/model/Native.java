@@ -3,8 +3,8 @@ package fleetwarm.runtime.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A routine written in host code. A host exception that it throws reaches the guest as the library's
- * exception of the same name.
+ * A routine written in host code. A host exception that it throws reaches the guest as the
+ * library's exception of the same name.
  */
 public interface Native {
   /**
