@@ -1,5 +1,9 @@
 package fleetwarm.lab;
 
+import fleetwarm.lab.bench.BenchCommand;
+import fleetwarm.lab.bench.DemoCommand;
+import fleetwarm.lab.bench.KernelsCommand;
+import fleetwarm.lab.bench.LatencyCommand;
 import fleetwarm.lab.services.GenerateCommand;
 import fleetwarm.lab.validation.ValidationBenchmark;
 import java.util.Arrays;
@@ -17,6 +21,10 @@ public final class Main {
   private static final Command[] COMMANDS = {
     new Command("validation", "time the checking of claims", ValidationBenchmark::main),
     // new Command("name", "what it does", Name::main),
+    new Command("demo", "show a cache-free and a warm start", DemoCommand::main),
+    new Command("bench", "time cache-free and warm starts", BenchCommand::main),
+    new Command("kernels", "time plain loops and calls in each tier", KernelsCommand::main),
+    new Command("latency", "time requests to 'serve' at a fixed rate", LatencyCommand::main),
     new Command("generate", "write a sample service and its requests", GenerateCommand::main),
   };
 

@@ -48,9 +48,9 @@ public final class GenerateCommand implements Callable<Integer> {
         }
       }
       for (Mix mix : Mix.values()) {
-        Workload workload = sample.workload(guest, new Traffic(mix, seed, lateChanges));
-        write(workload.requests(), mix.cohort() + ".requests");
-        write(workload.responses(), mix.cohort() + ".responses");
+        Traffic traffic = new Traffic(mix, seed, lateChanges);
+        write(sample.requests(traffic), mix.cohort() + ".requests");
+        write(sample.responses(guest, traffic), mix.cohort() + ".responses");
       }
       Guest copy = new Guest(folder, guest.mainClass(), 1, guest.oddity(), guest.shard());
       System.out.printf(

@@ -26,9 +26,16 @@ public final class Sample {
   }
 
   public Workload workload(Guest guest, Traffic traffic) throws IOException, InterruptedException {
-    Script script =
-        requests.computeIfAbsent(traffic, wanted -> service.generator().requests(size, wanted));
-    return new Workload(guest, traffic.mix(), script, workspace.responses(guest, script));
+    Script responses = new ShardBlank(guest.shard()).blank(responses(guest, traffic));
+    return new Workload(guest, traffic.mix(), requests(traffic), responses);
+  }
+
+  Script requests(Traffic traffic) {
+    return requests.computeIfAbsent(traffic, wanted -> service.generator().requests(size, wanted));
+  }
+
+  Script responses(Guest guest, Traffic traffic) throws IOException, InterruptedException {
+    return workspace.responses(guest, requests(traffic));
   }
 
   @Override

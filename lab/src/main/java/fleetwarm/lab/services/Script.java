@@ -11,9 +11,9 @@ public record Script(byte[] opening, byte[] cycle) {
     return new Script(opening.toString().getBytes(UTF_8), cycle.toString().getBytes(UTF_8));
   }
 
-  public static int countLines(byte[] bytes, int length) {
+  public static int countLines(byte[] bytes, int from, int to) {
     int lines = 0;
-    for (int i = 0; i < length; i++) {
+    for (int i = from; i < to; i++) {
       lines += bytes[i] == '\n' ? 1 : 0;
     }
     return lines;

@@ -4,11 +4,18 @@ import fleetwarm.lab.services.lanternpay.LanternpayGenerator;
 
 /** The sample services. */
 public enum Service {
-  LANTERNPAY;
+  /** Thousands of claims for each routine, most of them shared. */
+  LANTERNPAY,
+  /** Real computation, few claims, and nothing shared. */
+  TIDEGAUGE,
+  /** Frequent plugin loads and flag flips. */
+  MARKETSTALL;
 
   Generator generator() {
     return switch (this) {
       case LANTERNPAY -> new LanternpayGenerator();
+      case TIDEGAUGE -> new TidegaugeGenerator();
+      case MARKETSTALL -> new MarketstallGenerator();
     };
   }
 }

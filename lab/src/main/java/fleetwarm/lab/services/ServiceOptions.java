@@ -2,7 +2,7 @@ package fleetwarm.lab.services;
 
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
-import java.nio.file.Path;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that pick a sample service, and the way to its files. */
@@ -13,17 +13,9 @@ public final class ServiceOptions {
   @Option(names = "--size", description = "One of ${COMPLETION-CANDIDATES}.")
   Size size = Size.FULL;
 
-  @Option(
-      names = "--work",
-      paramLabel = "DIR",
-      description = "Keeps compiled services and the stock JVM's answers for later runs.")
-  Path work = Path.of(System.getProperty("user.home"), ".cache", "fleetwarm", "lab");
+  @Mixin WorkspaceOption workspace = new WorkspaceOption();
 
   public Sample open(Scratch scratch) throws IOException {
-    return new Sample(service, size, workspace(scratch));
-  }
-
-  public Workspace workspace(Scratch scratch) {
-    return new Workspace(work, scratch);
+    return new Sample(service, size, workspace.open(scratch));
   }
 }

@@ -35,6 +35,11 @@ public final class Workspace {
     this.scratch = scratch;
   }
 
+  /** The {@code java} command of the JDK that runs the lab. */
+  public static String stockJava() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
   /** The first build of a program, with ordinary settings. */
   public Guest build(Sources sources) throws IOException {
     SortedMap<String, byte[]> files = sources.files();
@@ -64,8 +69,8 @@ public final class Workspace {
     byte[] variant = (guest.build() + " " + guest.settings()).getBytes(UTF_8);
     String name = digest(List.of(variant, requests.opening(), requests.cycle()));
     Path file = guest.folder().resolve("responses-" + name + ".txt");
-    int openingLines = Script.countLines(requests.opening(), requests.opening().length);
-    int cycleLines = Script.countLines(requests.cycle(), requests.cycle().length);
+    int openingLines = Script.countLines(requests.opening(), 0, requests.opening().length);
+    int cycleLines = Script.countLines(requests.cycle(), 0, requests.cycle().length);
     if (!Files.exists(file)) {
       Path answered = replayOnStockJvm(guest, requests, cycleLines / RECHECKED_FRACTION);
       Path draft = Files.createTempFile(guest.folder(), "draft-", "");
@@ -93,7 +98,7 @@ public final class Workspace {
       out.write(requests.cycle(), 0, Script.skipLines(requests.cycle(), 0, extraLines));
     }
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(stockJava());
     // This run is not timed, and is too short for the slow compiler to pay off.
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
     command.add("-XX:+UseSerialGC");

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class SampleTest {
   private static final Traffic RETAIL = new Traffic(Mix.RETAIL, 1, false);
@@ -76,9 +78,21 @@ final class SampleTest {
             ordinary.withOddity(Oddity.EXTRA_PLUGIN),
             ordinary.withOddity(Oddity.OTHER_FEE));
     for (Guest guest : variants) {
-      digests.add(Arrays.hashCode(lanternpay.workload(guest, RETAIL).responses().cycle()));
+      digests.add(Arrays.hashCode(lanternpay.responses(guest, RETAIL).cycle()));
     }
     assertThat(digests).hasSameSizeAs(variants);
+  }
+
+  @Test
+  void workload_filledInForAnotherShard_isWhatTheStockJvmAnswersThere() throws Exception {
+    byte[] filled = lanternpay.workload(lanternpay.ordinary(), RETAIL).responses().cycle();
+    ShardBlank blank = new ShardBlank(98_765);
+    for (int i = 0; i < filled.length; i++) {
+      filled[i] = blank.fill(filled[i]);
+    }
+
+    assertThat(filled)
+        .isEqualTo(lanternpay.responses(lanternpay.ordinary().withShard(98_765), RETAIL).cycle());
   }
 
   @Test
@@ -109,6 +123,19 @@ final class SampleTest {
       favourites.add(counts.entrySet().stream().max(Map.Entry.comparingByValue()).get().getKey());
     }
     assertThat(favourites).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIDEGAUGE", "MARKETSTALL"})
+  void responses_ofTheOtherServices_holdNoFailureAndDifferByBuild(Service service)
+      throws Exception {
+    Sample sample = new Sample(service, Size.SMALL, new Workspace(scratch.folder(), scratch));
+    Script first = sample.responses(sample.ordinary(), RETAIL);
+
+    assertThat(new String(first.opening(), UTF_8) + new String(first.cycle(), UTF_8))
+        .doesNotContain("!");
+    assertThat(sample.responses(sample.ordinary().withBuild(2), RETAIL).cycle())
+        .isNotEqualTo(first.cycle());
   }
 
   private static SortedMap<String, byte[]> classes(Path jar) throws IOException {

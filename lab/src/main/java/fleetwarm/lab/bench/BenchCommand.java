@@ -1,0 +1,195 @@
+package fleetwarm.lab.bench;
+
+import static fleetwarm.lab.measure.Figures.format;
+
+import fleetwarm.lab.measure.Cores;
+import fleetwarm.lab.measure.Instance;
+import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.measure.Nodes;
+import fleetwarm.lab.measure.Outcome;
+import fleetwarm.lab.measure.Patience;
+import fleetwarm.lab.services.Guest;
+import fleetwarm.lab.services.Mix;
+import fleetwarm.lab.services.Sample;
+import fleetwarm.lab.services.ServiceOptions;
+import fleetwarm.lab.services.Traffic;
+import fleetwarm.lab.services.Workload;
+import fleetwarm.lab.support.Commands;
+import fleetwarm.lab.support.LabException;
+import fleetwarm.lab.support.Scratch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Times cache-free and warm starts of one service on one core. */
+@Command(
+    name = "fleetwarm lab bench",
+    description =
+        "Seeds three nodes from a canary, then times cache-free and warm starts on one core. Every"
+            + " answer is checked against the stock JVM. The last line is the warm lost capacity.",
+    footer = "%nExample: fleetwarm lab bench --core 3 --repeats 3 --jdk25 /usr/lib/jvm/jdk-25")
+public final class BenchCommand implements Callable<Integer> {
+  private static final String CACHE_FREE = "cache-free";
+  private static final String WARM = "warm";
+  private static final int NODES = 3;
+
+  /** A long run may last this many times its least length, if it is still getting faster. */
+  private static final int EXTENSION = 3;
+
+  @Mixin ServiceOptions serviceOptions = new ServiceOptions();
+
+  @Option(names = "--mix", description = "One of ${COMPLETION-CANDIDATES}.")
+  Mix mix = Mix.RETAIL;
+
+  @Option(names = "--canary-mix", description = "The canary's mix, if it is another.")
+  @Nullable Mix canaryMix;
+
+  @Option(names = "--own-shard", description = "Give every instance its own shard number.")
+  boolean ownShard;
+
+  @Option(names = "--late-changes", description = "Load a plugin and flip a flag once hot.")
+  boolean lateChanges;
+
+  @Option(names = "--core", description = "The instances' core (default: the last).")
+  @Nullable String core;
+
+  @Option(names = "--repeats", description = "Cache-free runs, each followed by warm starts.")
+  int repeats = 1;
+
+  @Option(names = "--warm-starts", description = "Warm starts after each cache-free run.")
+  int warmStarts = 3;
+
+  @Option(names = "--warm-seconds", description = "The length of a warm run.")
+  double warmSeconds = 10;
+
+  @Option(
+      names = "--long-seconds",
+      description = "The least length of a cache-free run. It goes on while it gets faster.")
+  double longSeconds = 30;
+
+  @Option(names = "--interpreter", description = "Also time --interpret-only.")
+  boolean interpreter;
+
+  @Option(
+      names = "--jdk25",
+      paramLabel = "JAVA_HOME",
+      description = "Also time this JDK, without and with its AOT cache.")
+  @Nullable Path jdk25;
+
+  private final Table table = new Table();
+  private int lastShard = Guest.FIRST_SHARD;
+
+  public static void main(String[] arguments) {
+    Commands.runAndExit(new BenchCommand(), arguments);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (repeats < 1 || warmStarts < 1 || Math.min(warmSeconds, longSeconds) < 2) {
+      throw new LabException("a benchmark needs a run of each kind, of 2 seconds or more");
+    }
+    try (Scratch scratch = new Scratch()) {
+      Launcher launcher = new Launcher(scratch, Cores.divide(core, 1));
+      System.out.println("Preparing the service and the stock JVM's answers");
+      Sample sample = serviceOptions.open(scratch);
+      Workload training =
+          sample.workload(
+              sample.ordinary(), new Traffic(canaryMix == null ? mix : canaryMix, 1, false));
+      Workload workload = sample.workload(sample.ordinary(), new Traffic(mix, 2, lateChanges));
+      System.out.printf("%s, %s mix; %s%n", sample, mix.cohort(), launcher.cores());
+      launcher.cores().stepAside();
+
+      timeFleetwarm(launcher, training, workload);
+      if (jdk25 != null) {
+        timeJdk(launcher, jdk25, training, workload);
+      }
+    }
+    table.print(System.out);
+    double lost = table.medianLostSeconds(WARM);
+    System.out.printf(
+        "cache-free lost capacity: %s s, %s times the warm%nwarm lost capacity: %s s%n",
+        format(table.medianLostSeconds(CACHE_FREE), 3),
+        format(table.medianLostSeconds(CACHE_FREE) / lost, 1),
+        format(lost, 3));
+    return 0;
+  }
+
+  private void timeFleetwarm(Launcher launcher, Workload training, Workload workload)
+      throws IOException, InterruptedException {
+    Nodes nodes = Nodes.start(launcher.scratch(), NODES);
+    Instance seeder = launcher.cached(0, training, nodes.cache());
+    Outcome canary =
+        new Patience(0, EXTENSION * longSeconds, System.out)
+            .untilSeeded(List.of(seeder), nodes.cache())
+            .get(0);
+    System.out.printf(
+        "canary: saved %s entries in %s s%n",
+        format(canary.statistic("published_saved"), 0), format(canary.curve().lengthSeconds(), 0));
+    for (int repeat = 0; repeat < repeats; repeat++) {
+      Timed cacheFree = longRun(CACHE_FREE, launcher.cacheFree(0, onNextShard(workload)));
+      for (int start = 0; start < warmStarts; start++) {
+        Instance warm = launcher.cached(0, onNextShard(workload), nodes.cache());
+        add(WARM, new Timed(shortRun(WARM, warm), cacheFree.fullSpeed()));
+      }
+      if (interpreter) {
+        Outcome slow = shortRun("interpreter", launcher.interpreting(0, workload));
+        add("interpreter", new Timed(slow, cacheFree.fullSpeed()));
+      }
+    }
+    nodes.killAll();
+  }
+
+  /** The JDK trains on the canary's requests, and is judged by its own full speed. */
+  private void timeJdk(Launcher launcher, Path home, Workload training, Workload workload)
+      throws IOException, InterruptedException {
+    Path aotCache = launcher.scratch().folder().resolve("service.aot");
+    List<String> train = List.of("-XX:AOTCacheOutput=" + aotCache);
+    longPatience().untilSteady("JDK 25 training", launcher.stock(0, training, home, train));
+    List<String> useCache = List.of("-XX:AOTMode=on", "-XX:AOTCache=" + aotCache);
+    for (int repeat = 0; repeat < repeats; repeat++) {
+      Timed plain = longRun("JDK 25", launcher.stock(0, onNextShard(workload), home, List.of()));
+      Instance trained = launcher.stock(0, onNextShard(workload), home, useCache);
+      Outcome outcome =
+          Patience.exactly(plain.outcome().curve().lengthSeconds(), System.out)
+              .untilSteady("JDK 25 AOT", trained);
+      add("JDK 25 AOT", new Timed(outcome, plain.fullSpeed()));
+    }
+  }
+
+  private Timed longRun(String name, Instance instance) throws IOException, InterruptedException {
+    Timed run = Timed.byItself(longPatience().untilSteady(name, instance));
+    if (run.outcome().curve().lengthSeconds() >= EXTENSION * longSeconds) {
+      System.out.println(name + " was still getting faster: raise --long-seconds");
+    }
+    add(name, run);
+    return run;
+  }
+
+  private Outcome shortRun(String name, Instance instance)
+      throws IOException, InterruptedException {
+    return Patience.exactly(warmSeconds, System.out).untilSteady(name, instance);
+  }
+
+  private Patience longPatience() {
+    return new Patience(longSeconds, EXTENSION * longSeconds, System.out);
+  }
+
+  private Workload onNextShard(Workload workload) {
+    return ownShard ? workload.onShard(++lastShard) : workload;
+  }
+
+  private void add(String column, Timed run) {
+    table.add(column, run);
+    System.out.printf(
+        "%s: lost %s s, full speed after %s s, then %s requests/s%n",
+        column,
+        format(run.start().lostSeconds(), 3),
+        format(run.start().secondsToFullSpeed(), 2),
+        format(run.outcome().curve().steadySpeed(), 0));
+  }
+}

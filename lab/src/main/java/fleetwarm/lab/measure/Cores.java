@@ -1,0 +1,93 @@
+package fleetwarm.lab.measure;
+
+import fleetwarm.lab.support.LabException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides this process's cores between timed instances, and the harness with its nodes. Pinning
+ * needs Linux; elsewhere there are no cores to divide, and instances run unpinned.
+ */
+public final class Cores {
+  private final List<Integer> forInstances;
+  private final List<Integer> forHarness;
+
+  private Cores(List<Integer> forInstances, List<Integer> allowed) {
+    this.forInstances = forInstances;
+    List<Integer> rest = allowed.stream().filter(core -> !forInstances.contains(core)).toList();
+    this.forHarness = rest.isEmpty() ? allowed : rest;
+  }
+
+  /**
+   * Gives instances the cores in a list such as {@code 2,4-7}. Without a list they get the last
+   * {@code wanted} cores, less an eighth of all, or one, for the harness.
+   */
+  public static Cores divide(@Nullable String list, int wanted) {
+    List<Integer> allowed =
+        Usage.status(ProcessHandle.current().pid(), "Cpus_allowed_list")
+            .map(Cores::parse)
+            .orElse(List.of());
+    if (list == null) {
+      int spare = allowed.size() > 1 ? Math.max(1, allowed.size() / 8) : 0;
+      int first = Math.max(spare, allowed.size() - wanted);
+      return new Cores(allowed.subList(first, allowed.size()), allowed);
+    }
+    List<Integer> chosen = parse(list);
+    if (chosen.isEmpty() || !allowed.containsAll(chosen)) {
+      throw new LabException("cannot use cores " + list + ": this process may use " + allowed);
+    }
+    return new Cores(chosen, allowed);
+  }
+
+  /** Moves this process, and so all that it starts unpinned, off the instances' cores. */
+  public void stepAside() throws IOException, InterruptedException {
+    if (forInstances.isEmpty()) {
+      return;
+    }
+    String list = forHarness.stream().map(String::valueOf).collect(Collectors.joining(","));
+    String pid = Long.toString(ProcessHandle.current().pid());
+    // It may complain of a thread that has just ended, and still moves the others.
+    new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", list, pid)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .waitFor();
+  }
+
+  /** How many cores the instances have. */
+  public int count() {
+    return Math.max(1, forInstances.size());
+  }
+
+  /** The words that pin a command to a core. Slots go round the instances' cores. */
+  public List<String> pin(int slot) {
+    return forInstances.isEmpty()
+        ? List.of()
+        : List.of("taskset", "--cpu-list", forInstances.get(slot % count()).toString());
+  }
+
+  @Override
+  public String toString() {
+    if (forInstances.isEmpty()) {
+      return "instances are not pinned";
+    }
+    return "instances on cores " + forInstances + ", the harness on " + forHarness;
+  }
+
+  private static List<Integer> parse(String list) {
+    List<Integer> cores = new ArrayList<>();
+    for (String range : list.split(",")) {
+      if (!range.matches("[0-9]{1,4}(-[0-9]{1,4})?")) {
+        throw new LabException("'" + list + "' is not a list of cores such as 2,4-7");
+      }
+      String[] ends = range.split("-");
+      IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+          .forEach(cores::add);
+    }
+    return cores;
+  }
+}

@@ -1,0 +1,88 @@
+package fleetwarm.lab.measure;
+
+/** How many requests an instance had answered at each tick after its launch. */
+public final class Curve {
+  static final int TICKS_A_SECOND = 100;
+
+  /** An instance is at full speed from this share of it. */
+  private static final double ENOUGH = 0.9;
+
+  /** A run is steady once its last quarter is no more than this much faster than its third. */
+  private static final double STEADY_GAIN = 1.02;
+
+  private final long[] servedBefore;
+
+  Curve(int[] servedInTick) {
+    servedBefore = new long[servedInTick.length + 1];
+    for (int tick = 0; tick < servedInTick.length; tick++) {
+      servedBefore[tick + 1] = servedBefore[tick] + servedInTick[tick];
+    }
+  }
+
+  /**
+   * What a start cost. An instance that never got to full speed has infinite figures.
+   *
+   * @param lostSeconds the time to full speed, less the time that the requests served until then
+   *     take at full speed
+   */
+  public record Start(double secondsToFullSpeed, double lostSeconds) {}
+
+  /**
+   * Finds the first moment from which both the next second and the rest of the run, each as a mean,
+   * reach 90% of {@code fullSpeed} requests a second.
+   */
+  public Start start(double fullSpeed) {
+    for (int tick = 0; fullSpeed > 0 && tick + TICKS_A_SECOND <= ticks(); tick++) {
+      double slower = Math.min(rate(tick, tick + TICKS_A_SECOND), rate(tick, ticks()));
+      if (slower >= ENOUGH * fullSpeed) {
+        return new Start(seconds(tick), seconds(tick) - servedBefore[tick] / fullSpeed);
+      }
+    }
+    return new Start(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+  }
+
+  /** Requests a second over the second half of the run. */
+  public double steadySpeed() {
+    return rate(ticks() / 2, ticks());
+  }
+
+  public boolean isSteady() {
+    int lastQuarter = ticks() * 3 / 4;
+    double before = rate(ticks() / 2, lastQuarter);
+    return before > 0 && rate(lastQuarter, ticks()) <= STEADY_GAIN * before;
+  }
+
+  /** Requests a second between two moments after the launch. */
+  public double speedBetween(double fromSeconds, double toSeconds) {
+    return rate(tick(fromSeconds), tick(toSeconds));
+  }
+
+  public double secondsToFirstAnswer() {
+    for (int tick = 1; tick <= ticks(); tick++) {
+      if (servedBefore[tick] > 0) {
+        return seconds(tick);
+      }
+    }
+    return Double.POSITIVE_INFINITY;
+  }
+
+  public double lengthSeconds() {
+    return seconds(ticks());
+  }
+
+  private double rate(int from, int to) {
+    return to <= from ? 0 : (servedBefore[to] - servedBefore[from]) / seconds(to - from);
+  }
+
+  private int ticks() {
+    return servedBefore.length - 1;
+  }
+
+  private int tick(double seconds) {
+    return (int) Math.min(ticks(), Math.max(0, Math.round(seconds * TICKS_A_SECOND)));
+  }
+
+  private static double seconds(int ticks) {
+    return (double) ticks / TICKS_A_SECOND;
+  }
+}

@@ -1,0 +1,54 @@
+package fleetwarm.lab.measure;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Addresses on this machine for the servers that the lab starts. */
+public final class Loopback {
+  // Below the ports that the kernel gives to clients, so that a restarted node finds its own free.
+  private static final int LOWEST_PORT = 15_000;
+  private static final int HIGHEST_PORT = 32_000;
+  private static final int PROBE_TIMEOUT_MS = 1_000;
+
+  private Loopback() {}
+
+  public static List<String> freeAddresses(int count) {
+    List<String> addresses = new ArrayList<>();
+    while (addresses.size() < count) {
+      int port = ThreadLocalRandom.current().nextInt(LOWEST_PORT, HIGHEST_PORT);
+      if (isFree(port) && !addresses.contains("127.0.0.1:" + port)) {
+        addresses.add("127.0.0.1:" + port);
+      }
+    }
+    return addresses;
+  }
+
+  /** Whether the server says 200 to {@code GET /ready}. */
+  public static boolean isReady(String address) {
+    try {
+      var probe =
+          (HttpURLConnection) URI.create("http://" + address + "/ready").toURL().openConnection();
+      probe.setConnectTimeout(PROBE_TIMEOUT_MS);
+      probe.setReadTimeout(PROBE_TIMEOUT_MS);
+      int status = probe.getResponseCode();
+      probe.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

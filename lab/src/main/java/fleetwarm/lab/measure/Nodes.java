@@ -1,0 +1,134 @@
+package fleetwarm.lab.measure;
+
+import fleetwarm.lab.support.Folders;
+import fleetwarm.lab.support.LabException;
+import fleetwarm.lab.support.Scratch;
+import fleetwarm.protocol.FleetKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A cache of real node processes on this machine, which starts empty and can be made to fail. */
+public final class Nodes {
+  private static final int READY_TIMEOUT_S = 90;
+  private static final int POLL_MS = 50;
+
+  private final Scratch scratch;
+  private final Path folder;
+  private final List<String> addresses;
+  private final Cache cache;
+  private final Process[] processes;
+  private final double[] cpuSecondsOfKilled;
+
+  private Nodes(Scratch scratch, int count, Path keyFile) throws IOException {
+    this.scratch = scratch;
+    folder = Files.createTempDirectory(scratch.folder(), "nodes-");
+    addresses = Loopback.freeAddresses(count);
+    cache = new Cache(String.join(",", addresses), keyFile);
+    processes = new Process[count];
+    cpuSecondsOfKilled = new double[count];
+  }
+
+  /**
+   * Returns once every node is ready. They share a key that lasts as long as the scratch folder.
+   */
+  public static Nodes start(Scratch scratch, int count) throws IOException, InterruptedException {
+    return start(scratch, count, scratch.folder().resolve("fleet.key"));
+  }
+
+  /** Returns once every node is ready. Creates the key file if it is missing. */
+  public static Nodes start(Scratch scratch, int count, Path keyFile)
+      throws IOException, InterruptedException {
+    FleetKey.readOrCreate(keyFile);
+    Nodes nodes = new Nodes(scratch, count, keyFile);
+    for (int node = 0; node < count; node++) {
+      nodes.launch(node);
+    }
+    for (int node = 0; node < count; node++) {
+      nodes.awaitReady(node);
+    }
+    return nodes;
+  }
+
+  public Cache cache() {
+    return cache;
+  }
+
+  public int count() {
+    return processes.length;
+  }
+
+  public boolean isRunning(int node) {
+    return processes[node].isAlive();
+  }
+
+  /** The CPU time of all the processes that this node has been. */
+  public double cpuSeconds(int node) {
+    return cpuSecondsOfKilled[node] + (isRunning(node) ? Usage.cpuSeconds(processes[node]) : 0);
+  }
+
+  /** As {@code kill -9} does. */
+  public void kill(int node) throws InterruptedException {
+    cpuSecondsOfKilled[node] = cpuSeconds(node);
+    processes[node].destroyForcibly().waitFor();
+  }
+
+  public void killAll() throws InterruptedException {
+    for (int node = 0; node < count(); node++) {
+      kill(node);
+    }
+  }
+
+  /** Kills the node if it runs, and starts it again without waiting for it to catch up. */
+  public void restart(int node) throws IOException, InterruptedException {
+    kill(node);
+    launch(node);
+  }
+
+  /** Kills the node and empties its disk. */
+  public void wipe(int node) throws IOException, InterruptedException {
+    kill(node);
+    Folders.delete(data(node));
+  }
+
+  /** Sends a signal such as STOP or CONT. */
+  public void signal(int node, String name) throws IOException, InterruptedException {
+    if (isRunning(node)) {
+      String command = "kill -s " + name + " " + processes[node].pid();
+      new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor();
+    }
+  }
+
+  private void launch(int node) throws IOException {
+    List<String> command = new ArrayList<>(List.of(Launcher.script(), "node"));
+    command.addAll(List.of("--listen", addresses.get(node), "--peers", cache.addresses()));
+    command.addAll(List.of("--data", data(node).toString()));
+    command.addAll(List.of("--key-file", cache.keyFile().toString()));
+    processes[node] =
+        scratch.start(
+            new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile())));
+  }
+
+  private void awaitReady(int node) throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(READY_TIMEOUT_S);
+    while (!Loopback.isReady(addresses.get(node))) {
+      if (!isRunning(node) || System.nanoTime() > deadlineNs) {
+        throw new LabException("node " + node + " is not ready:\n" + Files.readString(log(node)));
+      }
+      Thread.sleep(POLL_MS);
+    }
+  }
+
+  private Path data(int node) {
+    return folder.resolve("node-" + node);
+  }
+
+  private Path log(int node) {
+    return folder.resolve("node-" + node + ".log");
+  }
+}

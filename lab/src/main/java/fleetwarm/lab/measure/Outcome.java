@@ -1,0 +1,33 @@
+package fleetwarm.lab.measure;
+
+import com.google.gson.JsonObject;
+import fleetwarm.lab.support.LabException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an instance's life went.
+ *
+ * @param curve its answers while it was kept busy
+ * @param statistics what it wrote for {@code --stats}; empty for the stock JVM
+ * @param failure null only if it answered every request, and rightly, and then ended cleanly
+ */
+public record Outcome(
+    Curve curve,
+    long answersChecked,
+    JsonObject statistics,
+    double peakResidentMb,
+    @Nullable String failure) {
+
+  /** A figure from the statistics, or NaN if they lack it. */
+  public double statistic(String key) {
+    return statistics.has(key) ? statistics.get(key).getAsDouble() : Double.NaN;
+  }
+
+  /** A figure from a run that failed is void, so a failure ends the command. */
+  public Outcome orThrow() {
+    if (failure != null) {
+      throw new LabException("an instance failed: " + failure);
+    }
+    return this;
+  }
+}

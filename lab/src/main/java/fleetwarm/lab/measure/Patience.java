@@ -1,0 +1,97 @@
+package fleetwarm.lab.measure;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Keeps instances running for as long as their measurement needs, and shows how they are doing.
+ *
+ * @param leastSeconds no run ends sooner, unless an instance fails
+ * @param mostSeconds no run lasts longer
+ */
+public record Patience(double leastSeconds, double mostSeconds, PrintStream progress) {
+  private static final int POLL_MS = 250;
+  private static final int PROGRESS_EVERY_S = 5;
+
+  /** A canary is done once the cache has grown by less than a thousandth for this long. */
+  private static final int QUIET_S = 4;
+
+  private interface Goal {
+    boolean isMet(double seconds) throws IOException, InterruptedException;
+  }
+
+  public static Patience exactly(double seconds, PrintStream progress) {
+    return new Patience(seconds, seconds, progress);
+  }
+
+  public Outcome untilSteady(String name, Instance instance)
+      throws IOException, InterruptedException {
+    return untilSteady(name, List.of(instance)).get(0);
+  }
+
+  /** Runs until most of the instances have stopped getting faster. */
+  public List<Outcome> untilSteady(String name, List<Instance> instances)
+      throws IOException, InterruptedException {
+    return until(
+        name,
+        instances,
+        seconds ->
+            2 * instances.stream().filter(one -> one.curve().isSteady()).count()
+                > instances.size());
+  }
+
+  /** Runs canaries until their hot routines are compiled and saved. */
+  public List<Outcome> untilSeeded(List<Instance> canaries, Cache cache)
+      throws IOException, InterruptedException {
+    var quiet =
+        new Goal() {
+          private long entries;
+          private double sinceSeconds;
+
+          @Override
+          public boolean isMet(double seconds) throws IOException, InterruptedException {
+            long now = cache.entries();
+            if (now == 0 || now > entries + entries / 1000) {
+              entries = now;
+              sinceSeconds = seconds;
+            }
+            return seconds - sinceSeconds >= QUIET_S;
+          }
+        };
+    return until("canary", canaries, quiet);
+  }
+
+  private List<Outcome> until(String name, List<Instance> instances, Goal goal)
+      throws IOException, InterruptedException {
+    int shown = 0;
+    while (instances.stream().noneMatch(Instance::hasFailed)) {
+      Thread.sleep(POLL_MS);
+      double seconds = instances.get(0).curve().lengthSeconds();
+      if (seconds >= mostSeconds || (goal.isMet(seconds) && seconds >= leastSeconds)) {
+        break;
+      }
+      if (seconds >= shown + PROGRESS_EVERY_S) {
+        shown += PROGRESS_EVERY_S;
+        show(name, instances, shown);
+      }
+    }
+    instances.forEach(Instance::stop);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Instance instance : instances) {
+      outcomes.add(instance.finish().orThrow());
+    }
+    return outcomes;
+  }
+
+  private void show(String name, List<Instance> instances, int seconds) {
+    double speed =
+        instances.stream()
+            .mapToDouble(instance -> instance.curve().speedBetween(seconds - 1, seconds))
+            .average()
+            .orElse(0);
+    progress.printf(Locale.ROOT, "  %s at %d s: %,.0f requests/s%n", name, seconds, speed);
+  }
+}

@@ -1,0 +1,33 @@
+package fleetwarm.lab.measure;
+
+import java.util.Arrays;
+
+/** Counts answers as they arrive. One thread adds while others read. */
+final class Tally {
+  private static final long TICK_NS = 1_000_000_000L / Curve.TICKS_A_SECOND;
+
+  private final long launchNs = System.nanoTime();
+  private int[] servedInTick = new int[1024];
+  private long total;
+
+  synchronized void add(int answers) {
+    int tick = now();
+    if (tick >= servedInTick.length) {
+      servedInTick = Arrays.copyOf(servedInTick, 2 * tick);
+    }
+    servedInTick[tick] += answers;
+    total += answers;
+  }
+
+  synchronized long total() {
+    return total;
+  }
+
+  synchronized Curve curve() {
+    return new Curve(Arrays.copyOf(servedInTick, now()));
+  }
+
+  private int now() {
+    return (int) ((System.nanoTime() - launchNs) / TICK_NS);
+  }
+}

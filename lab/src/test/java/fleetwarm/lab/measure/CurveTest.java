@@ -1,0 +1,57 @@
+package fleetwarm.lab.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class CurveTest {
+  private static final double FULL_SPEED = 10_000;
+
+  /** A curve with one figure for each second, in percent of full speed. */
+  private static Curve curve(int... percents) {
+    return new Curve(
+        Arrays.stream(percents)
+            .flatMap(percent -> IntStream.generate(() -> percent).limit(Curve.TICKS_A_SECOND))
+            .toArray());
+  }
+
+  @Test
+  void start_afterARamp_losesWhatTheRampDidNotServe() {
+    Curve.Start start = curve(0, 50, 50, 100, 100, 100).start(FULL_SPEED);
+
+    assertThat(start.secondsToFullSpeed()).isCloseTo(2.8, within(1e-9));
+    assertThat(start.lostSeconds()).isCloseTo(1.9, within(1e-9));
+  }
+
+  @Test
+  void start_withOneSlowSecondLater_isUnmovedWhileTheMeanHolds() {
+    Curve.Start start = curve(0, 100, 100, 100, 60, 100, 100, 100, 100).start(FULL_SPEED);
+
+    assertThat(start.secondsToFullSpeed()).isCloseTo(0.9, within(1e-9));
+  }
+
+  @Test
+  void start_fastThenSlowThenFast_countsFromTheRecovery() {
+    Curve.Start start = curve(100, 0, 0, 0, 100, 100).start(FULL_SPEED);
+
+    assertThat(start.secondsToFullSpeed()).isCloseTo(3.9, within(1e-9));
+    assertThat(start.lostSeconds()).isCloseTo(2.9, within(1e-9));
+  }
+
+  @Test
+  void start_neverFastEnough_isInfinite() {
+    assertThat(curve(0, 89, 89, 89).start(FULL_SPEED).lostSeconds()).isInfinite();
+    assertThat(curve(0, 0, 0, 0).start(0).lostSeconds()).isInfinite();
+  }
+
+  @Test
+  void isSteady_onlyOnceTheSecondHalfIsLevel() {
+    assertThat(curve(0, 0, 0, 0).isSteady()).isFalse();
+    assertThat(curve(0, 50, 90, 100).isSteady()).isFalse();
+    assertThat(curve(0, 50, 101, 99).isSteady()).isTrue();
+    assertThat(curve(0, 50, 101, 99).steadySpeed()).isEqualTo(FULL_SPEED);
+  }
+}
