@@ -1,0 +1,124 @@
+# Five cache nodes. docs/operations.md says how to apply this and how far it was tested.
+# It needs the image of deploy/Dockerfile, and the fleet key:
+#   kubectl create secret generic fleetwarm-key --from-file=fleet.key
+apiVersion: v1
+kind: Service
+metadata:
+  name: fleetwarm
+spec:
+  clusterIP: None
+  # A node becomes ready by pulling from its peers, so their names must resolve before that.
+  publishNotReadyAddresses: true
+  selector:
+    app.kubernetes.io/name: fleetwarm
+  ports:
+    - name: cache
+      port: 7100
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: fleetwarm
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: fleetwarm
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: fleetwarm
+spec:
+  serviceName: fleetwarm
+  # Membership is fixed: this must match --peers below.
+  replicas: 5
+  # No node of a new cluster is ready until all have started, so they cannot start one by one.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: fleetwarm
+  template:
+    metadata:
+      labels:
+        app.kubernetes.io/name: fleetwarm
+      annotations:
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "7100"
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        seccompProfile:
+          type: RuntimeDefault
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  app.kubernetes.io/name: fleetwarm
+      containers:
+        - name: node
+          image: fleetwarm:0.1.0
+          args:
+            - node
+            - --listen
+            - 0.0.0.0:7100
+            - --advertise
+            - $(POD_NAME).fleetwarm:7100
+            - --peers
+            - fleetwarm-0.fleetwarm:7100,fleetwarm-1.fleetwarm:7100,fleetwarm-2.fleetwarm:7100,fleetwarm-3.fleetwarm:7100,fleetwarm-4.fleetwarm:7100
+            - --data
+            - /var/lib/fleetwarm/node
+            - --key-file
+            - /etc/fleetwarm/fleet.key
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.name
+          ports:
+            - name: cache
+              containerPort: 7100
+          startupProbe:
+            httpGet: {path: /live, port: cache}
+            periodSeconds: 2
+            failureThreshold: 90
+          livenessProbe:
+            httpGet: {path: /live, port: cache}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /ready, port: cache}
+            periodSeconds: 2
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1536Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/fleetwarm}
+            - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
+            # RocksDB unpacks its native library here.
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: key
+          secret:
+            secretName: fleetwarm-key
+            defaultMode: 0440
+        - name: tmp
+          emptyDir: {}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests:
+            storage: 20Gi
