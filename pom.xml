@@ -28,6 +28,7 @@
     <fleetwarm.root>${maven.multiModuleProjectDirectory}</fleetwarm.root>
     <!-- The installed form: what the launcher runs, and what the distribution archive holds. -->
     <fleetwarm.home>${fleetwarm.root}/target/fleetwarm</fleetwarm.home>
+    <fleetwarm.distribution>${fleetwarm.root}/target/fleetwarm-${project.version}.tar.gz</fleetwarm.distribution>
     <knows.nothing.of>fleetwarm:fleetwarm-lab</knows.nothing.of>
     <errorprone.options>-Xplugin:ErrorProne -XepOpt:NullAway:AnnotatedPackages=fleetwarm -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:StringSplitter:OFF</errorprone.options>
   </properties>

@@ -46,13 +46,18 @@
             <configuration>
               <target>
                 <!-- Deleted, not overwritten: running processes keep the jars that they opened. -->
-                <delete dir="${fleetwarm.home}"/>
+                <delete includeemptydirs="true" quiet="true">
+                  <fileset dir="${fleetwarm.home}" excludes="class-data/**"/>
+                </delete>
                 <copy todir="${fleetwarm.home}">
                   <fileset dir="${fleetwarm.root}" includes="fleetwarm,conf/**,deploy/**,docs/**,*.md"/>
                 </copy>
                 <chmod file="${fleetwarm.home}/fleetwarm" perm="755"/>
                 <copy file="${fleetwarm.root}/app/target/instance.jar" todir="${fleetwarm.home}/lib"/>
-                <checksum file="${fleetwarm.home}/lib/instance.jar" algorithm="SHA-256" fileext=".sha256"/>
+                <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">
+                  <fileset dir="${fleetwarm.home}" includes="lib/instance.jar,conf/instance.options"/>
+                </checksum>
+                <echo file="${fleetwarm.home}/lib/instance.id" message="${instance.id}${line.separator}"/>
                 <copy todir="${fleetwarm.home}/lib/tools" flatten="true">
                   <file file="${project.build.directory}/${project.build.finalName}.jar"/>
                   <restrict>
@@ -60,7 +65,25 @@
                     <name name="*.jar"/>
                   </restrict>
                 </copy>
+                <exec executable="${fleetwarm.home}/fleetwarm" inputstring="">
+                  <arg value="prepare"/>
+                </exec>
                 <touch file="${fleetwarm.home}/lib/built" datetime="${maven.build.timestamp}" pattern="${maven.build.timestamp.format}"/>
+              </target>
+            </configuration>
+          </execution>
+          <execution>
+            <id>distribution</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <tar destfile="${fleetwarm.distribution}" compression="gzip" longfile="posix">
+                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" includes="fleetwarm" filemode="755"/>
+                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" excludes="fleetwarm,class-data/**,lib/built"/>
+                </tar>
               </target>
             </configuration>
           </execution>
@@ -72,6 +95,7 @@
         <configuration>
           <systemPropertyVariables>
             <fleetwarm.launcher>${fleetwarm.home}/fleetwarm</fleetwarm.launcher>
+            <fleetwarm.distribution>${fleetwarm.distribution}</fleetwarm.distribution>
             <fleetwarm.root>${fleetwarm.root}</fleetwarm.root>
           </systemPropertyVariables>
         </configuration>

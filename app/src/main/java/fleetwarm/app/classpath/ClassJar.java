@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
@@ -71,7 +71,8 @@ final class ClassJar {
 
   private Map<String, byte[]> readClasses() throws IOException {
     byte[] directory = readDirectory();
-    Map<String, byte[]> classes = new HashMap<>(directory.length / DIRECTORY_ENTRY_BYTES);
+    // In the jar's order, which is often sorted already, so the fingerprint's sort is one pass.
+    Map<String, byte[]> classes = new LinkedHashMap<>(directory.length / DIRECTORY_ENTRY_BYTES);
     for (int at = 0; at < directory.length; ) {
       at = readEntry(directory, at, classes);
     }

@@ -1,0 +1,119 @@
+package fleetwarm.app;
+
+/** What {@code --help} prints. It is a class of its own so that other starts never load it. */
+final class Help {
+  private static final String OVERVIEW =
+      """
+      Usage: fleetwarm COMMAND [OPTIONS]
+
+      A shared cache of optimized code: a fresh instance starts on what its twins compiled.
+
+      Instances
+        run       Run a program.
+        replay    Answer each line of standard input with a service.
+        serve     Answer HTTP requests with a service.
+        explain   Ask a serving instance why routines are cold.
+
+      The cache
+        node      Run one cache node.
+        cluster   Run a whole cache on this machine.
+        status    Show the nodes and the builds that they hold.
+        inspect   Print a cached entry's code and claims.
+        retire    Remove a build's entries.
+        keygen    Create a fleet key.
+
+      Other
+        demo      Show a cache-free and a warm start side by side.
+        lab       Benchmarks, rollouts and fault tests.
+        prepare   Make the class-data archive that shortens every start on this JDK.
+
+      'fleetwarm COMMAND --help' gives options and examples. New here? Try 'fleetwarm demo'.
+      """;
+
+  private static final String KEY_OPTION =
+      """
+        --key-file FILE        The fleet key. Default: FLEETWARM_KEY_FILE, else
+                               ~/.config/fleetwarm/fleet.key.
+      """;
+
+  private static final String INSTANCE_OPTIONS =
+      """
+        -cp PATH               The build: folders, jars or FOLDER/*, joined by ':'. Default: '.'.
+        --plugin-path PATH     Searched after the build. Not part of the fingerprint.
+        -Dname=value           A setting, for System.getProperty.
+        --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE, else no cache.
+      """
+          + KEY_OPTION
+          + """
+            --cohort NAME          The traffic mix that this instance expects. Only a hint.
+            --interpret-only       Use no optimized code, and no cache.
+            --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
+          """;
+
+  private static final String RUN =
+      """
+      Usage: fleetwarm run [OPTIONS] MAIN [ARG...]
+
+      Runs the class MAIN's 'public static void main(String[])'. The exit status is as under java.
+
+      Options:
+      %s
+      Examples:
+        fleetwarm run -cp classes com.example.Report 2026
+        fleetwarm run -cp report.jar --cache cache-0:7100,cache-1:7100,cache-2:7100 Report
+      """;
+
+  private static final String REPLAY =
+      """
+      Usage: fleetwarm replay [OPTIONS] SERVICE
+
+      Hands each line of standard input (UTF-8) to the class SERVICE's
+      'public static String handle(String)', and prints each response as a line.
+      A throwable that escapes prints '! ' and its class name.
+
+      Options:
+      %s
+      Examples:
+        fleetwarm replay -cp pay.jar com.example.Pay < requests > responses
+        fleetwarm replay -cp pay.jar --cache 127.0.0.1:7100 --stats stats.json Pay < requests
+      """;
+
+  private static final String SERVE =
+      """
+      Usage: fleetwarm serve [OPTIONS] --listen HOST:PORT SERVICE
+
+      Hands the body of each POST /handle to the class SERVICE's
+      'public static String handle(String)'. Also answers GET /live, /ready and /metrics.
+
+      Options:
+        --listen HOST:PORT     The address to serve on. Port 0 picks a free one.
+      %s
+      Example:
+        fleetwarm serve -cp pay.jar --cache 127.0.0.1:7100 --listen 127.0.0.1:8080 Pay
+        curl --data-binary 'a request' http://127.0.0.1:8080/handle
+      """;
+
+  private static final String PREPARE =
+      """
+      Usage: fleetwarm prepare
+
+      Makes the class-data archive for this JDK and this installation, and prints its path.
+      Instances start faster with it. Run it when you install, or in the build of an image;
+      otherwise the first instance does without, and makes it in idle time.
+
+      Example:
+        JAVA_HOME=/usr/lib/jvm/temurin-25-jdk /opt/fleetwarm/fleetwarm prepare
+      """;
+
+  private Help() {}
+
+  static String of(String command) {
+    return switch (command) {
+      case "run" -> RUN.replace("%s", INSTANCE_OPTIONS);
+      case "replay" -> REPLAY.replace("%s", INSTANCE_OPTIONS);
+      case "serve" -> SERVE.replace("%s", INSTANCE_OPTIONS);
+      case "prepare" -> PREPARE;
+      default -> OVERVIEW;
+    };
+  }
+}

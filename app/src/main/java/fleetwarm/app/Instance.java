@@ -1,0 +1,174 @@
+package fleetwarm.app;
+
+import fleetwarm.app.classpath.Build;
+import fleetwarm.app.classpath.PluginPath;
+import fleetwarm.app.replay.Replay;
+import fleetwarm.app.requests.Handler;
+import fleetwarm.app.requests.RequestLoop;
+import fleetwarm.app.serve.Server;
+import fleetwarm.app.tiering.Tiering;
+import fleetwarm.runtime.Guest;
+import fleetwarm.runtime.GuestExit;
+import fleetwarm.runtime.GuestFailure;
+import fleetwarm.runtime.Host;
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance from start to exit, and its guest thread. It ends the process, either when the guest
+ * is done or on a signal, and in both cases flushes the output, the publishes and the statistics.
+ */
+final class Instance extends Thread {
+  /** How long after a signal the requests in hand may take. The guest may be in an endless loop. */
+  private static final long STOP_LIMIT_MS = 2500;
+
+  private static final long OUTPUT_LIMIT_MS = 500;
+
+  private final InstanceOptions options;
+  private final GuestOutput output = new GuestOutput();
+
+  // Set once by wire(), on the guest thread, before any guest code runs.
+  private volatile @Nullable InstanceClasses classes;
+  private volatile @Nullable RequestLoop loop;
+  private volatile @Nullable Tiering tiering;
+
+  /** Keeps a signal's clean-up apart from the wiring, and from the clean-up at a normal exit. */
+  private final Object lifecycle = new Object();
+
+  private volatile boolean signalled;
+  private boolean finished;
+
+  Instance(InstanceOptions options) {
+    super(null, null, "fleetwarm-guest", Guest.STACK_BYTES);
+    this.options = options;
+  }
+
+  @Override
+  public void run() {
+    int status = runGuest();
+    output.out.flush();
+    if (!signalled) { // Otherwise the signal's thread ends the process, with the signal's status.
+      boolean clean = finish();
+      // Nothing is left for shutdown hooks to do, and they would only add to the exit's time.
+      Runtime.getRuntime().halt(clean || status != 0 ? status : 1);
+    }
+  }
+
+  private int runGuest() {
+    try {
+      Guest guest = wire();
+      RequestLoop requests = loop;
+      if (requests == null) {
+        return guest.runMain(options.className, options.programArguments);
+      }
+      Handler handler = new GuestHandler(guest.service(options.className), tiering);
+      requests.run(handler);
+      return 0;
+    } catch (GuestExit exit) {
+      return exit.status();
+    } catch (GuestFailure | IOException | UncheckedIOException e) {
+      output.err.println("fleetwarm: " + e.getMessage());
+    } catch (OutOfMemoryError e) {
+      output.err.println("fleetwarm: out of memory. FLEETWARM_JAVA_OPTS=-Xmx4g sets the limit.");
+    } catch (InterruptedException | RuntimeException | Error e) {
+      output.err.print("fleetwarm: internal error: ");
+      e.printStackTrace(output.err);
+    }
+    return 1;
+  }
+
+  private Guest wire() throws IOException {
+    synchronized (lifecycle) {
+      Runtime.getRuntime().addShutdownHook(new OnSignal());
+      loop = newLoop();
+      InstanceClasses source =
+          new InstanceClasses(Build.read(options.classPath), new PluginPath(options.pluginPath));
+      classes = source;
+      Guest guest =
+          new Guest(source, new Host(options.properties, System.getenv(), output.out, output.err));
+      if (!options.interpretOnly) {
+        tiering = Tiering.start(guest, options.cache.config(source), new Waker(), System.err);
+      }
+      return guest;
+    }
+  }
+
+  private @Nullable RequestLoop newLoop() throws IOException {
+    HostAndPort listen = options.listen;
+    if (listen == null) {
+      boolean program = options.command.equals("run");
+      return program ? null : new Replay(new FileInputStream(FileDescriptor.in), output.out);
+    }
+    InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
+    if (address.isUnresolved()) {
+      throw new IOException("cannot listen on " + listen + ": no such host");
+    }
+    try {
+      return new Server(address, System.err);
+    } catch (IOException e) {
+      throw new IOException("cannot listen on " + listen + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Flushes publishes and writes the statistics, once. Returns false if they were not written. */
+  private boolean finish() {
+    synchronized (lifecycle) {
+      if (finished) {
+        return true;
+      }
+      finished = true;
+      Tiering tiers = tiering;
+      if (tiers != null) {
+        tiers.close();
+      }
+      File file = options.statsFile;
+      InstanceClasses source = classes;
+      try {
+        if (file != null && source != null) {
+          StatisticsFile.write(file, source.get(), tiers == null ? Map.of() : tiers.statistics());
+        }
+        return true;
+      } catch (IOException e) {
+        System.err.println("fleetwarm: cannot write the statistics: " + e.getMessage());
+        return false;
+      }
+    }
+  }
+
+  private final class Waker implements Runnable {
+    @Override
+    public void run() {
+      RequestLoop requests = loop;
+      if (requests != null) {
+        requests.wake();
+      }
+    }
+  }
+
+  private final class OnSignal extends Thread {
+    @Override
+    public void run() {
+      signalled = true;
+      RequestLoop requests;
+      synchronized (lifecycle) {
+        requests = loop;
+      }
+      try {
+        if (requests != null) {
+          requests.stop();
+          Instance.this.join(STOP_LIMIT_MS);
+        }
+        output.flushWithin(OUTPUT_LIMIT_MS);
+      } catch (InterruptedException e) {
+        interrupt();
+      }
+      finish();
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package fleetwarm.app;
+
+import fleetwarm.app.classpath.Build;
+import fleetwarm.app.classpath.PluginPath;
+import fleetwarm.protocol.Hash;
+import fleetwarm.runtime.ClassSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the runtime its classes, and any thread the fingerprint of those in the build. */
+final class InstanceClasses implements ClassSource, Supplier<Hash> {
+  private final Build build;
+  private final PluginPath plugins;
+  private @Nullable Hash fingerprint;
+
+  InstanceClasses(Build build, PluginPath plugins) {
+    this.build = build;
+    this.plugins = plugins;
+  }
+
+  @Override
+  public byte @Nullable [] buildClass(String internalName) {
+    return build.classBytes(internalName);
+  }
+
+  @Override
+  public byte @Nullable [] pluginClass(String internalName) {
+    try {
+      return plugins.classBytes(internalName);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** Returns the fingerprint. The first caller computes it, so the guest need never wait for it. */
+  @Override
+  public synchronized Hash get() {
+    if (fingerprint == null) {
+      fingerprint = Hash.wrap(build.fingerprint());
+    }
+    return fingerprint;
+  }
+}

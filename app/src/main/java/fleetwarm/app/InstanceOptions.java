@@ -1,0 +1,90 @@
+package fleetwarm.app;
+
+import java.io.File;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The command line of {@code run}, {@code replay} or {@code serve}. */
+final class InstanceOptions {
+  final String command;
+  final CacheOptions cache = new CacheOptions();
+  final Map<String, String> properties = new HashMap<>();
+  String classPath = ".";
+  @Nullable String pluginPath;
+  boolean interpretOnly;
+  @Nullable File statsFile;
+  @Nullable HostAndPort listen;
+  String className = "";
+  String[] programArguments = {};
+
+  private InstanceOptions(String command) {
+    this.command = command;
+  }
+
+  static InstanceOptions parse(String command, Arguments arguments) throws UsageException {
+    InstanceOptions options = new InstanceOptions(command);
+    boolean program = command.equals("run");
+    options.readOptions(arguments);
+    if (arguments.atEnd()) {
+      throw new UsageException("name the " + (program ? "main" : "service's") + " class");
+    }
+    options.className = arguments.operand();
+    if (program) {
+      options.programArguments = arguments.rest();
+    } else {
+      options.readOptions(arguments);
+      arguments.expectEnd();
+    }
+    if (command.equals("serve") && options.listen == null) {
+      throw new UsageException("serve needs --listen HOST:PORT");
+    }
+    options.cache.check();
+    return options;
+  }
+
+  private void readOptions(Arguments arguments) throws UsageException {
+    for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
+      switch (option) {
+        case "-cp", "-classpath", "--class-path" -> classPath = arguments.value();
+        case "--plugin-path" -> pluginPath = arguments.value();
+        case "--interpret-only" -> interpretOnly = true;
+        case "--stats" -> statsFile = writable(new File(arguments.value()));
+        default -> readOther(option, arguments);
+      }
+    }
+  }
+
+  private void readOther(String option, Arguments arguments) throws UsageException {
+    if (option.startsWith("-D")) {
+      readSetting(option.substring(2));
+    } else if (option.equals("--listen") && command.equals("serve")) {
+      listen = HostAndPort.parse(option, arguments.value());
+    } else if (!cache.read(option, arguments)) {
+      throw arguments.unknownOption();
+    }
+  }
+
+  private void readSetting(String setting) throws UsageException {
+    int equals = setting.indexOf('=');
+    if (setting.isEmpty() || equals == 0) {
+      throw new UsageException("a setting needs a name: -Dname=value");
+    }
+    properties.put(
+        equals < 0 ? setting : setting.substring(0, equals),
+        equals < 0 ? "" : setting.substring(equals + 1));
+  }
+
+  /** The file is written only at exit, which is too late to learn that it cannot be. */
+  private static File writable(File file) throws UsageException {
+    File folder = file.getAbsoluteFile().getParentFile();
+    boolean writable =
+        file.exists()
+            ? file.canWrite() && !file.isDirectory()
+            : folder != null && folder.isDirectory() && folder.canWrite();
+    if (!writable || file.getPath().isEmpty()) {
+      throw new UsageException("--stats needs a file that can be written, not '" + file + "'");
+    }
+    return file;
+  }
+}

@@ -1,0 +1,42 @@
+package fleetwarm.app;
+
+/** The entry point of the instance commands. The launcher sends the cache's commands elsewhere. */
+public final class Main {
+  private static final int USAGE_STATUS = 2;
+
+  private Main() {}
+
+  public static void main(String[] words) {
+    if (words.length == 0) {
+      System.err.print(Help.of(""));
+      System.exit(USAGE_STATUS);
+    }
+    String command = words[0];
+    try {
+      dispatch(command, new Arguments(words));
+    } catch (UsageException.HelpWanted e) {
+      System.out.print(Help.of(command));
+    } catch (UsageException e) {
+      System.err.println(
+          "fleetwarm: " + e.getMessage() + ". See 'fleetwarm " + command + " --help'.");
+      System.exit(USAGE_STATUS);
+    }
+  }
+
+  private static void dispatch(String command, Arguments arguments) throws UsageException {
+    switch (command) {
+      case "run", "replay", "serve" ->
+          new Instance(InstanceOptions.parse(command, arguments)).start();
+      case "prepare" -> { // The launcher does this itself, and sends it here only with arguments.
+        throw arguments.nextOption() == null
+            ? new UsageException("prepare takes no arguments")
+            : arguments.unknownOption();
+      }
+      case "--help", "-h", "help" -> throw new UsageException.HelpWanted();
+      default -> {
+        System.err.println("fleetwarm: no command '" + command + "'. See 'fleetwarm --help'.");
+        System.exit(USAGE_STATUS);
+      }
+    }
+  }
+}

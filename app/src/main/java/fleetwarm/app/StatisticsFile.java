@@ -1,0 +1,47 @@
+package fleetwarm.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.protocol.Hash;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The JSON object that {@code --stats} writes. */
+final class StatisticsFile {
+  /** The keys that are always there, even for an instance that only interprets. */
+  private static final String[] PROMISED = {
+    "compiled_locally",
+    "compile_cpu_ms",
+    "entries_received",
+    "installed_from_cache",
+    "waiting",
+    "rejected",
+    "invalidated",
+    "frames_deoptimized",
+    "claims_covered",
+    "validation_cpu_ms",
+    "published_saved",
+  };
+
+  private StatisticsFile() {}
+
+  static void write(File file, Hash fingerprint, Map<String, ? extends Number> statistics)
+      throws IOException {
+    Map<String, Number> all = new LinkedHashMap<>();
+    for (String key : PROMISED) {
+      all.put(key, 0);
+    }
+    all.putAll(statistics);
+    StringBuilder json = new StringBuilder("{\n  \"fingerprint\": \"" + fingerprint + "\"");
+    for (Map.Entry<String, Number> statistic : all.entrySet()) {
+      json.append(",\n  \"" + statistic.getKey() + "\": " + statistic.getValue());
+    }
+    try (OutputStream out = new FileOutputStream(file)) {
+      out.write(json.append("\n}\n").toString().getBytes(UTF_8));
+    }
+  }
+}
