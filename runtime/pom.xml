@@ -11,6 +11,7 @@
 
   <properties>
     <knows.nothing.of>fleetwarm:fleetwarm-protocol,io.netty,org.rocksdb</knows.nothing.of>
+    <library.sources>${project.build.directory}/generated-sources/library</library.sources>
   </properties>
 
   <dependencies>
@@ -24,4 +25,52 @@
       <artifactId>asm</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Compiles src/main/guest, the classes that guest programs use, into ClassFiles.java. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>guest-library</id>
+            <phase>generate-sources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target xmlns:unless="ant:unless">
+                <property name="packed" location="${library.sources}/fleetwarm/runtime/library/ClassFiles.java"/>
+                <property name="scratch" location="${project.build.directory}/guest-library"/>
+                <uptodate property="current" targetfile="${packed}">
+                  <srcfiles dir="src/main" includes="guest/**,packer/**"/>
+                </uptodate>
+                <delete dir="${scratch}" unless:set="current"/>
+                <java sourcefile="src/main/packer/LibraryPacker.java" fork="true" failonerror="true" inputstring="" dir="${project.basedir}" unless:set="current">
+                  <jvmarg value="-XX:TieredStopAtLevel=1"/>
+                  <arg value="src/main/guest"/>
+                  <arg value="${scratch}"/>
+                  <arg value="${packed}"/>
+                </java>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.build.sourceDirectory}</root>
+                <root>${library.sources}</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

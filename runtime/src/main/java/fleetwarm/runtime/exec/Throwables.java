@@ -39,7 +39,11 @@ public final class Throwables {
         boolean unsteady =
             host instanceof NullPointerException
                 || host instanceof ArrayIndexOutOfBoundsException
+                || host instanceof ArrayStoreException
                 || host instanceof ClassCastException;
+        if (host instanceof ArithmeticException && host.getMessage() == null) {
+          return make(counterpart, "/ by zero", null);
+        }
         return make(counterpart, unsteady ? null : host.getMessage(), null);
       }
     }

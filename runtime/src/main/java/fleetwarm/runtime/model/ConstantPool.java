@@ -88,6 +88,13 @@ public final class ConstantPool {
     }
   }
 
+  /** Returns an entry in ASM's form, without resolving it. */
+  public Object constant(int index) {
+    synchronized (module.modules) {
+      return reader.readConst(index, module.modules.textBuffer);
+    }
+  }
+
   String className(int index) {
     return text(reader.getItem(index));
   }

@@ -122,6 +122,10 @@ public final class GuestModule {
     return name.charAt(0) == '[';
   }
 
+  public boolean isPrimitive() {
+    return pool == null && !isArray();
+  }
+
   public boolean isLibrary() {
     return origin == Origin.LIBRARY;
   }

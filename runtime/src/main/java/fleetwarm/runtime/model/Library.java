@@ -17,6 +17,9 @@ public interface Library {
    */
   boolean isHostValued(String name);
 
+  /** Gives the statics of a library module their values, which spares it an initializer. */
+  void prepare(GuestModule module);
+
   /** Returns the implementation of a routine that a library module declares as native. */
   Native bind(Routine routine);
 

@@ -115,6 +115,9 @@ public final class Modules {
       loading.remove(name);
     }
     if (module != null) {
+      if (module.isLibrary()) {
+        library.prepare(module);
+      }
       if (module.isArray() || (module.isLibrary() && !module.mayRunInitializer())) {
         module.state = GuestModule.State.INITIALIZED;
       }
@@ -180,7 +183,7 @@ public final class Modules {
         return null;
       }
     }
-    GuestModule[] interfaces = {require("java/lang/Cloneable")};
+    GuestModule[] interfaces = {require("java/lang/Cloneable"), require("java/io/Serializable")};
     GuestModule array =
         new GuestModule(
             this, name, Origin.BUILD, Opcodes.ACC_PUBLIC, require("java/lang/Object"), interfaces);
@@ -189,6 +192,12 @@ public final class Modules {
       array.dependOn(element.plugins());
     }
     return array;
+  }
+
+  /** Makes what {@code int.class} and its like stand for. No name loads it. */
+  public GuestModule primitiveType(String name) {
+    int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_ABSTRACT;
+    return new GuestModule(this, name, Origin.LIBRARY, access, null, new GuestModule[0]);
   }
 
   /** Returns the type of an array of {@code element}. */

@@ -45,10 +45,11 @@ public final class Routine {
     this.access = access;
     this.name = name;
     this.descriptor = descriptor;
-    this.codeOffset = codeOffset;
+    // Java has no native constructors, so a factory is declared with a body that never runs.
+    this.codeOffset = isFactory() ? 0 : codeOffset;
     int slots = isStatic() ? 0 : 1;
     int at = 1;
-    for (; descriptor.charAt(at) != ')'; at = afterType(at)) {
+    for (; descriptor.charAt(at) != ')'; at = afterType(descriptor, at)) {
       slots += Kinds.slots(Kinds.of(descriptor.charAt(at)));
     }
     this.argumentSlots = slots;
@@ -59,13 +60,14 @@ public final class Routine {
   /** Returns the kind of each parameter, {@code this} first. */
   public String parameterKinds() {
     StringBuilder kinds = new StringBuilder(isStatic() ? "" : "L");
-    for (int at = 1; descriptor.charAt(at) != ')'; at = afterType(at)) {
+    for (int at = 1; descriptor.charAt(at) != ')'; at = afterType(descriptor, at)) {
       kinds.append(Kinds.of(descriptor.charAt(at)));
     }
     return kinds.toString();
   }
 
-  private int afterType(int start) {
+  /** Returns where the type that begins at {@code start} of a descriptor ends. */
+  public static int afterType(String descriptor, int start) {
     int at = start;
     while (descriptor.charAt(at) == '[') {
       at++;

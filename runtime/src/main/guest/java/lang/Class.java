@@ -1,0 +1,39 @@
+package java.lang;
+
+import java.lang.reflect.Constructor;
+
+/** Its instances are the runtime's modules, so it can have no fields. */
+public final class Class<T> {
+  public static Class<?> forName(String name) throws ClassNotFoundException {
+    return find(name, true, false);
+  }
+
+  public static Class<?> forName(String name, boolean initialize, ClassLoader loader)
+      throws ClassNotFoundException {
+    return find(name, initialize, loader == null);
+  }
+
+  public native ClassLoader getClassLoader();
+
+  public native String getName();
+
+  public native String getSimpleName();
+
+  public native boolean isInstance(Object value);
+
+  public native Constructor<T> getDeclaredConstructor(Class<?>... parameters)
+      throws NoSuchMethodException;
+
+  public native String toString();
+
+  public boolean desiredAssertionStatus() {
+    return false;
+  }
+
+  native Class<?> parent();
+
+  /** Returns what {@code values()} of an enum does, or null if this is no enum. */
+  native Object[] enumValues();
+
+  private static native Class<?> find(String name, boolean initialize, boolean onlyLibrary);
+}

@@ -1,0 +1,4 @@
+package java.lang;
+
+/** All members are bridged. */
+public final class StrictMath {}

@@ -1,0 +1,7 @@
+package java.lang;
+
+public final class Void {
+  public static Class<Void> TYPE;
+
+  private Void() {}
+}
