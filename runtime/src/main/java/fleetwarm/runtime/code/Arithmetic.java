@@ -168,7 +168,8 @@ public final class Arithmetic {
   }
 
   public static long iushr(long a, long b) {
-    return (int) a >>> (int) b;
+    int shifted = (int) a >>> (int) b;
+    return shifted;
   }
 
   public static long ladd(long a, long b) {

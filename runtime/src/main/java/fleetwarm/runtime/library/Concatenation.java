@@ -37,7 +37,8 @@ final class Concatenation implements Native {
     StringBuilder text = new StringBuilder();
     int argument = 0;
     int constant = 1;
-    for (char next : recipe.toCharArray()) {
+    for (int i = 0; i < recipe.length(); i++) {
+      char next = recipe.charAt(i);
       switch (next) {
         case ARGUMENT -> {
           texts[argument++] = text.toString();
