@@ -29,13 +29,20 @@ final class TextNative implements Native {
           frame.answer(String.valueOf((char[]) r[1], (int) p[2], (int) p[3]));
       case "String.valueOf(C)" -> frame.answer(String.valueOf((char) p[0]));
       case "String.valueOf([C)" -> frame.answer(String.valueOf((char[]) r[0]));
-      case "StringBuilder.<init>()" -> frame.answer(new StringBuilder());
-      case "StringBuilder.<init>(I)" -> frame.answer(new StringBuilder((int) p[1]));
-      case "StringBuilder.<init>(L)" -> frame.answer(new StringBuilder(characters(frame)));
+      case "StringBuilder.<init>()", "StringBuilder.<init>(I)", "StringBuilder.<init>(L)" ->
+          frame.answer(newBuilder(frame));
       default ->
           r[0] instanceof String text
               ? onString(text, frame, p, r)
               : onBuilder((StringBuilder) frame.receiver(), frame, p, r);
+    };
+  }
+
+  private StringBuilder newBuilder(Frame frame) {
+    return switch (key) {
+      case "StringBuilder.<init>(I)" -> new StringBuilder((int) frame.prims[1]);
+      case "StringBuilder.<init>(L)" -> new StringBuilder(characters(frame));
+      default -> new StringBuilder();
     };
   }
 
