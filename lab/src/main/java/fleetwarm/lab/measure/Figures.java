@@ -25,8 +25,9 @@ public final class Figures {
     if (Double.isNaN(value)) {
       return "-";
     }
-    return Double.isInfinite(value)
-        ? "infinite"
-        : String.format(Locale.ROOT, "%,." + decimals + "f", value);
+    if (Double.isInfinite(value)) {
+      return value > 0 ? "infinite" : "none";
+    }
+    return String.format(Locale.ROOT, "%,." + decimals + "f", value);
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** A cache of real node processes on this machine, which starts empty and can be made to fail. */
 public final class Nodes {
@@ -65,6 +66,10 @@ public final class Nodes {
     return processes[node].isAlive();
   }
 
+  public double cpuSeconds() {
+    return IntStream.range(0, count()).mapToDouble(this::cpuSeconds).sum();
+  }
+
   /** The CPU time of all the processes that this node has been. */
   public double cpuSeconds(int node) {
     return cpuSecondsOfKilled[node] + (isRunning(node) ? Usage.cpuSeconds(processes[node]) : 0);
@@ -82,10 +87,11 @@ public final class Nodes {
     }
   }
 
-  /** Kills the node if it runs, and starts it again without waiting for it to catch up. */
-  public void restart(int node) throws IOException, InterruptedException {
-    kill(node);
-    launch(node);
+  /** Does not wait for the node to catch up. */
+  public void startIfDead(int node) throws IOException {
+    if (!isRunning(node)) {
+      launch(node);
+    }
   }
 
   /** Kills the node and empties its disk. */

@@ -1,6 +1,7 @@
 package fleetwarm.lab.services;
 
 import java.util.List;
+import java.util.Locale;
 
 /** How an instance's settings differ from those of its fleet. Only Lanternpay reads them. */
 public enum Oddity {
@@ -13,6 +14,10 @@ public enum Oddity {
 
   Oddity(String setting) {
     this.setting = setting;
+  }
+
+  public String words() {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
   List<String> settings() {

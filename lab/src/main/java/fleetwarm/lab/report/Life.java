@@ -1,0 +1,71 @@
+package fleetwarm.lab.report;
+
+import com.google.gson.JsonObject;
+import fleetwarm.lab.services.Mix;
+import fleetwarm.lab.services.Oddity;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one instance of a rollout was, and how it did.
+ *
+ * @param statistics what it wrote for {@code --stats}
+ * @param failure null if it answered every request rightly and ended cleanly
+ */
+public record Life(
+    Role role,
+    Setup setup,
+    Timing timing,
+    long answersChecked,
+    double peakResidentMb,
+    JsonObject statistics,
+    @Nullable String failure) {
+  public static final double STEP_SECONDS = 0.25;
+
+  public enum Role {
+    CANARY,
+    /** Was running when the rollout began. */
+    RUNNING,
+    NEW,
+    /** A twin of a new instance, run afterwards without the cache. */
+    CACHE_FREE
+  }
+
+  public record Setup(int build, Mix mix, Oddity oddity, boolean lateChanges, int shard) {}
+
+  /**
+   * When it was launched, and how fast it was from then on.
+   *
+   * @param launchSeconds after the start of the rollout
+   * @param sharers the busy instances on its core, itself included
+   * @param fullSpeed requests a second, on its share of the core
+   * @param percentOfFullSpeed for each step of time after its launch
+   */
+  public record Timing(
+      double launchSeconds,
+      int sharers,
+      double fullSpeed,
+      double secondsToFullSpeed,
+      double lostSeconds,
+      int[] percentOfFullSpeed) {
+
+    /** The time for which it was timed, less the time that its answers take at full speed. */
+    double shortfallSeconds() {
+      return Arrays.stream(percentOfFullSpeed).map(p -> 100 - p).sum() * STEP_SECONDS / 100;
+    }
+
+    /** Its speed in each of so many steps. After its timing ends, that of its last quarter. */
+    double[] capacity(int steps) {
+      int timed = percentOfFullSpeed.length;
+      double last = Arrays.stream(percentOfFullSpeed, timed * 3 / 4, timed).average().orElse(0);
+      double[] capacity = new double[steps];
+      Arrays.setAll(capacity, step -> (step < timed ? percentOfFullSpeed[step] : last) / 100.0);
+      return capacity;
+    }
+  }
+
+  /** A figure from the statistics, or 0 if they lack it. */
+  public double statistic(String key) {
+    return statistics.has(key) ? statistics.get(key).getAsDouble() : 0;
+  }
+}

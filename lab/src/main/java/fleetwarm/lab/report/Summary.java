@@ -1,0 +1,190 @@
+package fleetwarm.lab.report;
+
+import static fleetwarm.lab.measure.Figures.format;
+
+import fleetwarm.lab.measure.Figures;
+import fleetwarm.lab.report.Life.Role;
+import fleetwarm.lab.services.Oddity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** Works out a rollout's figures, as tables whose first row is their heading. */
+final class Summary {
+  /** The statistics that count refused entries, each of which may be broken down by a suffix. */
+  private static final List<String> REFUSALS = List.of("waiting", "rejected", "invalidated");
+
+  private final Results results;
+  private final List<Life> fresh;
+  private final List<Life> freshAndCanaries;
+  private final List<Life> cacheFree;
+
+  Summary(Results results) {
+    this.results = results;
+    fresh = results.of(Role.NEW);
+    freshAndCanaries = results.of(Role.NEW, Role.CANARY);
+    cacheFree = results.of(Role.CACHE_FREE);
+  }
+
+  String verdict() {
+    double answers = sum(results.lives(), life -> (double) life.answersChecked());
+    return results.failed().isEmpty()
+        ? "All %s answers of %s instances match the stock JVM's."
+            .formatted(format(answers, 0), format(results.lives().size(), 0))
+        : results.failed().size() + " instances FAILED, so these figures are void.";
+  }
+
+  List<List<String>> starts() {
+    return List.of(
+        List.of("New instances", "with the cache", "cache-free"),
+        compare("instances timed", 0, lives -> (double) lives.size()),
+        compare("busy instances on a core, at most", 0, lives -> most(lives, Summary::sharers)),
+        compare("lost capacity, mean (s)", 2, lives -> mean(lives, Summary::lost)),
+        compare("lost capacity, median (s)", 2, lives -> percentile(lives, Summary::lost, 0.5)),
+        compare("time to full speed, median (s)", 2, lives -> toFullSpeed(lives, 0.5)),
+        compare("time to full speed, p99 (s)", 2, lives -> toFullSpeed(lives, 0.99)),
+        compare("time to full speed, worst (s)", 2, lives -> toFullSpeed(lives, 1)),
+        compare(
+            "never at full speed",
+            0,
+            lives -> sum(lives, life -> Double.isInfinite(lost(life)) ? 1 : 0)),
+        compare("routines compiled, mean", 0, lives -> mean(lives, "compiled_locally")),
+        compare("compile CPU, mean (ms)", 0, lives -> mean(lives, "compile_cpu_ms")),
+        compare("installed from the cache, mean", 0, lives -> mean(lives, "installed_from_cache")),
+        compare("validation CPU, mean (ms)", 0, lives -> mean(lives, "validation_cpu_ms")),
+        compare("peak resident, worst (MB)", 0, lives -> most(lives, Life::peakResidentMb)));
+  }
+
+  /**
+   * Canaries and nodes are part of the price of the cache. One instance that never reaches full
+   * speed makes the first column infinite. The second counts what every instance failed to serve
+   * while it was timed, also after it had reached full speed.
+   */
+  List<List<String>> fleet() {
+    double nodes = Double.isNaN(results.nodeCpuSeconds()) ? 0 : results.nodeCpuSeconds();
+    Losses strict = losses(Summary::lost, nodes);
+    Losses timed = losses(life -> life.timing().shortfallSeconds(), nodes);
+    int starts = freshAndCanaries.size();
+    long builds = fresh.stream().map(life -> life.setup().build()).distinct().count();
+    double compiles = sum(freshAndCanaries, life -> life.statistic("compiled_locally"));
+    double eachRoutine = compiles / (double) builds / mean(cacheFree, "compiled_locally");
+    return List.of(
+        List.of("The rollout, with canaries and nodes", "to full speed", "while timed"),
+        row("core-seconds lost with the cache", 1, strict.with, timed.with),
+        row("core-seconds lost without it", 1, strict.without, timed.without),
+        row("core-seconds saved", 1, strict.without - strict.with, timed.without - timed.with),
+        row("lost capacity a start (core-seconds)", 3, strict.with / starts, timed.with / starts),
+        row("times less than cache-free", 1, strict.ratio(), timed.ratio()),
+        List.of("nodes' CPU time (s)", "", format(results.nodeCpuSeconds(), 1)),
+        List.of("compiles of each routine of a build", "", format(eachRoutine, 1)));
+  }
+
+  private record Losses(double with, double without) {
+    double ratio() {
+      return without / with;
+    }
+  }
+
+  private Losses losses(ToDoubleFunction<Life> seconds, double nodeCpuSeconds) {
+    ToDoubleFunction<Life> coreSeconds = life -> seconds.applyAsDouble(life) / sharers(life);
+    return new Losses(
+        sum(freshAndCanaries, coreSeconds) + nodeCpuSeconds,
+        freshAndCanaries.size() * mean(cacheFree, coreSeconds));
+  }
+
+  List<List<String>> groups() {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("New instances by kind", "count", "installed", "compiled", "median lost (s)"));
+    fresh.stream()
+        .collect(Collectors.groupingBy(Summary::kind, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (kind, lives) ->
+                rows.add(
+                    List.of(
+                        kind,
+                        format(lives.size(), 0),
+                        format(mean(lives, "installed_from_cache"), 0),
+                        format(mean(lives, "compiled_locally"), 0),
+                        format(percentile(lives, Summary::lost, 0.5), 2))));
+    return rows;
+  }
+
+  List<List<String>> refusals() {
+    Map<String, Double> totals = new TreeMap<>();
+    for (Life life : fresh) {
+      for (String key : life.statistics().keySet()) {
+        if (REFUSALS.stream().anyMatch(key::startsWith)) {
+          totals.merge(key, life.statistic(key), Double::sum);
+        }
+      }
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("Entries that new instances did not keep", "in all", "an instance"));
+    totals.forEach(
+        (key, total) ->
+            rows.add(List.of(explain(key), format(total, 0), format(total / fresh.size(), 1))));
+    return rows;
+  }
+
+  private static String explain(String key) {
+    return switch (key) {
+      case "waiting" -> "waiting: a claim was not yet true at exit";
+      case "rejected" -> "rejected: a claim was false";
+      case "invalidated" -> "invalidated: code was thrown away after its install";
+      default -> key.replaceFirst("_", ", of those: ").replace('_', ' ');
+    };
+  }
+
+  private static String kind(Life life) {
+    Life.Setup setup = life.setup();
+    String kind = "build " + setup.build() + ", ";
+    if (setup.oddity() != Oddity.NONE) {
+      return kind + setup.oddity().words();
+    }
+    return kind + (setup.lateChanges() ? "late plugin" : setup.mix().cohort());
+  }
+
+  private List<String> compare(String name, int decimals, Function<List<Life>, Double> figure) {
+    return row(name, decimals, figure.apply(fresh), figure.apply(cacheFree));
+  }
+
+  private static List<String> row(String name, int decimals, double first, double second) {
+    return List.of(name, format(first, decimals), format(second, decimals));
+  }
+
+  private static double lost(Life life) {
+    return life.timing().lostSeconds();
+  }
+
+  private static double sharers(Life life) {
+    return life.timing().sharers();
+  }
+
+  private static double toFullSpeed(List<Life> lives, double share) {
+    return percentile(lives, life -> life.timing().secondsToFullSpeed(), share);
+  }
+
+  private static double most(List<Life> lives, ToDoubleFunction<Life> figure) {
+    return percentile(lives, figure, 1);
+  }
+
+  private static double percentile(List<Life> lives, ToDoubleFunction<Life> figure, double share) {
+    return Figures.percentile(lives.stream().mapToDouble(figure), share);
+  }
+
+  private static double mean(List<Life> lives, String statistic) {
+    return mean(lives, life -> life.statistic(statistic));
+  }
+
+  private static double mean(List<Life> lives, ToDoubleFunction<Life> figure) {
+    return sum(lives, figure) / lives.size();
+  }
+
+  private static double sum(List<Life> lives, ToDoubleFunction<Life> figure) {
+    return lives.stream().mapToDouble(figure).sum();
+  }
+}

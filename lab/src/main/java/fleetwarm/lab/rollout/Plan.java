@@ -1,0 +1,179 @@
+package fleetwarm.lab.rollout;
+
+import fleetwarm.lab.services.Guest;
+import fleetwarm.lab.services.Mix;
+import fleetwarm.lab.services.Oddity;
+import fleetwarm.lab.services.Traffic;
+import fleetwarm.lab.support.LabException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** Who starts when. Every machine works out the same plan, and takes its own share of it. */
+final class Plan {
+  private static final int CANARY_SEED = 1;
+  private static final int MOST_INSTANCES = 40_000;
+  private static final List<Oddity> ODDITIES =
+      List.of(Oddity.DEBUG_FLAG, Oddity.EXTRA_PLUGIN, Oddity.OTHER_FEE);
+
+  @Option(names = "--instances", description = "New instances, over all shares.")
+  int instances = 4;
+
+  @Option(names = "--over", description = "Seconds over which they start; 0 is at once.")
+  double overSeconds;
+
+  @Option(names = "--seconds", description = "How long each is kept busy and timed.")
+  double busySeconds = 30;
+
+  @Option(names = "--builds", split = ",", description = "Their builds, of 1 and 2.")
+  List<Integer> builds = List.of(1);
+
+  @Option(names = "--mixes", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+  List<Mix> mixes = List.of(Mix.RETAIL);
+
+  @Option(names = "--streams", description = "Different request streams in each mix.")
+  int streams = 3;
+
+  @Option(names = "--odd-percent", description = "New instances with odd settings.")
+  int oddPercent;
+
+  @Option(names = "--late-percent", description = "New instances that load a plugin once hot.")
+  int latePercent;
+
+  @Option(names = "--own-shards", description = "Give every instance its own shard number.")
+  boolean ownShards;
+
+  @Option(names = "--seeded", description = "Share 0 first runs a canary of each build and mix.")
+  boolean seeded;
+
+  @Option(names = "--running", description = "Instances that run before the rollout starts.")
+  int running;
+
+  @Option(names = "--running-builds", split = ",", description = "Their builds.")
+  List<Integer> runningBuilds = List.of(1);
+
+  @Option(names = "--running-odd-percent", description = "Those of them with odd settings.")
+  int runningOddPercent;
+
+  @Option(names = "--head-start", description = "Seconds for which they are busy beforehand.")
+  double headStartSeconds = 30;
+
+  @Option(names = "--shares", description = "The number of machines that run instances.")
+  int shares = 1;
+
+  @Option(names = "--share", description = "Which of them this is, from 0.")
+  int share;
+
+  void check() {
+    require(share >= 0 && share < shares, "--share must be from 0 to one less than --shares");
+    require(instances >= shares, "every share needs at least one of the --instances");
+    require(
+        running >= 0 && Math.max(instances, running) <= MOST_INSTANCES,
+        "--instances and --running may each be " + MOST_INSTANCES + " at most");
+    require(
+        Stream.concat(builds.stream(), runningBuilds.stream()).allMatch(b -> b == 1 || b == 2),
+        "the builds are 1 and 2");
+    require(
+        IntStream.of(oddPercent, latePercent, runningOddPercent).allMatch(p -> p >= 0 && p <= 100)
+            && oddPercent + latePercent <= 100,
+        "percentages lie between 0 and 100, also --odd-percent and --late-percent together");
+    require(streams >= 1, "--streams must be 1 or more");
+    require(busySeconds >= 2, "--seconds must be 2 or more");
+    require(overSeconds >= 0 && headStartSeconds >= 0, "a period cannot be negative");
+  }
+
+  List<Member> canaries() {
+    List<Member> canaries = new ArrayList<>();
+    for (int build : seeded && share == 0 ? builds : List.<Integer>of()) {
+      for (Mix mix : mixes) {
+        var variant = new Member.Variant(build, Oddity.NONE, new Traffic(mix, CANARY_SEED, false));
+        canaries.add(new Member(variant, shard(canaries.size()), 0));
+      }
+    }
+    return canaries;
+  }
+
+  List<Member> alreadyRunning() {
+    List<Member.Variant> variants = variants(running, runningBuilds, runningOddPercent, 0);
+    return mine(running)
+        .mapToObj(i -> new Member(variants.get(i), shard(100 + instances + i), -headStartSeconds))
+        .toList();
+  }
+
+  /** This share's new instances, in the order of their launch. */
+  List<Member> fresh() {
+    List<Member.Variant> variants = variants(instances, builds, oddPercent, latePercent);
+    return mine(instances)
+        .mapToObj(i -> new Member(variants.get(i), shard(100 + i), overSeconds * i / instances))
+        .toList();
+  }
+
+  /** The most of this share's new instances that are busy at one time. */
+  int busyAtOnce() {
+    return (int) fresh().stream().filter(member -> member.launchSeconds() <= busySeconds).count();
+  }
+
+  /** The same on every share. */
+  @Override
+  public String toString() {
+    return String.format(
+        Locale.ROOT,
+        "%d new instances %s, %s. Builds %s, mixes %s, %d%% odd, %d%% with a late plugin, %s shard"
+            + " numbers. Each is kept busy and timed for %.0f s.%s",
+        instances,
+        overSeconds == 0 ? "at once" : "over " + Math.round(overSeconds) + " s",
+        seeded ? "after canaries" : "without canaries",
+        builds,
+        mixes.stream().map(Mix::cohort).toList(),
+        oddPercent,
+        latePercent,
+        ownShards ? "their own" : "equal",
+        busySeconds,
+        running == 0
+            ? ""
+            : " Already running: %s of builds %s, %s%% odd."
+                .formatted(running, runningBuilds, runningOddPercent));
+  }
+
+  /**
+   * Builds, mixes and streams take turns. Odd and late instances fall at random places, and keep to
+   * one stream, because each variant costs a run of the stock JVM.
+   */
+  private List<Member.Variant> variants(int count, List<Integer> ofBuilds, int odd, int late) {
+    List<Integer> lots = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    Collections.shuffle(lots, new Random(count));
+    List<Member.Variant> variants = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int lot = lots.get(i);
+      boolean isOdd = lot < count * odd / 100;
+      boolean isLate = lot >= count - count * late / 100;
+      int turn = i / ofBuilds.size();
+      int stream = isOdd || isLate ? 0 : turn / mixes.size() % streams;
+      variants.add(
+          new Member.Variant(
+              ofBuilds.get(i % ofBuilds.size()),
+              isOdd ? ODDITIES.get(lot % ODDITIES.size()) : Oddity.NONE,
+              new Traffic(mixes.get(turn % mixes.size()), CANARY_SEED + 1 + stream, isLate)));
+    }
+    return variants;
+  }
+
+  private IntStream mine(int count) {
+    return IntStream.range(0, count).filter(i -> i % shares == share);
+  }
+
+  private int shard(int number) {
+    return Guest.FIRST_SHARD + (ownShards ? number : 0);
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new LabException(message);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package fleetwarm.lab.rollout;
+
+import fleetwarm.lab.measure.Curve;
+import fleetwarm.lab.measure.Outcome;
+import fleetwarm.lab.report.Life;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A member's finished run, yet to be judged by the full speed of cache-free ones.
+ *
+ * @param sharers the busy instances on its core, itself included
+ */
+record Run(Life.Role role, Member member, double launchSeconds, int sharers, Outcome outcome) {
+  Life judge(List<Run> cacheFree) {
+    double fullSpeed = fullSpeedOfACore(cacheFree) / sharers;
+    Curve curve = outcome.curve();
+    Curve.Start start = curve.start(fullSpeed);
+    int[] percents =
+        IntStream.range(0, (int) (curve.lengthSeconds() / Life.STEP_SECONDS))
+            .mapToDouble(
+                step ->
+                    curve.speedBetween(step * Life.STEP_SECONDS, (step + 1) * Life.STEP_SECONDS))
+            .mapToInt(speed -> (int) Math.round(100 * speed / fullSpeed))
+            .toArray();
+    Member.Variant variant = member.variant();
+    return new Life(
+        role,
+        new Life.Setup(
+            variant.build(),
+            variant.traffic().mix(),
+            variant.oddity(),
+            variant.traffic().lateChanges(),
+            member.shard()),
+        new Life.Timing(
+            launchSeconds,
+            sharers,
+            fullSpeed,
+            start.secondsToFullSpeed(),
+            start.lostSeconds(),
+            percents),
+        outcome.answersChecked(),
+        outcome.peakResidentMb(),
+        outcome.statistics(),
+        outcome.failure());
+  }
+
+  /** The mean of the cache-free runs that did this kind of work, or of all if none did. */
+  private double fullSpeedOfACore(List<Run> cacheFree) {
+    String label = member.variant().label();
+    List<Run> alike =
+        cacheFree.stream().filter(run -> run.member.variant().label().equals(label)).toList();
+    return (alike.isEmpty() ? cacheFree : alike)
+        .stream()
+            .mapToDouble(run -> run.outcome.curve().steadySpeed() * run.sharers)
+            .average()
+            .orElseThrow();
+  }
+}

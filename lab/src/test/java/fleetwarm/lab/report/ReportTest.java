@@ -1,0 +1,92 @@
+package fleetwarm.lab.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import fleetwarm.lab.report.Life.Role;
+import fleetwarm.lab.services.Mix;
+import fleetwarm.lab.services.Oddity;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ReportTest {
+  private static final PrintStream NOWHERE = new PrintStream(OutputStream.nullOutputStream());
+
+  @TempDir Path folder;
+
+  private static Life life(Role role, int sharers, double lost, int compiled, String failure) {
+    JsonObject statistics = new JsonObject();
+    statistics.addProperty("compiled_locally", compiled);
+    return new Life(
+        role,
+        new Life.Setup(1, Mix.RETAIL, Oddity.NONE, false, 10_000),
+        new Life.Timing(0, sharers, 1000, lost + 1, lost, new int[] {0, 50, 100, 100}),
+        7,
+        Double.NaN,
+        statistics,
+        failure);
+  }
+
+  private static Results share(int number, Life... lives) {
+    return new Results("plan", 2, List.of(number), List.of(), Double.NaN, List.of(lives));
+  }
+
+  @Test
+  void fleet_withACanaryNodesAndSharedCores_chargesThemAll() {
+    Results merged =
+        Results.merge(
+            List.of(
+                share(0, life(Role.CANARY, 1, 10, 100, null), life(Role.NEW, 2, 1, 20, null)),
+                share(1, life(Role.NEW, 2, 3, 30, null), life(Role.CACHE_FREE, 2, 20, 100, null))),
+            List.of(),
+            3);
+
+    assertThat(new Summary(merged).fleet())
+        .contains(
+            List.of("core-seconds lost with the cache", "15.0", "3.8"),
+            List.of("core-seconds saved", "15.0", "-3.2"),
+            List.of("compiles of each routine of a build", "", "1.5"));
+  }
+
+  @Test
+  void merge_withAShareMissingOrTwice_isRefused() {
+    assertThatThrownBy(() -> Results.merge(List.of(share(1)), List.of(), 0))
+        .hasMessageContaining("each of 2 shares once");
+    assertThatThrownBy(() -> Results.merge(List.of(share(1), share(1)), List.of(), 0))
+        .hasMessageContaining("each of 2 shares once");
+  }
+
+  @Test
+  void write_instanceNeverAtFullSpeed_staysInfiniteThroughJson() throws IOException {
+    Life never = life(Role.NEW, 1, Double.POSITIVE_INFINITY, 0, null);
+    Report.write(share(0, never, life(Role.CACHE_FREE, 1, 9, 5, null)), folder, NOWHERE);
+
+    assertThat(new Summary(Results.read(folder.resolve("results.json"))).starts())
+        .contains(List.of("lost capacity, mean (s)", "infinite", "9.00"));
+  }
+
+  @Test
+  void write_failureAndMarkWithMarkup_failsAndKeepsThemText() throws Exception {
+    List<Life> lives =
+        List.of(life(Role.NEW, 1, 1, 0, "<b>wrong"), life(Role.CACHE_FREE, 1, 9, 5, null));
+    List<Results.Mark> marks = List.of(new Results.Mark(0.5, "<b>cut & 100%"));
+
+    assertThat(Report.write(new Results("<b>", 1, List.of(0), marks, 1, lives), folder, NOWHERE))
+        .isFalse();
+    assertThat(Files.readString(folder.resolve("report.html")))
+        .contains("FAILED", "&lt;b&gt;wrong")
+        .doesNotContain("<b>");
+    var parser = DocumentBuilderFactory.newInstance().newDocumentBuilder();
+    assertThat(
+            parser.parse(folder.resolve("capacity.svg").toFile()).getFirstChild().getTextContent())
+        .contains("<b>cut & 100%");
+  }
+}
