@@ -252,7 +252,7 @@ final class Call implements Runnable {
   }
 
   private synchronized Socket own(Socket next) throws IOException {
-    if (socket != null) {
+    if (socket != null && !socket.equals(next)) {
       Connection.close(socket);
     }
     socket = next;
