@@ -1,0 +1,130 @@
+package fleetwarm.node;
+
+import fleetwarm.node.disk.DiskException;
+import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.http.PeerNetwork;
+import fleetwarm.node.http.Server;
+import fleetwarm.node.replica.Host;
+import fleetwarm.node.replica.Replica;
+import fleetwarm.node.replica.Standing;
+import fleetwarm.node.serve.ReplicaThread;
+import fleetwarm.node.serve.Service;
+import fleetwarm.node.serve.Workshop;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Sealer;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One running member of a cache cluster. */
+public final class Node implements AutoCloseable {
+  private static final long PATIENCE_MS = 15_000;
+
+  private final Threads threads = new Threads();
+  private final Consumer<String> log;
+  private @Nullable RocksDisk disk;
+  private volatile Standing standing = Standing.FORMING;
+  private long complainAtMs = nowMs() + PATIENCE_MS;
+
+  private Node(Consumer<String> log) {
+    this.log = log;
+  }
+
+  /**
+   * Returns once the node listens; it becomes ready later.
+   *
+   * @throws IllegalArgumentException if the data folder is another member's or another format's
+   */
+  public static Node start(Settings settings, Consumer<String> log) throws IOException {
+    Node node = new Node(log);
+    try {
+      node.open(settings);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void open(Settings settings) throws IOException {
+    disk = new RocksDisk(settings.data(), threads.replica, log);
+    Sealer sealer = new Sealer(settings.key());
+    Store store = new Store(disk);
+    PeerNetwork network =
+        new PeerNetwork(
+            settings.members(),
+            sealer,
+            threads.peerLoop.next(),
+            threads.lookups,
+            threads.replica,
+            log);
+    Host host =
+        new Host(Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log);
+    Replica replica =
+        new Replica(settings.members(), store, host, settings.policy(), settings.quotas());
+    standing = replica.standing();
+    ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
+    Workshop shop =
+        new Workshop(
+            store.shelf(), sealer, replicaThread, threads.workers, threads.presses, Node::nowMs);
+    Service service = new Service(shop, this::standing, InstantSource.system());
+    new Server(service, shop, this::onBug).listen(settings.listen(), threads.serverLoops);
+    threads.every(Replica.TICK_MS, () -> replicaThread.withReplica(this::tick));
+    threads.every(Service.BEAT_MS, service::beat);
+  }
+
+  private void tick(Replica replica) {
+    replica.tick();
+    Standing now = replica.standing();
+    if (now == Standing.READY) {
+      complainAtMs = nowMs() + PATIENCE_MS;
+      if (standing != now) {
+        log.accept("ready");
+      }
+    } else if (nowMs() >= complainAtMs) {
+      complainAtMs = nowMs() + 4 * PATIENCE_MS;
+      log.accept("still " + now.words());
+    }
+    standing = now;
+  }
+
+  /** A bug in one request costs that request; a failed disk stops the node. */
+  private void onBug(Throwable cause) {
+    if (cause instanceof DiskException || cause instanceof Error) {
+      threads.fail(cause);
+    } else {
+      log.accept("dropped a connection: " + cause);
+    }
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  public Standing standing() {
+    return standing;
+  }
+
+  /** Completes with the cause if the node has had to stop working. It must then be closed. */
+  public CompletableFuture<Throwable> failure() {
+    return threads.failure;
+  }
+
+  /** All that the node acknowledged is durable already, so there is nothing to flush. */
+  @Override
+  public void close() throws IOException {
+    try {
+      if (threads.stop() && disk != null) {
+        disk.close();
+        disk = null;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package fleetwarm.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import fleetwarm.node.replica.Members;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/**
+ * The threads of a node. The first task that throws is the node's failure, and no task runs after
+ * it: a node that may be wrong about its disk must not answer.
+ */
+final class Threads {
+  private static final long STOP_TIMEOUT_MS = 3_000;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  final EventLoopGroup serverLoops = loops("server", Math.min(CORES, 8));
+
+  /** Apart from the server's, so that a herd does not delay pulling. */
+  final EventLoopGroup peerLoop = loops("peers", 1);
+
+  private final ExecutorService replicaPool = pool("replica", 1);
+  private final ExecutorService workerPool = pool("worker", Math.max(2, Math.min(CORES, 6)));
+  private final ExecutorService pressPool = pool("press", 2);
+  private final ExecutorService lookupPool = pool("lookup", Members.MAX_COUNT);
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("timer", true));
+  private volatile boolean stopped;
+
+  final Executor replica = guarded(replicaPool);
+  final Executor workers = guarded(workerPool);
+  final Executor presses = guarded(pressPool);
+  final Executor lookups = guarded(lookupPool);
+
+  private static EventLoopGroup loops(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  private static ExecutorService pool(String name, int count) {
+    return new ThreadPoolExecutor(
+        count,
+        count,
+        0,
+        MILLISECONDS,
+        new LinkedBlockingQueue<>(),
+        new DefaultThreadFactory(name, true),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  private Executor guarded(ExecutorService pool) {
+    return task -> pool.execute(() -> run(task));
+  }
+
+  private void run(Runnable task) {
+    try {
+      if (!stopped) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  void fail(Throwable cause) {
+    if (!stopped) {
+      stopped = true;
+      failure.complete(cause);
+    }
+  }
+
+  void every(long periodMs, Runnable task) {
+    var unused = timer.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
+  }
+
+  /** Returns whether all threads that could touch the disk have ended. */
+  boolean stop() throws InterruptedException {
+    stopped = true;
+    lookupPool.shutdown();
+    boolean ended = true;
+    for (EventLoopGroup loops : List.of(serverLoops, peerLoop)) {
+      ended &= loops.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS).await(STOP_TIMEOUT_MS);
+    }
+    for (ExecutorService pool : List.of(timer, replicaPool, workerPool, pressPool)) {
+      pool.shutdown();
+      ended &= pool.awaitTermination(STOP_TIMEOUT_MS, MILLISECONDS);
+    }
+    return ended;
+  }
+}

@@ -1,0 +1,32 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.protocol.FleetKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where a command finds the fleet key. */
+final class KeyOption {
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description =
+          "The fleet key. Default: FLEETWARM_KEY_FILE, else ~/.config/fleetwarm/fleet.key.")
+  @Nullable String file;
+
+  Path path() {
+    return FleetKey.locate(file);
+  }
+
+  FleetKey read() throws IOException {
+    if (Files.notExists(path())) {
+      throw new IOException(
+          "there is no fleet key at "
+              + path()
+              + "; name the fleet's with --key-file, or make one with 'fleetwarm keygen FILE'");
+    }
+    return FleetKey.read(path());
+  }
+}

@@ -1,0 +1,63 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.node.disk.DiskException;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The first argument is the command. The exit status is 1 for a failure and 2 for wrong usage. */
+@Command(
+    name = "fleetwarm",
+    subcommands = {
+      NodeCommand.class,
+      ClusterCommand.class,
+      StatusCommand.class,
+      RetireCommand.class,
+      KeygenCommand.class
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .setParameterExceptionHandler(Main::onWrongUsage)
+        .setExecutionExceptionHandler(Main::onFailure);
+  }
+
+  private static int onWrongUsage(ParameterException wrong, String[] args) {
+    CommandLine command = wrong.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().println(name + ": " + wrong.getMessage() + ". See '" + name + " --help'.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int onFailure(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    if (!(failure instanceof IOException
+        || failure instanceof DiskException
+        || failure instanceof IllegalArgumentException)) {
+      throw failure;
+    }
+    // The message of a file system's exception is often the bare path.
+    Object cause = failure instanceof FileSystemException ? failure : failure.getMessage();
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + cause);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

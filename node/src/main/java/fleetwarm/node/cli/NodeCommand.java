@@ -1,0 +1,150 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.client.Address;
+import fleetwarm.node.Node;
+import fleetwarm.node.Settings;
+import fleetwarm.node.disk.DiskException;
+import fleetwarm.node.replica.Members;
+import fleetwarm.node.replica.Policy;
+import fleetwarm.node.replica.Quotas;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.Security;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = {
+      "Run one member of a cache cluster, until it is stopped.",
+      "A new cluster forms once all its members have started, in any order. To replace a dead member, "
+          + "start a node with an empty folder under its address."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  fleetwarm node --listen a:7400 --peers a:7400,b:7400,c:7400 --data /var/lib/fleetwarm",
+      "  fleetwarm node --listen 0.0.0.0:7400 --advertise b:7400 --peers a:7400,b:7400,c:7400 --data d"
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      required = true,
+      description = "Where to serve instances, peers, /live, /ready and /metrics.")
+  String listen = "";
+
+  @Option(
+      names = "--peers",
+      paramLabel = "HOST:PORT,...",
+      required = true,
+      description = "Every member, this one included: 3, 5 or 7, or 1 for a trial.")
+  String peers = "";
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "This node's folder. It is created if it is missing.")
+  Path data = Path.of("");
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Which of the peers this is. Default: the --listen address.")
+  @Nullable String advertise;
+
+  @Mixin KeyOption key = new KeyOption();
+
+  @Option(
+      names = "--build-quota",
+      paramLabel = "SIZE",
+      converter = Units.Bytes.class,
+      description = "Refuse publishes for a build of this size. Default: 2G.")
+  long buildQuota = Quotas.STANDARD.buildBytes();
+
+  @Option(
+      names = "--disk-quota",
+      paramLabel = "SIZE",
+      converter = Units.Bytes.class,
+      description = "Refuse publishes when all builds together have this size. Default: 20G.")
+  long diskQuota = Quotas.STANDARD.diskBytes();
+
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Only after a majority has lost its disks: once every member answers, go on with what "
+              + "they have left. Saved entries may be gone.")
+  boolean acceptLoss;
+
+  /** How {@code cluster} ties a child to itself: the pipe closes however the parent ends. */
+  @Option(names = "--until-input-ends", hidden = true)
+  boolean untilInputEnds;
+
+  @Override
+  public Integer call() throws IOException {
+    // A replaced member may have a new address under its old name.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Settings settings = settings();
+    String name = "fleetwarm node " + settings.members().selfName() + ": ";
+    Consumer<String> log = line -> System.err.println(name + line);
+    Node node = Node.start(settings, log);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
+    if (untilInputEnds) {
+      new Thread(NodeCommand::exitWhenInputEnds).start();
+    }
+    Throwable failure = node.failure().join();
+    log.accept("stopping: " + failure.getMessage());
+    if (!(failure instanceof DiskException)) {
+      failure.printStackTrace(System.err);
+    }
+    Runtime.getRuntime().halt(1);
+    return 1;
+  }
+
+  private Settings settings() throws IOException {
+    Address local = one(listen);
+    List<String> names = Address.parseList(peers).stream().map(Address::toString).toList();
+    return new Settings(
+        new InetSocketAddress(local.host(), local.port()),
+        Members.of(names, (advertise == null ? local : one(advertise)).toString()),
+        data,
+        key.read(),
+        Policy.standard(acceptLoss),
+        new Quotas(buildQuota, diskQuota));
+  }
+
+  private static Address one(String text) {
+    if (text.isBlank() || text.contains(",")) {
+      throw new IllegalArgumentException("'" + text + "' is not one HOST:PORT");
+    }
+    return Address.parseList(text).get(0);
+  }
+
+  /** Being told to stop is no failure, so the status is 0 and not the signal's. */
+  private static void stop(Node node, Consumer<String> log) {
+    try {
+      node.close();
+    } catch (IOException e) {
+      log.accept("stopping: " + e.getMessage());
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void exitWhenInputEnds() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException brokenPipe) {
+      // The parent is gone either way.
+    }
+    System.exit(0);
+  }
+}

@@ -1,0 +1,161 @@
+package fleetwarm.node.cli;
+
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.CacheAdmin.NodeAnswer;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.NodeStatus.Build;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "status",
+    sortOptions = false,
+    description = {
+      "Show the nodes of a cache and the builds that they hold.",
+      "LAG is how long ago a node last had all that its reachable peers had. The exit status is 1 "
+          + "unless a node is ready and in touch with a majority."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  fleetwarm status --cache a:7400,b:7400,c:7400")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin CacheOptions cache = new CacheOptions();
+
+  @Option(names = "--json", description = "Print one JSON object in place of tables.")
+  boolean json;
+
+  @Spec @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Survey survey;
+    try (CacheAdmin admin = cache.connect()) {
+      survey = new Survey(admin.status());
+    }
+    PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
+    if (json) {
+      out.println(new GsonBuilder().setPrettyPrinting().create().toJson(toJson(survey)));
+    } else {
+      printNodes(survey, out);
+      printBuilds(survey.builds(), out);
+    }
+    out.flush();
+    if (!survey.isServing()) {
+      throw new IOException("no node is ready and in touch with a majority");
+    }
+    return 0;
+  }
+
+  private static void printNodes(Survey survey, PrintWriter out) {
+    int width =
+        survey.answers().stream().mapToInt(a -> a.address().toString().length()).max().orElse(0);
+    String row = "%-" + width + "s  %5s  %7s  %9s  %10s  %9s  %s%n";
+    out.printf(row, "NODE", "PEERS", "LAG", "ENTRIES", "STORED", "FOLLOWERS", "STATE");
+    for (NodeAnswer answer : survey.answers()) {
+      NodeStatus status = answer.status();
+      if (status == null) {
+        out.printf(row, answer.address(), "-", "-", "-", "-", "-", answer.problem());
+        continue;
+      }
+      List<NodeStatus.Peer> heard =
+          status.peers().stream().filter(NodeStatus.Peer::reachable).toList();
+      long lagMs = heard.stream().mapToLong(NodeStatus.Peer::lagMs).max().orElse(-1);
+      out.printf(
+          row,
+          answer.address(),
+          heard.size() + "/" + status.peers().size(),
+          lagMs < 0 ? "-" : Units.time(lagMs),
+          status.builds().stream().mapToLong(Build::entries).sum(),
+          Units.size(status.diskBytes()),
+          status.followers(),
+          status.state());
+    }
+  }
+
+  private static void printBuilds(List<Build> all, PrintWriter out) {
+    List<Build> builds = all.stream().filter(build -> build.entries() > 0).toList();
+    out.println();
+    if (builds.isEmpty()) {
+      out.println("No build has entries.");
+      return;
+    }
+    String row = "%-64s  %5s  %9s  %10s  %s%n";
+    out.printf(row, "BUILD", "EPOCH", "ENTRIES", "STORED", "LAST USED");
+    for (Build build : builds) {
+      String used = Units.time(System.currentTimeMillis() - build.lastUsedEpochMs()) + " ago";
+      out.printf(
+          row,
+          build.fingerprint(),
+          build.epoch(),
+          build.entries(),
+          Units.size(build.bytes()),
+          used);
+    }
+  }
+
+  private static JsonObject toJson(Survey survey) {
+    JsonObject json = new JsonObject();
+    json.addProperty("serving", survey.isServing());
+    JsonArray nodes = new JsonArray();
+    survey.answers().forEach(answer -> nodes.add(toJson(answer)));
+    json.add("nodes", nodes);
+    json.add("builds", toJson(survey.builds()));
+    return json;
+  }
+
+  private static JsonObject toJson(NodeAnswer answer) {
+    NodeStatus status = answer.status();
+    JsonObject json = new JsonObject();
+    json.addProperty("address", answer.address().toString());
+    json.addProperty("reachable", status != null);
+    json.addProperty("ready", status != null && status.ready());
+    json.addProperty("state", status == null ? answer.problem() : status.state());
+    if (status != null) {
+      json.addProperty("cluster", Long.toHexString(status.member().cluster()));
+      json.addProperty("member", status.member().index());
+      json.addProperty("stored_bytes", status.diskBytes());
+      json.addProperty("followers", status.followers());
+      JsonArray peers = new JsonArray();
+      status.peers().forEach(peer -> peers.add(toJson(peer)));
+      json.add("peers", peers);
+      json.add("builds", toJson(status.builds()));
+    }
+    return json;
+  }
+
+  private static JsonObject toJson(NodeStatus.Peer peer) {
+    JsonObject json = new JsonObject();
+    json.addProperty("address", peer.name());
+    json.addProperty("reachable", peer.reachable());
+    json.addProperty("lag_ms", peer.lagMs());
+    return json;
+  }
+
+  private static JsonArray toJson(List<Build> builds) {
+    JsonArray array = new JsonArray();
+    for (Build build : builds) {
+      JsonObject json = new JsonObject();
+      json.addProperty("fingerprint", build.fingerprint().toString());
+      json.addProperty("epoch", build.epoch());
+      json.addProperty("entries", build.entries());
+      json.addProperty("bytes", build.bytes());
+      if (build.entries() > 0) {
+        json.addProperty("last_used", Instant.ofEpochMilli(build.lastUsedEpochMs()).toString());
+      }
+      array.add(json);
+    }
+    return array;
+  }
+}

@@ -1,0 +1,28 @@
+package fleetwarm.node.disk;
+
+import org.jspecify.annotations.Nullable;
+
+/** Keys in unsigned byte order. Whatever a read returns would survive a power loss. */
+public interface Disk {
+  /** Receives the pairs of a scan. */
+  interface Visitor {
+    /** Returns whether the scan should go on. */
+    boolean visit(byte[] key, byte[] value);
+  }
+
+  byte @Nullable [] get(byte[] key);
+
+  boolean contains(byte[] key);
+
+  /** Visits the keys that start with {@code prefix}, from {@code from} on, as of one instant. */
+  void scan(byte[] prefix, byte[] from, Visitor visitor);
+
+  /**
+   * Writes all of the batch or none, and later runs {@code whenDurable} on the replica thread. The
+   * caller must wait for that before its next commit. A write that fails stops the node instead.
+   */
+  void commit(Batch batch, Runnable whenDurable);
+
+  /** The room that the file system has left. */
+  long freeBytes();
+}

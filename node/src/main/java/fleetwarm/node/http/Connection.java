@@ -1,0 +1,184 @@
+package fleetwarm.node.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.LENGTH_REQUIRED;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.protocol.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one request at a time within the limits, and writes its answer. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> implements Responder {
+  private static final byte[] EMPTY = new byte[0];
+  private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
+  private static final String BYTES = "application/octet-stream";
+
+  private final SocketChannel socket;
+  private final Deadline deadline;
+  private final BodyBudget budget;
+  private final Routes routes;
+  private final Consumer<Throwable> onBug;
+  private @Nullable HttpRequest head;
+  private byte[] body = EMPTY;
+  private int announced;
+  private int received;
+  private int charged;
+  private boolean answering;
+  private boolean closing;
+
+  Connection(
+      SocketChannel socket,
+      Deadline deadline,
+      BodyBudget budget,
+      Routes routes,
+      Consumer<Throwable> onBug) {
+    this.socket = socket;
+    this.deadline = deadline;
+    this.budget = budget;
+    this.routes = routes;
+    this.onBug = onBug;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject piece) {
+    if (answering) {
+      // Pipelining is not supported: answers could pile up without bound.
+      closing = true;
+    } else if (!closing && piece.decoderResult().isFailure()) {
+      refuse(BAD_REQUEST, "this is not an HTTP request, or its head is longer than 4 KiB");
+    }
+    if (!closing && piece instanceof HttpRequest request) {
+      begin(request);
+    }
+    if (!closing && piece instanceof HttpContent content) {
+      append(content.content());
+    }
+    if (!closing && piece instanceof LastHttpContent && head != null) {
+      answering = true;
+      deadline.answering();
+      byte[] whole = body;
+      body = EMPTY;
+      routes.route(head, whole, this);
+    }
+  }
+
+  private void begin(HttpRequest request) {
+    long length = HttpUtil.getContentLength(request, 0L);
+    if (HttpUtil.isTransferEncodingChunked(request)) {
+      refuse(LENGTH_REQUIRED, "a request must have a Content-Length");
+    } else if (length > Limits.FRAME_BYTES) {
+      refuse(REQUEST_ENTITY_TOO_LARGE, "a body may have " + Limits.FRAME_BYTES + " bytes at most");
+    } else {
+      head = request;
+      announced = (int) length;
+      received = 0;
+      deadline.expectBody(announced);
+    }
+  }
+
+  private void append(ByteBuf bytes) {
+    int needed = received + bytes.readableBytes();
+    if (needed > body.length) {
+      int capacity = Math.min(announced, Math.max(needed, 2 * body.length));
+      if (!budget.tryTake(capacity - charged, announced)) {
+        refuse(SERVICE_UNAVAILABLE, "too many requests are arriving; try again");
+        return;
+      }
+      charged = capacity;
+      body = Arrays.copyOf(body, capacity);
+    }
+    bytes.readBytes(body, received, needed - received);
+    received = needed;
+  }
+
+  private void refuse(HttpResponseStatus status, String why) {
+    closing = true;
+    body = EMPTY;
+    routes.countRefusal();
+    text(status, why + "\n");
+  }
+
+  @Override
+  public void text(HttpResponseStatus status, String text) {
+    socket
+        .eventLoop()
+        .execute(() -> write(status, TEXT, List.of(Unpooled.copiedBuffer(text, UTF_8))));
+  }
+
+  @Override
+  public void frames(Supplier<List<ByteBuf>> frames) {
+    socket.eventLoop().execute(() -> write(OK, BYTES, frames.get()));
+  }
+
+  private void write(HttpResponseStatus status, String type, List<ByteBuf> pieces) {
+    closing |= head == null || !HttpUtil.isKeepAlive(head);
+    head = null;
+    release();
+    HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
+    HttpUtil.setContentLength(response, pieces.stream().mapToLong(ByteBuf::readableBytes).sum());
+    HttpUtil.setKeepAlive(response, !closing);
+    var unused = socket.write(response);
+    for (ByteBuf piece : pieces) {
+      unused = socket.write(piece);
+    }
+    ChannelFuture written = socket.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    unused = written.addListener(done -> onWritten());
+  }
+
+  private void onWritten() {
+    answering = false;
+    if (closing) {
+      deadline.linger();
+      var unused = socket.shutdownOutput();
+    } else {
+      deadline.answered();
+    }
+  }
+
+  private void release() {
+    budget.giveBack(charged);
+    charged = 0;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    // A request that is being worked on holds its memory until it is answered.
+    if (!answering) {
+      release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    release();
+    var unused = context.close();
+    if (!(cause instanceof IOException)) {
+      onBug.accept(cause);
+    }
+  }
+}

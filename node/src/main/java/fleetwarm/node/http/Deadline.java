@@ -1,0 +1,73 @@
+package fleetwarm.node.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Closes a connection that stays too long in one phase. The limit is on the whole phase, so bytes
+ * that trickle in or out do not extend it. It stands before the HTTP decoder, to see the first
+ * byte.
+ */
+final class Deadline extends ChannelInboundHandlerAdapter {
+  private static final long FIRST_REQUEST_MS = 10_000;
+  private static final long IDLE_MS = 120_000;
+  private static final long READ_MS = 3_000;
+  private static final long BODY_BYTES_PER_MS = 1_024;
+  private static final long ANSWER_MS = 60_000;
+  private static final long LINGER_MS = 500;
+  private static final long CHECK_INTERVAL_MS = 1_000;
+
+  private long deadlineNs;
+  private boolean idle = true;
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    allow(FIRST_REQUEST_MS);
+    check(context);
+    context.fireChannelActive();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (idle) {
+      idle = false;
+      allow(READ_MS);
+    }
+    context.fireChannelRead(bytes);
+  }
+
+  void expectBody(int bytes) {
+    deadlineNs += TimeUnit.MILLISECONDS.toNanos(bytes / BODY_BYTES_PER_MS);
+  }
+
+  void answering() {
+    allow(ANSWER_MS);
+  }
+
+  void answered() {
+    idle = true;
+    allow(IDLE_MS);
+  }
+
+  /** Closing at once, with input unread, would reset the connection and destroy the refusal. */
+  void linger() {
+    idle = false;
+    allow(LINGER_MS);
+  }
+
+  private void allow(long ms) {
+    deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ms);
+  }
+
+  private void check(ChannelHandlerContext context) {
+    if (System.nanoTime() - deadlineNs >= 0) {
+      var unused = context.close();
+    } else if (context.channel().isActive()) {
+      var unused =
+          context
+              .executor()
+              .schedule(() -> check(context), CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package fleetwarm.node.http;
+
+import fleetwarm.node.serve.Service;
+import fleetwarm.node.serve.Workshop;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** Accepts connections, until its event loops are shut down. */
+public final class Server extends ChannelInitializer<SocketChannel> {
+  private static final int MAX_CONNECTIONS = 50_000;
+  private static final int MAX_REQUEST_LINE_BYTES = 512;
+  private static final int MAX_HEADER_BYTES = 3_584;
+
+  /** A herd connects at once; the kernel caps this at {@code net.core.somaxconn}. */
+  private static final int BACKLOG = 8_192;
+
+  private final Metrics metrics = new Metrics();
+  private final BodyBudget budget = new BodyBudget();
+  private final Routes routes;
+  private final Consumer<Throwable> onBug;
+
+  /** {@code onBug} gets what a handler throws, other than the errors of a socket. */
+  public Server(Service service, Workshop shop, Consumer<Throwable> onBug) {
+    this.onBug = onBug;
+    routes = new Routes(service, shop, metrics);
+  }
+
+  public void listen(InetSocketAddress address, EventLoopGroup loops) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(this)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String where = address.getHostString() + ":" + address.getPort();
+      String why = address.isUnresolved() ? "unknown host" : bound.cause().getMessage();
+      throw new IOException("cannot listen on " + where + ": " + why, bound.cause());
+    }
+  }
+
+  @Override
+  protected void initChannel(SocketChannel socket) {
+    var unused = socket.closeFuture().addListener(closed -> metrics.connections.decrementAndGet());
+    if (metrics.connections.incrementAndGet() > MAX_CONNECTIONS) {
+      unused = socket.close();
+      return;
+    }
+    HttpDecoderConfig limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(1 << 16);
+    Deadline deadline = new Deadline();
+    socket
+        .pipeline()
+        .addLast(
+            deadline,
+            new HttpServerCodec(limits),
+            new Connection(socket, deadline, budget, routes, onBug));
+  }
+}

@@ -1,0 +1,33 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.store.Lists;
+import java.util.List;
+
+/**
+ * How much a follower has been sent, as a position in the log of every member. So the follower can
+ * go on at any node, and gets little twice.
+ */
+public record Bookmark(List<Position> positions) {
+  /** No bytes are the start of every log. */
+  public static Bookmark decode(byte[] bytes) {
+    if (bytes.length == 0) {
+      return new Bookmark(List.of());
+    }
+    ByteReader in = new ByteReader(bytes);
+    Bookmark bookmark = new Bookmark(Lists.read(in, Position::read));
+    in.expectEnd();
+    return bookmark;
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    Lists.write(out, positions, Position::write);
+    return out.toByteArray();
+  }
+
+  Position at(int member) {
+    return member < positions.size() ? positions.get(member) : Position.START;
+  }
+}

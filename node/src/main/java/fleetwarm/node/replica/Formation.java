@@ -1,0 +1,89 @@
+package fleetwarm.node.replica;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Gives a blank node its cluster. The first member proposes a random id. The others pledge to it,
+ * durably, but only while every member says that it has no cluster. Once all have pledged, the
+ * first member forms the cluster and the others follow. A blank node that finds a cluster to which
+ * it did not pledge has lost its disk, and joins as one that lost data.
+ */
+final class Formation {
+  private static final int PROPOSER = 0;
+
+  private final Self self;
+  private final List<Peer> peers;
+  private final Host host;
+  private final boolean acceptLoss;
+  private long pledgedInThisRun = Identity.NONE;
+
+  Formation(Self self, List<Peer> peers, Host host, boolean acceptLoss) {
+    this.self = self;
+    this.peers = peers;
+    this.host = host;
+    this.acceptLoss = acceptLoss;
+  }
+
+  /** Whether the cluster is younger than this run, so that no earlier run acknowledged in it. */
+  boolean isNewCluster() {
+    return self.identity().isFormed() && self.identity().cluster() == pledgedInThisRun;
+  }
+
+  void advance() {
+    List<Greeting> heard =
+        peers.stream().map(peer -> peer.greeting).filter(Objects::nonNull).toList();
+    List<Long> clusters =
+        heard.stream().map(Greeting::cluster).filter(id -> id != Identity.NONE).toList();
+    boolean heardAll = heard.size() == peers.size();
+    if (!clusters.isEmpty()) {
+      join(clusters, heardAll);
+    } else if (heardAll && isProposer()) {
+      propose(heard);
+    } else if (heardAll) {
+      pledge(heard.get(PROPOSER).pledge());
+    }
+  }
+
+  private void join(List<Long> clusters, boolean heardAll) {
+    for (long cluster : clusters) {
+      long votes = clusters.stream().filter(id -> id == cluster).count();
+      // The proposer forms before anyone else. If it is blank now, its disk went back in time.
+      if (!isProposer() && self.identity().pledges().contains(cluster)) {
+        found(cluster);
+        return;
+      }
+      if (votes >= self.members().majority()
+          || (acceptLoss && heardAll && votes == clusters.size())) {
+        host.log().accept("this disk is empty; recovering from the other nodes");
+        pledgedInThisRun = Identity.NONE;
+        self.change(self.identity().joining(cluster));
+        return;
+      }
+    }
+  }
+
+  private void propose(List<Greeting> heard) {
+    long proposal = self.identity().lastPledge();
+    if (proposal == Identity.NONE) {
+      pledge(host.newId());
+    } else if (heard.stream().allMatch(greeting -> greeting.pledge() == proposal)) {
+      found(proposal);
+    }
+  }
+
+  private void pledge(long proposal) {
+    if (proposal != Identity.NONE && proposal != self.identity().lastPledge()) {
+      pledgedInThisRun = proposal;
+      self.change(self.identity().pledging(proposal));
+    }
+  }
+
+  private void found(long cluster) {
+    self.change(self.identity().joining(cluster).withLostData(false));
+  }
+
+  private boolean isProposer() {
+    return self.members().self() == PROPOSER;
+  }
+}

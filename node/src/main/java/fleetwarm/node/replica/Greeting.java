@@ -1,0 +1,37 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.store.Lists;
+import java.util.List;
+
+/**
+ * What a node says of itself in every message to a peer.
+ *
+ * @param cluster 0 before it has one
+ * @param pledge the cluster that it last agreed to found, or 0
+ * @param sightings how far it has read in each run of the receiver, oldest first
+ */
+public record Greeting(
+    long membersDigest,
+    int member,
+    long cluster,
+    long pledge,
+    boolean hasData,
+    List<Position> sightings) {
+
+  static Greeting read(ByteReader in) {
+    return new Greeting(
+        in.unsigned(),
+        in.below(Members.MAX_COUNT),
+        in.unsigned(),
+        in.unsigned(),
+        in.u8() != 0,
+        Lists.read(in, Position::read));
+  }
+
+  void write(ByteWriter out) {
+    out.unsigned(membersDigest).unsigned(member).unsigned(cluster).unsigned(pledge);
+    Lists.write(out.u8(hasData ? 1 : 0), sightings, Position::write);
+  }
+}

@@ -1,0 +1,89 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.node.store.Build;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Answer.Reason;
+import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Stores what clients publish, and acknowledges it once it is durable. */
+final class Intake {
+  private static final long FREE_SPACE_INTERVAL_MS = 200;
+
+  private final Store store;
+  private final Quotas quotas;
+  private final Host host;
+  private long freeBytes;
+  private long nextLookMs;
+
+  Intake(Store store, Quotas quotas, Host host) {
+    this.store = store;
+    this.quotas = quotas;
+    this.host = host;
+    nextLookMs = host.nowMs();
+  }
+
+  void publish(Request.Publish publish, Member member, Consumer<Answer> reply) {
+    Build build = store.build(publish.fingerprint());
+    BuildId id = build.id();
+    List<Entry> lacking = new ArrayList<>(publish.entries());
+    lacking.removeIf(entry -> store.hasEntry(id, entry.name()));
+    Refused refusal = lacking.isEmpty() ? null : refusal(build);
+    if (refusal != null) {
+      reply.accept(refusal);
+      return;
+    }
+    Map<Hash, Chunk> sent = new HashMap<>();
+    publish.chunks().forEach(chunk -> sent.put(chunk.hash(), chunk));
+    List<Hash> missing = new ArrayList<>();
+    for (Hash hash : store.missingChunks(id, lacking)) {
+      Chunk chunk = sent.get(hash);
+      if (chunk != null) {
+        store.putChunk(id, chunk);
+      } else if (missing.size() < Limits.MESSAGE_CHUNKS) {
+        missing.add(hash);
+      }
+    }
+    Answer answer = new Answer.Published(member, id.epoch(), missing);
+    if (missing.isEmpty()) {
+      store.putEntries(id, lacking);
+      store.whenDurable(() -> reply.accept(answer));
+    } else {
+      reply.accept(answer);
+    }
+  }
+
+  private @Nullable Refused refusal(Build build) {
+    if (host.nowMs() >= nextLookMs) {
+      freeBytes = store.freeBytes();
+      nextLookMs = host.nowMs() + FREE_SPACE_INTERVAL_MS;
+    }
+    if (build.bytes() >= quotas.buildBytes()) {
+      return full("the build has reached its quota of " + quotas.buildBytes() + " bytes");
+    }
+    if (store.bytes() >= quotas.diskBytes()) {
+      return full("the node has reached its quota of " + quotas.diskBytes() + " bytes");
+    }
+    if (freeBytes < Quotas.RESERVE_BYTES) {
+      return full("the node's file system has only " + freeBytes + " bytes free");
+    }
+    return store.isBacklogged() ? new Refused(Reason.BUSY, "the disk is behind") : null;
+  }
+
+  private static Refused full(String why) {
+    return new Refused(Reason.FULL, why + "; retire a build to make room");
+  }
+}

@@ -1,0 +1,71 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.store.Lists;
+import fleetwarm.node.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node knows of another member. Rounds are dated by tickets: whoever needs rounds that
+ * begin from now on draws a ticket, and a round carries the last ticket drawn before it began.
+ */
+final class Peer {
+  static final long NEVER = Long.MIN_VALUE;
+
+  final int member;
+
+  /** Its last word, or null if it did not answer the last call. */
+  @Nullable Greeting greeting;
+
+  /** The ticket of the last round that ended, well or not. */
+  long tried;
+
+  /** The ticket of the last round that got all that the peer had. */
+  long drained;
+
+  /** The ticket of the last round that got all of it while the peer had its data. */
+  long witnessed;
+
+  long drainedAtMs = NEVER;
+
+  private final Store store;
+  private List<Position> sightings;
+
+  Peer(int member, Store store) {
+    this.member = member;
+    this.store = store;
+    byte[] saved = store.shelf().note(note());
+    sightings = saved == null ? List.of() : Lists.read(new ByteReader(saved), Position::read);
+  }
+
+  /** How far this node has read in each of the peer's runs, oldest first. */
+  List<Position> sightings() {
+    return sightings;
+  }
+
+  /** This node has stored everything in the peer's log up to here. */
+  Position cursor() {
+    return sightings.isEmpty() ? Position.START : sightings.get(sightings.size() - 1);
+  }
+
+  /** The entries up to the position must be in the store, so that they reach the disk first. */
+  void advance(Position position) {
+    if (position.equals(cursor())) {
+      return;
+    }
+    List<Position> next = new ArrayList<>(sightings);
+    next.removeIf(sighting -> sighting.run() == position.run());
+    next.add(position);
+    sightings = Lists.last(next, Runs.REMEMBERED);
+    ByteWriter out = new ByteWriter();
+    Lists.write(out, sightings, Position::write);
+    store.writeNote(note(), out.toByteArray());
+  }
+
+  private String note() {
+    return "peer " + member;
+  }
+}

@@ -1,0 +1,97 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Lists;
+import fleetwarm.node.store.LogRecord;
+import fleetwarm.protocol.Hash;
+import java.util.List;
+
+/** A request or a reply between two nodes. */
+public record PeerMessage(Greeting greeting, Body body) {
+  /** What follows the greeting. */
+  public sealed interface Body {
+    void write(ByteWriter out);
+  }
+
+  /** The reply to a node that is not, or not yet, of the same cluster. */
+  public record Nothing() implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(0);
+    }
+  }
+
+  /** Asks for a page of the log. */
+  public record ReadLog(Position after) implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      after.write(out.u8(1));
+    }
+  }
+
+  /** The records up to {@code end}; {@code isLast} if the log went no further. */
+  public record LogPage(List<LogRecord> records, Position end, boolean isLast) implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      Lists.write(out.u8(2), records, LogRecord::write);
+      end.write(out);
+      out.u8(isLast ? 1 : 0);
+    }
+  }
+
+  /** Asks for entries. */
+  public record GetEntries(BuildId build, List<Hash> names) implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      build.write(out.u8(3));
+      Lists.write(out, names, Hash::write);
+    }
+  }
+
+  /** Asks for chunks. */
+  public record GetChunks(BuildId build, List<Hash> hashes) implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      build.write(out.u8(4));
+      Lists.write(out, hashes, Hash::write);
+    }
+  }
+
+  /** The first so many of the entries or chunks asked for; none if the first one is missing. */
+  public record Values(List<byte[]> values) implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      Lists.write(out.u8(5), values, (value, to) -> to.bytes(value));
+    }
+  }
+
+  public static PeerMessage decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    PeerMessage message = new PeerMessage(Greeting.read(in), readBody(in));
+    in.expectEnd();
+    return message;
+  }
+
+  private static Body readBody(ByteReader in) {
+    int kind = in.u8();
+    return switch (kind) {
+      case 0 -> new Nothing();
+      case 1 -> new ReadLog(Position.read(in));
+      case 2 -> new LogPage(Lists.read(in, LogRecord::read), Position.read(in), in.u8() != 0);
+      case 3 -> new GetEntries(BuildId.read(in), Lists.read(in, Hash::read));
+      case 4 -> new GetChunks(BuildId.read(in), Lists.read(in, Hash::read));
+      case 5 -> new Values(Lists.read(in, ByteReader::bytes));
+      default -> throw new MalformedException("unknown kind of peer message " + kind);
+    };
+  }
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    greeting.write(out);
+    body.write(out);
+    return out.toByteArray();
+  }
+}

@@ -1,0 +1,191 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.node.replica.PeerMessage.Body;
+import fleetwarm.node.replica.PeerMessage.GetChunks;
+import fleetwarm.node.replica.PeerMessage.GetEntries;
+import fleetwarm.node.replica.PeerMessage.LogPage;
+import fleetwarm.node.replica.PeerMessage.ReadLog;
+import fleetwarm.node.replica.PeerMessage.Values;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.LogRecord;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Copies one peer's log, a page at a time: the names in the page, then the entries that this node
+ * lacks, then the chunks that those lack. One method a step; any failure starts the page again.
+ */
+final class Puller {
+  private static final long IDLE_INTERVAL_MS = 200;
+  private static final long RETRY_INTERVAL_MS = 50;
+  private static final long PAGE_TIMEOUT_MS = 1_000;
+  private static final long VALUES_TIMEOUT_MS = 3_000;
+  private static final int ENTRIES_PER_CALL = 512;
+  private static final int CHUNKS_PER_CALL = 4_096;
+
+  /** An entry that a page names. */
+  private record Wanted(BuildId build, Hash name) {}
+
+  /** A page that is being copied. */
+  private record Work(LogPage page, boolean peerHadData, Deque<Wanted> wanted) {}
+
+  private final Peer peer;
+  private final Store store;
+  private final Host host;
+  private final Rounds rounds;
+  private final Line line;
+  private boolean busy;
+  private long ticket;
+  private long notBeforeMs;
+  private long dueMs;
+
+  Puller(Peer peer, Self self, Store store, Host host, Rounds rounds) {
+    this.peer = peer;
+    this.store = store;
+    this.host = host;
+    this.rounds = rounds;
+    line = new Line(peer, self, host, this::retryLater);
+    notBeforeMs = host.nowMs();
+    dueMs = notBeforeMs;
+  }
+
+  void tick() {
+    line.tick();
+    long nowMs = host.nowMs();
+    if (!busy && nowMs >= notBeforeMs && (nowMs >= dueMs || rounds.lastTicket() > ticket)) {
+      readPage();
+    }
+  }
+
+  private void readPage() {
+    busy = true;
+    ticket = rounds.lastTicket();
+    line.call(new ReadLog(peer.cursor()), PAGE_TIMEOUT_MS, this::onPage);
+  }
+
+  private void onPage(Greeting greeting, Body reply) {
+    if (!(reply instanceof LogPage page)) {
+      if (greeting.cluster() == Identity.NONE) {
+        // A node with no cluster has an empty store.
+        peer.drained = ticket;
+      }
+      retryLater();
+      return;
+    }
+    List<Wanted> wanted = new ArrayList<>();
+    for (LogRecord record : page.records()) {
+      store.raiseEpoch(record.build());
+      record.names().forEach(name -> wanted.add(new Wanted(record.build(), name)));
+    }
+    // Pullers that each begin at another place seldom fetch the same entry.
+    Collections.rotate(wanted, host.random().nextInt(wanted.size() + 1));
+    getEntries(new Work(page, greeting.hasData(), new ArrayDeque<>(wanted)));
+  }
+
+  private void getEntries(Work work) {
+    Deque<Wanted> wanted = work.wanted();
+    while (!wanted.isEmpty() && !lacks(wanted.getFirst())) {
+      wanted.removeFirst();
+    }
+    if (wanted.isEmpty()) {
+      finish(work);
+      return;
+    }
+    BuildId build = wanted.getFirst().build();
+    List<Hash> names = takeLacking(wanted, build);
+    get(
+        new GetEntries(build, names),
+        values -> {
+          // What did not fit in the reply is asked for again.
+          names.stream().skip(values.size()).forEach(name -> wanted.add(new Wanted(build, name)));
+          getChunks(work, build, values.stream().map(Entry::decode).toList());
+        });
+  }
+
+  private boolean lacks(Wanted wanted) {
+    return store.isCurrent(wanted.build()) && !store.hasEntry(wanted.build(), wanted.name());
+  }
+
+  /** Takes the next lacking entries of one build out of the queue. */
+  private List<Hash> takeLacking(Deque<Wanted> wanted, BuildId build) {
+    List<Hash> names = new ArrayList<>();
+    for (int left = wanted.size(); left > 0 && names.size() < ENTRIES_PER_CALL; left--) {
+      Wanted next = wanted.removeFirst();
+      if (!next.build().equals(build)) {
+        wanted.add(next);
+      } else if (lacks(next)) {
+        names.add(next.name());
+      }
+    }
+    return names;
+  }
+
+  private void getChunks(Work work, BuildId build, List<Entry> entries) {
+    if (!store.isCurrent(build)) {
+      getEntries(work);
+      return;
+    }
+    List<Hash> missing = store.missingChunks(build, entries);
+    if (missing.isEmpty()) {
+      store.putEntries(build, entries);
+      store.whenDurable(() -> getEntries(work));
+      return;
+    }
+    get(
+        new GetChunks(build, missing.subList(0, Math.min(missing.size(), CHUNKS_PER_CALL))),
+        values -> {
+          if (store.isCurrent(build)) {
+            values.forEach(chunk -> store.putChunk(build, Chunk.of(chunk)));
+          }
+          store.whenRoom(() -> getChunks(work, build, entries));
+        });
+  }
+
+  /** An empty reply means that the peer retired the build or lost its disk since the page. */
+  private void get(Body request, Consumer<List<byte[]>> then) {
+    line.call(
+        request,
+        VALUES_TIMEOUT_MS,
+        (greeting, reply) -> {
+          if (reply instanceof Values found && !found.values().isEmpty()) {
+            then.accept(found.values());
+          } else {
+            readPage();
+          }
+        });
+  }
+
+  private void finish(Work work) {
+    peer.advance(work.page().end());
+    if (!work.page().isLast()) {
+      readPage();
+      return;
+    }
+    peer.drained = ticket;
+    peer.drainedAtMs = host.nowMs();
+    if (work.peerHadData()) {
+      peer.witnessed = ticket;
+    }
+    endRound(0, IDLE_INTERVAL_MS);
+  }
+
+  private void retryLater() {
+    endRound(RETRY_INTERVAL_MS, RETRY_INTERVAL_MS);
+  }
+
+  private void endRound(long minPauseMs, long maxPauseMs) {
+    busy = false;
+    peer.tried = ticket;
+    notBeforeMs = host.nowMs() + minPauseMs;
+    dueMs = host.nowMs() + maxPauseMs;
+    rounds.onRoundEnd();
+  }
+}

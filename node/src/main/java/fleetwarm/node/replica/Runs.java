@@ -1,0 +1,84 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.store.Lists;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The starts of this node that its disk remembers, oldest first.
+ *
+ * @param past the end of each earlier run
+ * @param unverified how many of the last past runs may have acknowledged something that the disk
+ *     lacks. Rounds from a majority of the other nodes verify a run and all before it, up to then.
+ */
+record Runs(List<Position> past, int unverified, long current) {
+  static final int REMEMBERED = 32;
+
+  static Runs first(long run) {
+    return new Runs(List.of(), 0, run);
+  }
+
+  /** Ends the current run where the log now ends, and begins another. */
+  Runs next(long logEnd, long run) {
+    List<Position> ended = new ArrayList<>(past);
+    ended.add(new Position(current, logEnd));
+    List<Position> kept = Lists.last(ended, REMEMBERED);
+    return new Runs(kept, Math.min(unverified + 1, kept.size()), run);
+  }
+
+  Runs verified() {
+    return new Runs(past, 0, current);
+  }
+
+  /** How much of today's log was certainly read by someone who reached {@code position}. */
+  long translate(Position position) {
+    if (position.run() == current) {
+      return position.sequence();
+    }
+    int index = indexOf(position.run());
+    return index < 0 ? 0 : Math.min(position.sequence(), past.get(index).sequence());
+  }
+
+  /**
+   * Whether a peer's sightings of this node, oldest first, prove that the disk went back in time:
+   * the peer read further in a run than the disk has, or saw it followed by a run that the disk
+   * does not know. Sightings from before the last verification prove nothing, since that loss was
+   * made good; otherwise a peer back from a long absence could unseat a majority.
+   */
+  boolean areBehind(List<Position> sightings) {
+    boolean sawUnverifiedRun = false;
+    for (Position sighting : sightings) {
+      int index = indexOf(sighting.run());
+      if (index < 0 && sighting.run() != current && sawUnverifiedRun) {
+        return true;
+      }
+      if (index >= past.size() - unverified) {
+        if (sighting.sequence() > past.get(index).sequence()) {
+          return true;
+        }
+        sawUnverifiedRun = true;
+      }
+    }
+    return false;
+  }
+
+  private int indexOf(long run) {
+    for (int i = 0; i < past.size(); i++) {
+      if (past.get(i).run() == run) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  static Runs read(ByteReader in) {
+    return new Runs(Lists.read(in, Position::read), in.below(REMEMBERED + 1), in.unsigned());
+  }
+
+  void write(ByteWriter out) {
+    Lists.write(out, past, Position::write);
+    out.unsigned(unverified).unsigned(current);
+  }
+}

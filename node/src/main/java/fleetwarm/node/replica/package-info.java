@@ -1,0 +1,13 @@
+/**
+ * Replication: one node's part in forming a cluster, catching up, pulling from peers and knowing
+ * when a read is complete. It is a state machine that is handed a clock, a network and a disk, and
+ * only the replica thread touches it.
+ *
+ * <p>Vocabulary. Each node keeps a <em>log</em> of what it stored, numbered in its own order. A
+ * <em>run</em> is one start of a node, with a random id. A <em>position</em> is a run and a number
+ * in the log. A node has <em>lost data</em> when its disk may lack something that it acknowledged.
+ * A <em>round</em> is a pull from one peer up to the end of that peer's log; since every saved
+ * entry is in the logs of a majority, rounds from a majority bring all that was saved before they
+ * began.
+ */
+package fleetwarm.node.replica;

@@ -1,0 +1,13 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.SealedSegment;
+import java.util.List;
+
+/** The way back to a client. Answer once, from any thread. */
+public interface Call {
+  void answer(Answer answer);
+
+  /** Answers a follower. */
+  void send(byte[] position, int reportOneIn, List<SealedSegment> segments);
+}

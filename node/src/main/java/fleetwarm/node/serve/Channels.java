@@ -1,0 +1,118 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.replica.View;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.protocol.Hash;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Takes polls to their channels, and bounds the memory of all channels together. All polls of one
+ * beat share one check that this node is complete.
+ */
+final class Channels {
+  static final long BEAT_MS = 100;
+
+  private static final int MAX_CHANNELS = 256;
+  private static final long MAX_WEIGHT = 160 << 20;
+  private static final long IDLE_MS = 3_600_000;
+
+  private record Key(BuildId build, String cohort) {}
+
+  private final Workshop shop;
+  private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
+  private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
+
+  Channels(Workshop shop) {
+    this.shop = shop;
+  }
+
+  Channel of(Hash fingerprint, String cohort) {
+    Channel channel =
+        channels.computeIfAbsent(
+            new Key(shop.shelf().build(fingerprint).id(), cohort),
+            key -> new Channel(shop, key.build(), cohort, this::follow));
+    channel.usedAtMs = shop.nowMs();
+    return channel;
+  }
+
+  private Channel of(Poll poll) {
+    return of(poll.follow().fingerprint(), poll.follow().cohort());
+  }
+
+  /** A pack may be stale, so a boot waits for no peer. */
+  void follow(Poll poll) {
+    if (!poll.isBoot()) {
+      arrivals.add(poll);
+    } else if (!of(poll).boot(poll)) {
+      shop.replica().view(view -> of(poll).submit(view, List.of(poll)));
+    }
+  }
+
+  /** Call every {@link #BEAT_MS}, from one thread. */
+  void beat() {
+    trim();
+    List<Poll> polls = new ArrayList<>();
+    for (Poll poll = arrivals.poll(); poll != null; poll = arrivals.poll()) {
+      polls.add(poll);
+    }
+    if (polls.isEmpty()) {
+      shop.replica().view(view -> deliver(view, polls));
+      return;
+    }
+    shop.replica()
+        .completeView(
+            view -> deliver(view, polls),
+            refusal -> {
+              polls.forEach(poll -> poll.call().answer(refusal));
+              shop.replica().view(view -> deliver(view, List.of()));
+            });
+  }
+
+  private void deliver(View view, List<Poll> polls) {
+    Map<Channel, List<Poll>> byChannel = new HashMap<>();
+    channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
+    polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
+    byChannel.forEach((channel, its) -> channel.submit(view, its));
+  }
+
+  private void trim() {
+    channels.forEach(
+        (key, channel) -> {
+          boolean retired = !shop.shelf().build(key.build().fingerprint()).id().equals(key.build());
+          if (retired || shop.nowMs() - channel.usedAtMs > IDLE_MS) {
+            close(channel);
+          }
+        });
+    while (channels.size() > MAX_CHANNELS) {
+      channels.values().stream()
+          .min(Comparator.comparingLong(channel -> channel.usedAtMs))
+          .ifPresent(this::close);
+    }
+    if (weight() > MAX_WEIGHT) {
+      channels.values().stream()
+          .filter(channel -> channel.weight() > 0)
+          .min(Comparator.comparingLong(channel -> channel.wantedAtMs))
+          .ifPresent(Channel::shed);
+    }
+  }
+
+  private void close(Channel channel) {
+    channels.values().remove(channel);
+    channel.close();
+  }
+
+  long weight() {
+    return channels.values().stream().mapToLong(Channel::weight).sum();
+  }
+
+  int followers() {
+    return channels.values().stream().mapToInt(Channel::followers).sum();
+  }
+}

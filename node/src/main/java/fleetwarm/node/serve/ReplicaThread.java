@@ -1,0 +1,37 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.replica.Replica;
+import fleetwarm.node.replica.View;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Answer.Refused;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The way to the replica and its store from other threads. Callbacks run on its thread. */
+public final class ReplicaThread {
+  private final Executor thread;
+  private final Replica replica;
+  private final Store store;
+
+  public ReplicaThread(Executor thread, Replica replica, Store store) {
+    this.thread = thread;
+    this.replica = replica;
+    this.store = store;
+  }
+
+  public void withReplica(Consumer<Replica> action) {
+    thread.execute(() -> action.accept(replica));
+  }
+
+  void withStore(Consumer<Store> action) {
+    thread.execute(() -> action.accept(store));
+  }
+
+  void view(Consumer<View> onView) {
+    thread.execute(() -> replica.view(onView));
+  }
+
+  void completeView(Consumer<View> onView, Consumer<Refused> onRefusal) {
+    thread.execute(() -> replica.completeView(onView, onRefusal));
+  }
+}

@@ -1,0 +1,52 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.store.BuildId;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Keeps one channel's tallies across restarts, and sets how thinly instances sample for them. */
+final class Reports {
+  private static final long SAVE_INTERVAL_MS = 10_000;
+
+  /** Of the instances that boot in one interval, about so many report on each variant. */
+  private static final int REPORTS_WANTED = 16;
+
+  final Tallies tallies;
+
+  private final Workshop shop;
+  private final BuildId build;
+  private final String note;
+  private final AtomicInteger recentBoots = new AtomicInteger();
+  private long savedVersion;
+  private long savedAtMs;
+
+  Reports(Workshop shop, BuildId build, String cohort) {
+    this.shop = shop;
+    this.build = build;
+    note = "tallies " + cohort;
+    tallies = new Tallies(shop.shelf().note(build, note));
+    savedAtMs = shop.nowMs();
+  }
+
+  void countBoot() {
+    recentBoots.incrementAndGet();
+  }
+
+  int oneIn() {
+    return 1 + recentBoots.get() / REPORTS_WANTED;
+  }
+
+  /** Only the channel's worker calls this. */
+  void saveIfDue() {
+    if (shop.nowMs() - savedAtMs < SAVE_INTERVAL_MS) {
+      return;
+    }
+    savedAtMs = shop.nowMs();
+    recentBoots.updateAndGet(boots -> boots / 2);
+    long version = tallies.version();
+    if (version != savedVersion) {
+      savedVersion = version;
+      byte[] bytes = tallies.encode();
+      shop.replica().withStore(store -> store.writeNote(build, note, bytes));
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.node.replica.Bookmark;
+import fleetwarm.node.replica.Replica;
+import fleetwarm.node.replica.Standing;
+import fleetwarm.node.store.Build;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Answer.Reason;
+import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Part;
+import fleetwarm.protocol.Request;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The entry point for every request of a client. Any thread may call it. */
+public final class Service {
+  public static final long BEAT_MS = Channels.BEAT_MS;
+
+  private static final int BEATS_PER_SAVE = 10;
+  private static final int MAX_FETCHES = 4_096;
+  private static final int BUILDS_TO_WARM = 2;
+
+  private final Workshop shop;
+  private final Supplier<Standing> standing;
+  private final Channels channels;
+  private final Usage usage;
+  private final AtomicInteger fetches = new AtomicInteger();
+  private long beats;
+
+  /** {@code standing} must be safe to call from any thread. */
+  public Service(Workshop shop, Supplier<Standing> standing, InstantSource wallClock) {
+    this.shop = shop;
+    this.standing = standing;
+    channels = new Channels(shop);
+    usage = new Usage(shop, wallClock);
+    warmLatestBuilds();
+  }
+
+  /** Has packs built while the node catches up, since a herd may be waiting for it. */
+  private void warmLatestBuilds() {
+    shop.shelf().builds().stream()
+        .filter(build -> build.entries() > 0)
+        .sorted(Comparator.comparingLong(usage::lastUsedMs).reversed())
+        .limit(BUILDS_TO_WARM)
+        .forEach(
+            build ->
+                usage
+                    .cohorts(build)
+                    .forEach(cohort -> channels.of(build.id().fingerprint(), cohort).want()));
+  }
+
+  /** Call every {@link #BEAT_MS}, from one thread. */
+  public void beat() {
+    channels.beat();
+    if (++beats % BEATS_PER_SAVE == 0) {
+      usage.save();
+    }
+  }
+
+  public void handle(Request request, Call call) {
+    Standing now = standing.get();
+    try {
+      if (request instanceof Request.Status) {
+        status(call::answer);
+      } else if (now != Standing.READY) {
+        call.answer(now.refusal());
+      } else {
+        dispatch(request, call);
+      }
+    } catch (MalformedException e) {
+      call.answer(new Refused(Reason.INVALID, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void dispatch(Request request, Call call) {
+    if (request instanceof Request.Publish publish) {
+      publish(publish, call);
+    } else if (request instanceof Request.Follow follow) {
+      Bookmark bookmark = Bookmark.decode(follow.cursor().position());
+      // Polls are looked at once a beat, and must be answered within their wait.
+      long deadlineMs = shop.nowMs() + follow.waitMs() - BEAT_MS;
+      usage.touch(follow.fingerprint(), follow.cohort());
+      channels.follow(new Poll(follow, bookmark, deadlineMs, call));
+    } else if (request instanceof Request.FetchName fetch) {
+      fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), call);
+    } else if (request instanceof Request.FetchRoutine fetch) {
+      usage.touch(fetch.fingerprint(), fetch.cohort());
+      fetch(() -> byRoutine(fetch), call);
+    } else if (request instanceof Request.Report report) {
+      report(report, call);
+    } else if (request instanceof Request.Retire retire) {
+      shop.replica().withReplica(replica -> replica.retire(retire, call::answer));
+    }
+  }
+
+  private void publish(Request.Publish publish, Call call) {
+    checkParts(publish);
+    if (!publish.entries().isEmpty()) {
+      String cohort = publish.entries().get(0).label().cohort();
+      usage.touch(publish.fingerprint(), cohort);
+      channels.of(publish.fingerprint(), cohort).want();
+    }
+    shop.replica().withReplica(replica -> replica.publish(publish, call::answer));
+  }
+
+  /** What a node acknowledges it must be able to put in a pack. */
+  private static void checkParts(Request.Publish publish) {
+    Set<Hash> parts = new HashSet<>();
+    for (Entry entry : publish.entries()) {
+      parts.addAll(entry.parts());
+    }
+    for (Chunk chunk : publish.chunks()) {
+      if (parts.contains(chunk.hash())) {
+        Part.decode(chunk.bytes());
+      }
+    }
+  }
+
+  private Answer byRoutine(Request.FetchRoutine fetch) {
+    Channel channel = channels.of(fetch.fingerprint(), fetch.cohort());
+    return Fetch.byRoutine(
+        shop.shelf(), channel.build, fetch.routine(), channel.ranking, fetch.limit());
+  }
+
+  private void fetch(Supplier<Answer> read, Call call) {
+    Consumer<Answer> finish =
+        answer -> {
+          fetches.decrementAndGet();
+          call.answer(answer);
+        };
+    if (fetches.incrementAndGet() > MAX_FETCHES) {
+      finish.accept(new Refused(Reason.BUSY, "too many fetches are waiting"));
+      return;
+    }
+    shop.replica()
+        .completeView(
+            view -> shop.workers().execute(() -> finish.accept(read.get())), finish::accept);
+  }
+
+  private void report(Request.Report report, Call call) {
+    Channel channel = channels.of(report.fingerprint(), report.cohort());
+    channel.reports.tallies.add(report.outcomes());
+    shop.replica()
+        .withReplica(
+            replica ->
+                call.answer(new Answer.Acknowledged(replica.member(), channel.build.epoch())));
+  }
+
+  public Standing standing() {
+    return standing.get();
+  }
+
+  /** Calls back on the replica thread. */
+  public void status(Consumer<NodeStatus> then) {
+    shop.replica().withReplica(replica -> then.accept(status(replica)));
+  }
+
+  private NodeStatus status(Replica replica) {
+    List<NodeStatus.Build> builds = shop.shelf().builds().stream().map(this::status).toList();
+    return new NodeStatus(
+        replica.member(),
+        replica.standing() == Standing.READY,
+        replica.standing().words(),
+        builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
+        channels.followers(),
+        replica.peers(),
+        builds);
+  }
+
+  private NodeStatus.Build status(Build build) {
+    return new NodeStatus.Build(
+        build.id().fingerprint(),
+        build.id().epoch(),
+        build.entries(),
+        build.bytes(),
+        build.bytes() == 0 ? 0 : usage.lastUsedMs(build));
+  }
+
+  /** An estimate of the heap that packs and feeds hold. */
+  public long packBytes() {
+    return channels.weight();
+  }
+}

@@ -1,0 +1,70 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.protocol.Request.Outcome;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How often one cohort's instances could install each variant of a build. Any thread may call. */
+final class Tallies {
+  private static final int MAX_VARIANTS = 65_536;
+
+  /** Counts are halved at this sum, so that a fleet that changes can change the ranks. */
+  private static final int MEMORY = 64;
+
+  record Tally(int installs, int rejections) {
+    static final Tally NONE = new Tally(0, 0);
+
+    int reports() {
+      return installs + rejections;
+    }
+
+    Tally plus(boolean installed) {
+      Tally sum =
+          installed ? new Tally(installs + 1, rejections) : new Tally(installs, rejections + 1);
+      return sum.reports() < MEMORY ? sum : new Tally(sum.installs / 2, sum.rejections / 2);
+    }
+  }
+
+  private final Map<Long, Tally> byVariant = new HashMap<>();
+  private long version;
+
+  /** Starts from what {@link #encode} gave, or from nothing. */
+  Tallies(byte @Nullable [] saved) {
+    if (saved != null) {
+      ByteReader in = new ByteReader(saved);
+      for (int left = in.count(); left > 0; left--) {
+        byVariant.put(in.unsigned(), new Tally(in.below(MEMORY), in.below(MEMORY)));
+      }
+    }
+  }
+
+  synchronized void add(List<Outcome> outcomes) {
+    for (Outcome outcome : outcomes) {
+      if (byVariant.size() < MAX_VARIANTS || byVariant.containsKey(outcome.variant())) {
+        byVariant.put(outcome.variant(), of(outcome.variant()).plus(outcome.installed()));
+      }
+    }
+    version++;
+  }
+
+  synchronized Tally of(long variant) {
+    return byVariant.getOrDefault(variant, Tally.NONE);
+  }
+
+  /** Grows with every report. */
+  synchronized long version() {
+    return version;
+  }
+
+  synchronized byte[] encode() {
+    ByteWriter out = new ByteWriter().unsigned(byVariant.size());
+    byVariant.forEach(
+        (variant, tally) ->
+            out.unsigned(variant).unsigned(tally.installs).unsigned(tally.rejections));
+    return out.toByteArray();
+  }
+}

@@ -1,0 +1,25 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.store.Shelf;
+import fleetwarm.protocol.Sealer;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * What serving is done with.
+ *
+ * @param workers for short work that a client waits for
+ * @param presses for building packs, which takes seconds
+ * @param clockMs never goes back
+ */
+public record Workshop(
+    Shelf shelf,
+    Sealer sealer,
+    ReplicaThread replica,
+    Executor workers,
+    Executor presses,
+    LongSupplier clockMs) {
+  long nowMs() {
+    return clockMs.getAsLong();
+  }
+}

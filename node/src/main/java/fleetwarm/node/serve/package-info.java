@@ -1,0 +1,9 @@
+/**
+ * What instances ask of a node: publishes, packs, the feed, fetches and reports. Requests arrive on
+ * network threads and never block them. The replica thread gives views of the log, and worker
+ * threads read the disk and compress.
+ *
+ * <p>An <em>edition</em> is one chain of sealed segments that all its readers share. A
+ * <em>channel</em> is the editions of one build for one cohort.
+ */
+package fleetwarm.node.serve;

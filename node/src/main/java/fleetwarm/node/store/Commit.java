@@ -1,0 +1,31 @@
+package fleetwarm.node.store;
+
+import fleetwarm.node.disk.Batch;
+import fleetwarm.protocol.Hash;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The changes that will share one fsync, and who waits for it. */
+final class Commit {
+  final Batch batch = new Batch();
+  final Set<Item> items = new HashSet<>();
+  final List<Runnable> waiters = new ArrayList<>();
+
+  /** The builds that changed, each with the names of its new entries. */
+  final Map<BuildId, List<Hash>> names = new LinkedHashMap<>();
+
+  /** Which build each new record of the log is of; filled when the commit starts. */
+  final Map<Long, BuildId> records = new LinkedHashMap<>();
+
+  List<Hash> namesOf(BuildId build) {
+    return names.computeIfAbsent(build, changed -> new ArrayList<>());
+  }
+
+  boolean isEmpty() {
+    return batch.changes().isEmpty();
+  }
+}

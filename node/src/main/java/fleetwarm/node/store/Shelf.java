@@ -1,0 +1,149 @@
+package fleetwarm.node.store;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.node.disk.Disk;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what is durable, on any thread. An entry's chunks are always there with it, but a build can
+ * be retired between two reads.
+ */
+public final class Shelf {
+  /** Records of the log up to number {@code end}; {@code isLast} if it goes no further. */
+  public record Page(List<LogRecord> records, long end, boolean isLast) {}
+
+  private final Disk disk;
+  private final Map<Hash, Build> builds = new ConcurrentHashMap<>();
+
+  Shelf(Disk disk) {
+    this.disk = disk;
+    disk.scan(
+        Keys.builds(),
+        Keys.builds(),
+        (key, value) -> {
+          show(Build.read(new ByteReader(value)));
+          return true;
+        });
+  }
+
+  void show(Build build) {
+    builds.put(build.id().fingerprint(), build);
+  }
+
+  /** A build that nobody has published or retired is empty, in epoch 0. */
+  public Build build(Hash fingerprint) {
+    Build build = builds.get(fingerprint);
+    return build != null ? build : Build.empty(new BuildId(fingerprint, 0));
+  }
+
+  public Collection<Build> builds() {
+    return List.copyOf(builds.values());
+  }
+
+  public byte @Nullable [] entryBytes(BuildId build, Hash name) {
+    return disk.get(Keys.entry(build, name));
+  }
+
+  public @Nullable Entry entry(BuildId build, Hash name) {
+    byte[] bytes = entryBytes(build, name);
+    return bytes == null ? null : Entry.decode(bytes);
+  }
+
+  public byte @Nullable [] chunk(BuildId build, Hash hash) {
+    return disk.get(Keys.chunk(build, hash));
+  }
+
+  public byte @Nullable [] note(String name) {
+    return disk.get(Keys.note(name));
+  }
+
+  public byte @Nullable [] note(BuildId build, String name) {
+    return disk.get(Keys.note(build, name));
+  }
+
+  /** Reads the records after one, until they hold about {@code maxNames} names. */
+  public Page readLog(long after, int maxNames) {
+    class Reading {
+      long end = after;
+      int size;
+    }
+    Reading reading = new Reading();
+    List<LogRecord> records = new ArrayList<>();
+    disk.scan(
+        Keys.log(),
+        Keys.log(after + 1),
+        (key, value) -> {
+          LogRecord record = LogRecord.read(new ByteReader(value));
+          records.add(record);
+          reading.end = Keys.sequenceOf(key);
+          reading.size += 1 + record.names().size();
+          return reading.size < maxNames;
+        });
+    return new Page(records, reading.end, reading.size < maxNames);
+  }
+
+  /** The names of a build's entries in the records after {@code after}, up to {@code end}. */
+  public List<Hash> namesBetween(BuildId build, long after, long end) {
+    List<Hash> names = new ArrayList<>();
+    for (long sequence : sequences(build, after, end)) {
+      byte[] record = disk.get(Keys.log(sequence));
+      if (record != null) {
+        names.addAll(LogRecord.read(new ByteReader(record)).names());
+      }
+    }
+    return names;
+  }
+
+  List<Long> sequences(BuildId build, long after, long end) {
+    List<Long> sequences = new ArrayList<>();
+    disk.scan(
+        Keys.records(build),
+        Keys.record(build, after + 1),
+        (key, value) -> Keys.sequenceOf(key) <= end && sequences.add(Keys.sequenceOf(key)));
+    return sequences;
+  }
+
+  public List<Listing> listings(BuildId build, String routine) {
+    List<Listing> listings = new ArrayList<>();
+    byte[] prefix = Keys.listings(build, routine);
+    disk.scan(prefix, prefix, (key, value) -> listings.add(Listing.decode(key, value)));
+    return listings;
+  }
+
+  /** Hands over the listings of one routine after another, in the same order on every node. */
+  public void forEachRoutine(BuildId build, Consumer<List<Listing>> action) {
+    class Routine {
+      byte[] prefix = new byte[0];
+      final List<Listing> listings = new ArrayList<>();
+
+      void end() {
+        if (!listings.isEmpty()) {
+          action.accept(List.copyOf(listings));
+          listings.clear();
+        }
+      }
+    }
+    Routine routine = new Routine();
+    disk.scan(
+        Keys.listings(build),
+        Keys.listings(build),
+        (key, value) -> {
+          byte[] prefix = Arrays.copyOf(key, key.length - Hash.BYTES);
+          if (!Arrays.equals(prefix, routine.prefix)) {
+            routine.end();
+            routine.prefix = prefix;
+          }
+          return routine.listings.add(Listing.decode(key, value));
+        });
+    routine.end();
+  }
+}

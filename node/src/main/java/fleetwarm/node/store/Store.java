@@ -1,0 +1,265 @@
+package fleetwarm.node.store;
+
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.disk.Disk;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the disk, by group commit: while one commit is being synced, all changes gather in the
+ * next. Its answers include what is not durable yet, so promise nothing before {@link
+ * #whenDurable}.
+ */
+public final class Store {
+  private static final byte[] FORMAT_VERSION = {1};
+  private static final int NAMES_PER_RECORD = 1_024;
+  private static final long BACKLOG_BYTES = 32 << 20;
+
+  private final Disk disk;
+  private final Shelf shelf;
+  private final Map<Hash, Build> builds = new HashMap<>();
+  private final RecentItems recent = new RecentItems();
+  private Commit open = new Commit();
+  private @Nullable Commit syncing;
+  private long lastSequence;
+  private long logEnd;
+  private long bytes;
+
+  /** Throws {@link IllegalArgumentException} if the disk has another format version. */
+  public Store(Disk disk) {
+    this.disk = disk;
+    checkFormat();
+    shelf = new Shelf(disk);
+    for (Build build : shelf.builds()) {
+      builds.put(build.id().fingerprint(), build);
+      lastSequence = Math.max(lastSequence, build.lastSequence());
+      bytes += build.bytes();
+    }
+    logEnd = lastSequence;
+  }
+
+  private void checkFormat() {
+    byte[] version = disk.get(Keys.formatVersion());
+    if (version == null) {
+      open.batch.put(Keys.formatVersion(), FORMAT_VERSION);
+    } else if (!Arrays.equals(version, FORMAT_VERSION)) {
+      throw new IllegalArgumentException(
+          "the data folder has format version "
+              + Arrays.toString(version)
+              + " and this program reads "
+              + Arrays.toString(FORMAT_VERSION)
+              + "; run the release that wrote it, or use an empty folder");
+    }
+  }
+
+  public Shelf shelf() {
+    return shelf;
+  }
+
+  /** The number of the last durable record. */
+  public long logEnd() {
+    return logEnd;
+  }
+
+  /** The size of all entries and chunks, before compression. */
+  public long bytes() {
+    return bytes;
+  }
+
+  public long freeBytes() {
+    return disk.freeBytes();
+  }
+
+  public Build build(Hash fingerprint) {
+    Build build = builds.get(fingerprint);
+    return build != null ? build : Build.empty(new BuildId(fingerprint, 0));
+  }
+
+  public boolean isCurrent(BuildId build) {
+    return build(build.fingerprint()).id().epoch() == build.epoch();
+  }
+
+  public boolean hasEntry(BuildId build, Hash name) {
+    return has(new Item(build, true, name));
+  }
+
+  /** The distinct chunks that the entries name and the store lacks. */
+  public List<Hash> missingChunks(BuildId build, List<Entry> entries) {
+    Set<Hash> named = new LinkedHashSet<>();
+    for (Entry entry : entries) {
+      named.add(entry.code());
+      named.addAll(entry.parts());
+    }
+    List<Hash> missing = new ArrayList<>();
+    for (Hash hash : named) {
+      if (!has(new Item(build, false, hash))) {
+        missing.add(hash);
+      }
+    }
+    return missing;
+  }
+
+  private boolean has(Item item) {
+    if (recent.contains(item)
+        || open.items.contains(item)
+        || (syncing != null && syncing.items.contains(item))) {
+      return true;
+    }
+    boolean onDisk = disk.contains(item.key());
+    if (onDisk) {
+      recent.add(item);
+    }
+    return onDisk;
+  }
+
+  /** The build must be current. */
+  public void putChunk(BuildId build, Chunk chunk) {
+    Item item = new Item(build, false, chunk.hash());
+    if (!has(item)) {
+      put(item, chunk.bytes());
+    }
+  }
+
+  /** The build must be current, and no chunk of the entries missing. */
+  public void putEntries(BuildId build, List<Entry> entries) {
+    for (Entry entry : entries) {
+      Item item = new Item(build, true, entry.name());
+      if (!has(item)) {
+        Listing listing = Listing.of(entry, build(build.fingerprint()).entries());
+        open.batch.put(Keys.listing(build, entry.label().routine(), item.hash()), listing.encode());
+        put(item, entry.encoded());
+        open.namesOf(build).add(entry.name());
+      }
+    }
+  }
+
+  private void put(Item item, byte[] value) {
+    open.batch.put(item.key(), value);
+    open.items.add(item);
+    open.namesOf(item.build());
+    Hash fingerprint = item.build().fingerprint();
+    builds.put(fingerprint, build(fingerprint).plus(item.isEntry() ? 1 : 0, value.length));
+    bytes += value.length;
+  }
+
+  /** Drops all that the build has in a lower epoch. */
+  public void raiseEpoch(BuildId next) {
+    Build old = build(next.fingerprint());
+    if (next.epoch() <= old.id().epoch()) {
+      return;
+    }
+    // No record may outlast its entries: a peer would ask for them for ever.
+    shelf.sequences(old.id(), 0, Long.MAX_VALUE).forEach(this::deleteRecord);
+    if (syncing != null) {
+      syncing.records.forEach(
+          (sequence, build) -> {
+            if (build.equals(old.id())) {
+              deleteRecord(sequence);
+            }
+          });
+    }
+    open.batch.deleteRange(Keys.startOf(old.id()), Keys.startOf(next));
+    open.names.remove(old.id());
+    open.namesOf(next);
+    builds.put(next.fingerprint(), Build.empty(next));
+    bytes -= old.bytes();
+  }
+
+  private void deleteRecord(long sequence) {
+    open.batch.delete(Keys.log(sequence));
+  }
+
+  /** Keeps a value of this node's own, which is not replicated. */
+  public void writeNote(String name, byte[] value) {
+    open.batch.put(Keys.note(name), value);
+  }
+
+  /** Keeps a value of this node's own until the build is retired. */
+  public void writeNote(BuildId build, String name, byte[] value) {
+    if (isCurrent(build)) {
+      open.batch.put(Keys.note(build, name), value);
+    }
+  }
+
+  /** Whether changes are coming faster than the disk takes them. */
+  public boolean isBacklogged() {
+    return open.batch.bytes() > BACKLOG_BYTES;
+  }
+
+  /** Runs the action once the store can take more, which may be at once. */
+  public void whenRoom(Runnable action) {
+    if (isBacklogged()) {
+      whenDurable(action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** Runs the action once all changes so far are durable, which may be at once. */
+  public void whenDurable(Runnable action) {
+    if (!open.isEmpty()) {
+      open.waiters.add(action);
+      flush();
+    } else if (syncing != null) {
+      syncing.waiters.add(action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** Starts a commit, unless one is running or nothing has changed. */
+  public void flush() {
+    if (syncing != null || open.isEmpty()) {
+      return;
+    }
+    Commit commit = open;
+    open = new Commit();
+    syncing = commit;
+    List<Build> changed = new ArrayList<>();
+    commit.names.forEach((build, names) -> changed.add(log(commit, build, names)));
+    disk.commit(commit.batch, () -> onDurable(commit, changed));
+  }
+
+  /** Logs what a commit adds to a build: at least one record, which carries the epoch. */
+  private Build log(Commit commit, BuildId id, List<Hash> names) {
+    int from = 0;
+    do {
+      int to = Math.min(names.size(), from + NAMES_PER_RECORD);
+      ByteWriter record = new ByteWriter();
+      new LogRecord(id, names.subList(from, to)).write(record);
+      commit.batch.put(Keys.log(++lastSequence), record.toByteArray());
+      commit.batch.put(Keys.record(id, lastSequence), new byte[0]);
+      commit.records.put(lastSequence, id);
+      from = to;
+    } while (from < names.size());
+    Build build = build(id.fingerprint()).loggedAt(lastSequence);
+    builds.put(id.fingerprint(), build);
+    ByteWriter summary = new ByteWriter();
+    build.write(summary);
+    commit.batch.put(Keys.build(id.fingerprint()), summary.toByteArray());
+    return build;
+  }
+
+  private void onDurable(Commit commit, List<Build> changed) {
+    logEnd = lastSequence;
+    changed.forEach(shelf::show);
+    commit.items.forEach(recent::add);
+    // Waiters that are added meanwhile run in this loop too, so that all keep their order.
+    for (int i = 0; i < commit.waiters.size(); i++) {
+      commit.waiters.get(i).run();
+    }
+    syncing = null;
+    if (!open.waiters.isEmpty()) {
+      flush();
+    }
+  }
+}

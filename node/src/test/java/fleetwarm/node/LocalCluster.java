@@ -1,0 +1,169 @@
+package fleetwarm.node;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import fleetwarm.client.Address;
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.node.replica.Members;
+import fleetwarm.node.replica.Policy;
+import fleetwarm.node.replica.Quotas;
+import fleetwarm.node.replica.Standing;
+import fleetwarm.protocol.FleetKey;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real nodes, with RocksDB and sockets, in the test's own process. */
+public final class LocalCluster implements AutoCloseable {
+  /** No publish is in flight across a restart in these tests, so the wait can be short. */
+  public static final long QUARANTINE_MS = 100;
+
+  public final List<String> names;
+  public final List<String> log = new CopyOnWriteArrayList<>();
+  public FleetKey key = FleetKey.generate();
+  public Quotas quotas = Quotas.STANDARD;
+  public boolean acceptLoss;
+
+  private final Path folder;
+  private final Node[] nodes;
+
+  public LocalCluster(Path folder, int size) {
+    this.folder = folder;
+    int port = freePorts(size);
+    names = IntStream.range(port, port + size).mapToObj(each -> "127.0.0.1:" + each).toList();
+    nodes = new Node[size];
+  }
+
+  /** The first of some free ports in a row, below those that outgoing connections are given. */
+  public static int freePorts(int count) {
+    while (true) {
+      int first = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      try {
+        for (int port = first; port < first + count; port++) {
+          new ServerSocket(port).close();
+        }
+        return first;
+      } catch (IOException taken) {
+        // Another range will do.
+      }
+    }
+  }
+
+  public LocalCluster startAll() throws Exception {
+    int[] all = IntStream.range(0, nodes.length).toArray();
+    start(all);
+    awaitReady(all);
+    return this;
+  }
+
+  public void start(int... members) throws IOException {
+    for (int member : members) {
+      start(member, Members.of(names, names.get(member)));
+    }
+  }
+
+  public void start(int member, Members members) throws IOException {
+    InetSocketAddress listen =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), address(member).port());
+    Policy policy = new Policy(QUARANTINE_MS, acceptLoss);
+    nodes[member] =
+        Node.start(new Settings(listen, members, data(member), key, policy, quotas), log::add);
+  }
+
+  public void stop(int... members) throws IOException {
+    for (int member : members) {
+      if (nodes[member] != null) {
+        nodes[member].close();
+        nodes[member] = null;
+      }
+    }
+  }
+
+  /** Stops a node and deletes its folder. */
+  public void wipe(int member) throws IOException {
+    stop(member);
+    try (Stream<Path> files = Files.walk(data(member))) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  public static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  public Node node(int member) {
+    return nodes[member];
+  }
+
+  public Path data(int member) {
+    return folder.resolve("node " + member);
+  }
+
+  public Address address(int member) {
+    return addresses().get(member);
+  }
+
+  public List<Address> addresses() {
+    return Address.parseList(String.join(",", names));
+  }
+
+  /** A tool that knows only these members, or all if none is named. */
+  public CacheAdmin admin(int... members) {
+    List<Address> known = new ArrayList<>();
+    IntStream.of(members).forEach(member -> known.add(address(member)));
+    return new CacheAdmin(known.isEmpty() ? addresses() : known, key, Duration.ofSeconds(10));
+  }
+
+  public void awaitReady(int... members) throws Exception {
+    for (int member : members) {
+      awaitStanding(member, Standing.READY);
+    }
+  }
+
+  public void awaitStanding(int member, Standing standing) throws Exception {
+    await("node " + member + " to be " + standing, () -> nodes[member].standing() == standing);
+  }
+
+  public void awaitLog(String words) throws Exception {
+    await("the log to say " + words, () -> log.stream().anyMatch(line -> line.contains(words)));
+  }
+
+  /** The standing of a node after it has had ample time to become ready. */
+  public Standing settledStanding(int member) throws InterruptedException {
+    Thread.sleep(QUARANTINE_MS + 700);
+    return nodes[member].standing();
+  }
+
+  public static void await(String what, Callable<Boolean> condition) throws Exception {
+    long deadlineNs = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        fail("waited 30 s for " + what);
+      }
+      Thread.sleep(5);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stop(IntStream.range(0, nodes.length).toArray());
+  }
+}
