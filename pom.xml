@@ -16,6 +16,7 @@
     <module>runtime</module>
     <module>optimizer</module>
     <module>app</module>
+    <module>examples</module>
     <module>lab</module>
   </modules>
 
