@@ -11,6 +11,8 @@
 
   <properties>
     <knows.nothing.of>fleetwarm:fleetwarm-claims,fleetwarm:fleetwarm-runtime,io.netty,org.rocksdb</knows.nothing.of>
+    <!-- The decoders are fuzzed in a small heap. -->
+    <argLine>-Xmx96m</argLine>
   </properties>
 
   <dependencies>

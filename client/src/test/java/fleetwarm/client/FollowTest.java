@@ -1,0 +1,239 @@
+package fleetwarm.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
+
+import fleetwarm.client.FakeNode.Fault;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Request;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FollowTest extends Fixture {
+  private static final String[] PACK = {"a", "b", "c", "d", "e", "f"};
+
+  @Test
+  void start_healthyCache_deliversThePackThenTheFeed() throws Exception {
+    List<FakeNode> nodes = cluster(1, "a", "b");
+    CacheClient client = client(nodes);
+    eventually(() -> recorder.booted);
+    assertThat(recorder.routines()).containsExactly("a", "b");
+
+    store(nodes.get(0), BUILD, "c", "late", true);
+    eventually(() -> recorder.entries.size() == 3);
+
+    Received late = recorder.entries.get(2);
+    assertThat(late.code().raw(4)).isEqualTo(bytes("late"));
+    assertThat(late.catalog()).isSameAs(recorder.entries.get(0).catalog());
+    assertThat(recorder.reachable).containsExactly(true);
+    assertThat(client.counters().received()).isEqualTo(3);
+    assertThat(nodes.get(0).connections).hasValue(1);
+  }
+
+  @Test
+  void start_emptyCache_boots() throws Exception {
+    client(cluster(3));
+    eventually(() -> recorder.booted);
+    assertThat(recorder.entries).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EXCLUDE, names = "NONE")
+  void start_allNodesButOneFaulty_getsEveryEntryOnce(Fault fault) throws Exception {
+    List<FakeNode> nodes = cluster(2, PACK);
+    nodes.get(0).fault = fault;
+    // Clients start at a random node, so start new ones until one has met the fault.
+    while (nodes.get(0).connections.get() == 0) {
+      Recorder own = new Recorder();
+      client(addresses(nodes), key, own);
+      eventually(() -> own.booted);
+      assertThat(own.routines()).containsExactly(PACK);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EXCLUDE,
+      names = {"NONE", "FULL", "NEVER_READS"})
+  void start_cacheFaultyThenBack_saysSoOnceAndRecovers(Fault fault) throws Exception {
+    List<FakeNode> nodes = cluster(1, "a");
+    nodes.get(0).fault = fault;
+    CacheClient client = client(nodes);
+    eventually(() -> !recorder.reachable.isEmpty());
+    assertThat(recorder.booted).isFalse();
+    assertThat(client.counters().problem()).startsWith(nodes.get(0).address() + ": ");
+
+    nodes.get(0).fault = Fault.NONE;
+    eventually(() -> recorder.booted);
+    assertThat(recorder.reachable).containsExactly(false, true);
+    assertThat(recorder.routines()).containsExactly("a");
+  }
+
+  @Test
+  void start_downloadBreaks_goesOnWhereItStopped() throws Exception {
+    List<FakeNode> nodes = cluster(1, PACK);
+    nodes.get(0).fault = Fault.DIES_MID_ANSWER;
+    client(nodes);
+    eventually(() -> nodes.get(0).requests.size() >= 2);
+
+    assertThat(nodes.get(0).requests(Request.Follow.class).get(1).cursor().chain()).isNotZero();
+  }
+
+  @Test
+  void follow_itsNodeFallsSilent_movesToOneWithAnotherPack() throws Exception {
+    List<FakeNode> nodes = cluster(2);
+    nodes.get(1).fault = Fault.NOT_READY;
+    store(nodes.get(0), BUILD, "a", "1", true);
+    store(nodes.get(1), BUILD, "b", "2", true);
+    store(nodes.get(1), BUILD, "a", "1", true);
+    client(nodes);
+    eventually(() -> recorder.booted);
+
+    nodes.get(1).fault = Fault.NONE;
+    nodes.get(0).fault = Fault.SILENT;
+    eventually(() -> recorder.entries.size() >= 2);
+    assertThat(recorder.routines()).containsExactly("a", "b");
+  }
+
+  @Test
+  void follow_nodeClosesTheKeptConnection_isNoOutage() throws Exception {
+    List<FakeNode> nodes = cluster(1, "a");
+    client(nodes);
+    eventually(() -> recorder.booted);
+
+    nodes.get(0).dropConnections();
+    store(nodes.get(0), BUILD, "b", "2", true);
+    eventually(() -> recorder.entries.size() == 2);
+    assertThat(recorder.reachable).containsExactly(true);
+  }
+
+  @Test
+  void follow_receiverSlowerThanEveryTimeout_asksNobodyAgain() throws Exception {
+    List<FakeNode> nodes = cluster(1, "a", "b");
+    Semaphore proceed = new Semaphore(0);
+    CacheClient client = client(addresses(nodes), key, batch -> proceed.acquireUninterruptibly());
+    eventually(proceed::hasQueuedThreads);
+    Thread.sleep(3_200);
+    proceed.release(2);
+
+    eventually(() -> client.counters().bootNs() > 0);
+    assertThat(nodes.get(0).connections).hasValue(1);
+    assertThat(client.counters().problem()).isEmpty();
+  }
+
+  @Test
+  void start_nodeServesAnotherBuild_deliversNothing() throws Exception {
+    FakeNode liar = closing(new FakeNode(key, OTHER_BUILD, new Member(7, 1, 0)));
+    store(liar, OTHER_BUILD, "a", "1", true);
+    CacheClient client = client(List.of(liar));
+
+    eventually(() -> client.counters().malformed() >= 2);
+    assertThat(recorder.entries).isEmpty();
+    assertThat(client.counters().problem()).contains("another build");
+  }
+
+  @Test
+  void requestVariants_leftOutOfThePack_deliversOnlyTheNewOnes() throws Exception {
+    List<FakeNode> nodes = cluster(1, "a");
+    store(nodes.get(0), BUILD, "a", "odd", false);
+    CacheClient client = client(nodes);
+    eventually(() -> recorder.booted);
+
+    client.requestVariants("a");
+    eventually(() -> recorder.entries.size() >= 2);
+    assertThat(recorder.entries).hasSize(2);
+    assertThat(recorder.entries.get(1).code().raw(3)).isEqualTo(bytes("odd"));
+  }
+
+  @Test
+  void requestVariants_nodeAnswersWithAnotherBuild_deliversNothing() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    store(nodes.get(0), OTHER_BUILD, "a", "1", false);
+    CacheClient client = client(nodes);
+    eventually(() -> recorder.booted);
+
+    client.requestVariants("a");
+    eventually(() -> client.counters().malformed() == 1);
+    assertThat(recorder.entries).isEmpty();
+  }
+
+  @Test
+  void start_wrongKey_readsNothingAndSaysWhy() throws Exception {
+    List<FakeNode> nodes = cluster(1, "a");
+    CacheClient client = client(addresses(nodes), FleetKey.generate(), recorder);
+
+    eventually(() -> !recorder.reachable.isEmpty());
+    assertThat(client.counters().problem()).contains("another fleet key");
+    assertThat(recorder.entries).isEmpty();
+    assertThat(nodes.get(0).requests).isEmpty();
+  }
+
+  @Test
+  void start_nodeKnowsOnlyTheSecondKey_fallsBackToIt() throws Exception {
+    client(addresses(cluster(1, "a")), FleetKey.generate().and(key), recorder);
+
+    eventually(() -> recorder.booted);
+    assertThat(recorder.reachable).containsExactly(true);
+  }
+
+  @Test
+  void start_nameLookupHangs_holdsOneThreadAndUsesTheOtherNode() throws Exception {
+    FakeNode node = cluster(1, "a").get(0);
+    node.fault = Fault.NOT_READY;
+    Semaphore lookupsEnd = new Semaphore(0);
+    AtomicInteger hanging = new AtomicInteger();
+    start(
+        List.of(new Address("hangs.invalid", 1), node.address()),
+        new Resolver() {
+          @Override
+          InetAddress resolve(String host) throws UnknownHostException {
+            if (host.endsWith(".invalid")) {
+              hanging.incrementAndGet();
+              lookupsEnd.acquireUninterruptibly();
+              throw new UnknownHostException(host);
+            }
+            return super.resolve(host);
+          }
+        });
+    eventually(() -> !recorder.reachable.isEmpty());
+
+    node.fault = Fault.NONE;
+    eventually(() -> recorder.booted);
+    assertThat(hanging).hasValue(1);
+    lookupsEnd.release(10);
+  }
+
+  @Test
+  void start_nameResolvesOnlyLater_recovers() throws Exception {
+    FakeNode node = cluster(1, "a").get(0);
+    CacheClient client =
+        start(
+            List.of(new Address("later.invalid", node.address().port())),
+            new Resolver() {
+              @Override
+              InetAddress resolve(String host) throws UnknownHostException {
+                if (recorder.reachable.isEmpty()) {
+                  throw new UnknownHostException(host);
+                }
+                return InetAddress.getLoopbackAddress();
+              }
+            });
+
+    eventually(() -> recorder.booted);
+    assertThat(recorder.reachable).containsExactly(false, true);
+    assertThat(client.counters().problem()).contains("does not resolve");
+  }
+
+  private CacheClient start(List<Address> addresses, Resolver resolver) {
+    CacheClient.Config config = new CacheClient.Config(addresses, key, BUILD, "");
+    return closing(CacheClient.start(config, recorder, resolver));
+  }
+}

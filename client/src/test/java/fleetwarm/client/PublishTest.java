@@ -1,0 +1,187 @@
+package fleetwarm.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
+
+import fleetwarm.client.FakeNode.Fault;
+import fleetwarm.client.Publication.State;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PublishTest extends Fixture {
+  @Test
+  void publish_healthyCache_reachesOthersButNotItself() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    CacheClient client = client(nodes);
+    Recorder other = new Recorder();
+    client(addresses(nodes), key, other);
+
+    assertThat(publish(client, "mine").await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    store(nodes.get(0), BUILD, "theirs", "2", true);
+
+    eventually(() -> other.entries.size() == 2 && !recorder.entries.isEmpty());
+    assertThat(recorder.routines()).containsExactly("theirs");
+    assertThat(client.counters().saved()).isEqualTo(1);
+  }
+
+  @Test
+  void publish_partsThatTheNodeHas_areNotSent() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    CacheClient client = client(nodes);
+    publish(client, "a").await(PATIENCE_MS);
+    publish(client, "b").await(PATIENCE_MS);
+
+    assertThat(nodes.get(0).requests(Request.Publish.class))
+        .extracting(request -> request.chunks().size())
+        .containsExactly(1, 2, 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EXCLUDE, names = "NONE")
+  void publish_minorityFaulty_isSaved(Fault fault) throws Exception {
+    List<FakeNode> nodes = cluster(5);
+    nodes.get(0).fault = fault;
+    nodes.get(3).fault = fault;
+    CacheClient client = client(nodes);
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(publish(client, "r" + i).await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HANGS_UP", "NOT_READY", "SILENT", "FLIPS_A_BIT"})
+  void publish_majorityFaulty_isSavedOnlyOnceItIsBack(Fault fault) throws Exception {
+    List<FakeNode> nodes = cluster(3, "knows the parts");
+    nodes.get(0).fault = fault;
+    nodes.get(1).fault = fault;
+    Publication publication = publish(client(nodes), "a");
+    eventually(() -> nodes.get(2).requests(Request.Publish.class).size() >= 2);
+    assertThat(publication.state()).isEqualTo(State.QUEUED);
+
+    nodes.get(1).fault = Fault.NONE;
+    assertThat(publication.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+  }
+
+  @Test
+  void publish_nodeNeverReadsALargeRequest_isSavedOnceItDoes() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    nodes.get(0).fault = Fault.NEVER_READS;
+    List<List<byte[]>> parts = new ArrayList<>();
+    Publication publication = client(nodes).publish("a", 1, new byte[Limits.CHUNK_BYTES], parts);
+    eventually(() -> nodes.get(0).connections.get() >= 2);
+
+    nodes.get(0).fault = Fault.NONE;
+    assertThat(publication.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+  }
+
+  @Test
+  void publish_oneNodeUnderTwoAddresses_countsOnce() throws Exception {
+    FakeNode node = cluster(3, "knows the parts").get(0);
+    Publication publication = publish(client(List.of(node, node)), "a");
+
+    eventually(() -> node.requests(Request.Publish.class).size() >= 6);
+    assertThat(publication.state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void publish_cacheFull_isRefused() throws Exception {
+    List<FakeNode> nodes = cluster(3);
+    nodes.forEach(node -> node.fault = Fault.FULL);
+    CacheClient client = client(nodes);
+
+    assertThat(publish(client, "a").await(PATIENCE_MS)).isEqualTo(State.REFUSED);
+    assertThat(client.counters().problem()).contains("the disk is full");
+  }
+
+  @Test
+  void publish_pastALimit_isRefusedAtOnce() throws Exception {
+    CacheClient client = client(cluster(1));
+
+    assertThat(client.publish("a", 1, new byte[Limits.CHUNK_BYTES + 1], PARTS).state())
+        .isEqualTo(State.REFUSED);
+    assertThat(publish(client, "x".repeat(Limits.ROUTINE_CHARS + 1)).state())
+        .isEqualTo(State.REFUSED);
+    assertThat(client.counters().refused()).isEqualTo(2);
+  }
+
+  @Test
+  void publish_cacheAway_queueIsBounded() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    nodes.get(0).fault = Fault.NOT_READY;
+    CacheClient client = client(nodes);
+
+    for (int i = 0; i < 100; i++) {
+      byte[] code = new byte[1 << 20];
+      Arrays.fill(code, (byte) i);
+      client.publish("r" + i, 1, code, PARTS);
+    }
+    assertThat(client.counters().queued()).isBetween(1L, 50L);
+    assertThat(client.counters().refused()).isEqualTo(100 - client.counters().queued());
+  }
+
+  @Test
+  void withdraw_whileTheCacheIsAway_isNeverStored() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    nodes.get(0).fault = Fault.NOT_READY;
+    CacheClient client = client(nodes);
+    Publication withdrawn = publish(client, "withdrawn");
+    withdrawn.withdraw();
+    Publication kept = publish(client, "kept");
+    eventually(
+        () ->
+            nodes.get(0).requests(Request.Publish.class).stream()
+                .anyMatch(request -> request.entries().contains(kept.entry())));
+
+    nodes.get(0).fault = Fault.NONE;
+    assertThat(kept.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    Recorder other = new Recorder();
+    client(addresses(nodes), key, other);
+    eventually(() -> other.booted);
+    assertThat(other.routines()).containsExactly("kept");
+    assertThat(withdrawn.state()).isEqualTo(State.WITHDRAWN);
+  }
+
+  @Test
+  void close_healthyCache_savesTheQueueAndSendsReports() throws Exception {
+    List<FakeNode> nodes = cluster(1, "a");
+    CacheClient client = client(nodes);
+    eventually(() -> recorder.booted);
+    client.report(recorder.entries.get(0), false);
+    for (int i = 0; i < 50; i++) {
+      publish(client, "r" + i);
+    }
+
+    client.close();
+
+    assertThat(client.counters().saved()).isEqualTo(50);
+    assertThat(nodes.get(0).requests(Request.Report.class).get(0).outcomes())
+        .containsExactly(new Request.Outcome(recorder.entries.get(0).variant(), false));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SILENT", "TRICKLES", "NEVER_READS", "HANGS_UP", "NOT_READY"})
+  void close_majorityAway_givesUpBeforeTheAttemptWould(Fault fault) throws Exception {
+    List<FakeNode> nodes = cluster(3);
+    nodes.get(0).fault = fault;
+    nodes.get(1).fault = fault;
+    CacheClient client = client(nodes);
+    Publication publication = publish(client, "a");
+
+    long attemptEndsNs = Clock.after(Limits.ATTEMPT_MS - 500);
+    client.close();
+
+    assertThat(Clock.msUntil(attemptEndsNs)).isPositive();
+    assertThat(publication.state()).isEqualTo(State.ABANDONED);
+  }
+
+  private static Publication publish(CacheClient client, String routine) {
+    return client.publish(routine, 1, bytes("code of " + routine), PARTS);
+  }
+}
