@@ -1,0 +1,107 @@
+package fleetwarm.optimizer;
+
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.ClaimSet;
+import fleetwarm.claims.ClaimTree;
+import fleetwarm.runtime.claims.ConstantValue;
+import fleetwarm.runtime.claims.ExactClass;
+import fleetwarm.runtime.claims.Initialized;
+import fleetwarm.runtime.claims.PluginDigest;
+import fleetwarm.runtime.claims.SameObject;
+import fleetwarm.runtime.claims.SoleTarget;
+import fleetwarm.runtime.claims.Unwritten;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.code.Code;
+import fleetwarm.runtime.code.FrameState;
+import fleetwarm.runtime.code.JumpTable;
+import fleetwarm.runtime.code.Op;
+import fleetwarm.runtime.code.Symbol;
+import fleetwarm.runtime.exec.Heap;
+import fleetwarm.runtime.exec.OperandStack;
+import fleetwarm.runtime.model.Body;
+import fleetwarm.runtime.model.ConstantPool;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.Literal;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Native;
+import fleetwarm.runtime.model.Routine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one compilation share, and the limits on its inlining. */
+final class Compilation {
+  /** A path that runs less often than this gets barriers and calls, and makes no claims. */
+  static final float RARE = 0.03f;
+
+  /** A call that runs less often than this is inlined only if its routine is tiny. */
+  private static final float FREQUENT = 0.2f;
+
+  private static final int TINY_BYTES = 35;
+  private static final int LARGE_BYTES = 2500;
+  private static final int MAX_DEPTH = 20;
+
+  /** Inlining is limited by the code that it leaves, so whatever folds away is free. */
+  private static final int NODE_BUDGET = 1500;
+
+  /** Bounds the time of one compilation, in instructions parsed. */
+  private static final int STEP_BUDGET = 400_000;
+
+  final Facts facts;
+  final Graph graph = new Graph();
+  final Symbols symbols = new Symbols();
+  final Types types;
+  final List<Routine> inlined = new ArrayList<>();
+  final boolean speculate;
+
+  /** See {@link Code#depth}. */
+  int depth;
+
+  int steps;
+
+  private final boolean inline;
+  private final Map<Body, Liveness> liveness = new IdentityHashMap<>();
+
+  Compilation(Facts facts, boolean speculate, boolean inline) {
+    this.facts = facts;
+    this.speculate = speculate;
+    this.inline = inline;
+    this.types = new Types(graph, facts);
+  }
+
+  boolean shouldInline(Routine callee, Scope caller, float frequency) {
+    if (!inline || !callee.hasBody() || frequency < RARE || caller.depth >= MAX_DEPTH) {
+      return false;
+    }
+    boolean tiny = callee.bytecodeSize() <= TINY_BYTES;
+    return steps < STEP_BUDGET
+        && graph.size() < (tiny ? 2 * NODE_BUDGET : NODE_BUDGET)
+        && (tiny || (frequency >= FREQUENT && callee.bytecodeSize() <= LARGE_BYTES))
+        && caller.activations(callee) < 2;
+  }
+
+  Liveness liveness(Body body) {
+    Liveness known = liveness.get(body);
+    if (known == null) {
+      known = new Liveness(body);
+      liveness.put(body, known);
+    }
+    return known;
+  }
+}

@@ -1,0 +1,217 @@
+package fleetwarm.optimizer;
+
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.ClaimSet;
+import fleetwarm.claims.ClaimTree;
+import fleetwarm.runtime.claims.ConstantValue;
+import fleetwarm.runtime.claims.ExactClass;
+import fleetwarm.runtime.claims.Initialized;
+import fleetwarm.runtime.claims.PluginDigest;
+import fleetwarm.runtime.claims.SameObject;
+import fleetwarm.runtime.claims.SoleTarget;
+import fleetwarm.runtime.claims.Unwritten;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.code.Code;
+import fleetwarm.runtime.code.FrameState;
+import fleetwarm.runtime.code.JumpTable;
+import fleetwarm.runtime.code.Op;
+import fleetwarm.runtime.code.Symbol;
+import fleetwarm.runtime.exec.Heap;
+import fleetwarm.runtime.exec.OperandStack;
+import fleetwarm.runtime.model.Body;
+import fleetwarm.runtime.model.ConstantPool;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.Literal;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Native;
+import fleetwarm.runtime.model.Routine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The optimizer's only way to learn about the process. Each method answers and records the claim
+ * that makes the answer safe, in one step. An answer that promises nothing (false or null) needs none.
+ *
+ * <p>The guest runs meanwhile, so an answer may be out of date at once. Its claim then fails at the
+ * gate, as do two answers that contradict each other.
+ */
+final class Facts {
+  private final Modules modules;
+  private final Set<Field> privateFacts;
+  private final Memory memory;
+  private final ClaimTree<Modules> claims = new ClaimTree<>();
+  private final Set<GuestModule> initialized = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Claims made by earlier compilations, so that each is built and encoded once. */
+  static final class Memory {
+    private final Map<GuestModule, Initialized> initialized = new IdentityHashMap<>();
+    private final Map<Field, Constant> constants = new IdentityHashMap<>();
+    private final Map<Claim<Modules>, Claim<Modules>> others = new HashMap<>();
+  }
+
+  private record Constant(long bits, Claim<Modules> claim) {}
+
+  Facts(Modules modules, Set<Field> privateFacts, Memory memory) {
+    this.modules = modules;
+    this.privateFacts = privateFacts;
+    this.memory = memory;
+  }
+
+  /** Returns a routine's bytecode and profile, or null if the bytecode is damaged. */
+  @Nullable Body dependOnBody(Routine routine) {
+    dependOnBytes(routine.module);
+    try {
+      return routine.body();
+    } catch (LinkException e) {
+      return null;
+    }
+  }
+
+  /** Returns an entry of a module's constant pool, or null if that needs the guest to go first. */
+  @Nullable Object dependOnEntry(GuestModule module, int index) {
+    Object entry = module.pool().peek(index);
+    if (entry instanceof GuestModule named) {
+      dependOnBytes(named);
+    } else if (entry instanceof Field || (entry instanceof Routine && !module.pool().isSite(index))) {
+      // The class that the reference names covers the supertype that declares the member.
+      return dependOnEntry(module, module.pool().ownerIndex(index)) == null ? null : entry;
+    }
+    return entry;
+  }
+
+  @Nullable GuestModule dependOnModule(String name) {
+    GuestModule module = modules.peek(name);
+    if (module != null) {
+      dependOnBytes(module);
+    }
+    return module;
+  }
+
+  /** Allows looking at a module's members and supertypes. The fingerprint covers all but plugins. */
+  void dependOnBytes(GuestModule module) {
+    List<GuestModule.Plugin> plugins = module.plugins();
+    for (int i = 0; i < plugins.size(); i++) {
+      add(new PluginDigest(plugins.get(i).name(), plugins.get(i).digest()));
+    }
+  }
+
+  /**
+   * Tells whether a module can be used without a barrier.
+   *
+   * @param rare whether the use is on a path that a young process may not take for hours
+   */
+  boolean dependOnInitialized(GuestModule module, boolean rare) {
+    if (initialized.contains(module) || (module.isLibrary() && !module.mayRunInitializer())) {
+      return true;
+    }
+    if (rare || !module.isInitialized()) {
+      return false;
+    }
+    Initialized claim = memory.initialized.get(module);
+    if (claim == null) {
+      claim = new Initialized(module.name);
+      memory.initialized.put(module, claim);
+    }
+    claims.add(claim);
+    initialized.add(module);
+    return true;
+  }
+
+  /** Returns a static's value as a constant, or null. Its module is claimed to be initialized. */
+  @Nullable Node dependOnValue(Field field) {
+    boolean reference = field.kind == Kinds.REFERENCE;
+    if (!field.isConstant() || isPrivate(field)) {
+      return null;
+    }
+    if (reference && field.isFinal()) {
+      return Node.object(field);
+    }
+    long bits = field.prim();
+    Constant constant = memory.constants.get(field);
+    if (constant == null || constant.bits != bits) {
+      char type = field.descriptor.charAt(0);
+      constant =
+          new Constant(
+              bits,
+              field.isFinal()
+                  ? new ConstantValue(field.module.name, field.name, type, bits)
+                  : new Unwritten(field.module.name, field.name, type, bits));
+      memory.constants.put(field, constant);
+    }
+    claims.add(constant.claim);
+    return reference ? Node.object(field) : Node.constant(bits);
+  }
+
+  /** Returns the class of the object in a constant static, or null if the static is null. */
+  @Nullable GuestModule dependOnClass(Field field) {
+    Object object = field.ref();
+    GuestModule type = object == null ? null : modules.typeOf(object);
+    add(new ExactClass(field.module.name, field.name, type == null ? ExactClass.NULL : type.name));
+    if (type != null) {
+      dependOnBytes(type);
+    }
+    return type;
+  }
+
+  /** Tells whether two constant statics hold the same object. */
+  boolean dependOnIdentity(Field one, Field other) {
+    boolean same = one.ref() == other.ref();
+    add(new SameObject(one.module.name, one.name, other.module.name, other.name, same));
+    return same;
+  }
+
+  /** Returns what a call on any instance of {@code context} runs, if that is one routine. */
+  @Nullable Routine dependOnSoleTarget(GuestModule context, Routine resolved) {
+    // The hierarchy does not list strings, boxes and arrays under their library supertypes.
+    List<GuestModule> subtypes = context.isLibrary() ? List.of() : context.liveSubtypes();
+    Routine target = subtypes.isEmpty() ? null : subtypes.get(0).dispatch.select(resolved);
+    if (target == null) {
+      return null;
+    }
+    SoleTarget claim = new SoleTarget(context.name, resolved.name, resolved.descriptor, target.module.name);
+    if (claim.offender(context) != null) {
+      return null;
+    }
+    add(claim);
+    dependOnBytes(target.module);
+    return target;
+  }
+
+  void enterInlined() {
+    claims.enter();
+  }
+
+  void exitInlined() {
+    claims.exit();
+  }
+
+  ClaimSet<Modules> seal() {
+    return claims.seal();
+  }
+
+  private boolean isPrivate(Field field) {
+    return !privateFacts.isEmpty() && privateFacts.contains(field);
+  }
+
+  private void add(Claim<Modules> claim) {
+    Claim<Modules> earlier = memory.others.putIfAbsent(claim, claim);
+    claims.add(earlier != null ? earlier : claim);
+  }
+}

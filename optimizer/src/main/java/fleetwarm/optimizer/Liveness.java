@@ -1,0 +1,114 @@
+package fleetwarm.optimizer;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.ClaimSet;
+import fleetwarm.claims.ClaimTree;
+import fleetwarm.runtime.claims.ConstantValue;
+import fleetwarm.runtime.claims.ExactClass;
+import fleetwarm.runtime.claims.Initialized;
+import fleetwarm.runtime.claims.PluginDigest;
+import fleetwarm.runtime.claims.SameObject;
+import fleetwarm.runtime.claims.SoleTarget;
+import fleetwarm.runtime.claims.Unwritten;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.code.Code;
+import fleetwarm.runtime.code.FrameState;
+import fleetwarm.runtime.code.JumpTable;
+import fleetwarm.runtime.code.Op;
+import fleetwarm.runtime.code.Symbol;
+import fleetwarm.runtime.exec.Heap;
+import fleetwarm.runtime.exec.OperandStack;
+import fleetwarm.runtime.model.Body;
+import fleetwarm.runtime.model.ConstantPool;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.Literal;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Native;
+import fleetwarm.runtime.model.Routine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Which locals the interpreter may still read from each instruction on, in handlers too. */
+final class Liveness {
+  private final Body body;
+
+  /** Longs for each instruction. A local has one bit as a primitive and one as a reference. */
+  private final int width;
+
+  private final long[] live;
+  private boolean changed;
+
+  Liveness(Body body) {
+    this.body = body;
+    this.width = body.locals / 32 + 1;
+    this.live = new long[width * Bailout.unlessBelow((1 << 22) / width, body.instructions.length + 1)];
+    long[] next = new long[width];
+    do {
+      changed = false;
+      for (int pc = body.instructions.length - 1; pc >= 0; pc--) {
+        update(pc, next);
+      }
+    } while (changed);
+  }
+
+  /** Returns how a local will be read: as a primitive, a reference, or ({@code VOID}) not at all. */
+  char kindAt(int pc, int local) {
+    long bits = live[pc * width + local / 32] >>> (2 * local) & 3;
+    return bits == 0 ? Kinds.VOID : bits == 1 ? Kinds.NARROW : Kinds.REFERENCE;
+  }
+
+  private void update(int pc, long[] next) {
+    int opcode = Body.opcode(body.instructions[pc]);
+    int operand = Body.operand(body.instructions[pc]);
+    Arrays.fill(next, 0);
+    if (opcode == LOOKUPSWITCH) {
+      for (int target : body.tables[operand].targets()) {
+        include(target, next);
+      }
+    } else if (opcode == GOTO || Body.isBranch(opcode)) {
+      include(operand, next);
+    }
+    if (opcode != GOTO && opcode != ATHROW && (opcode < LOOKUPSWITCH || opcode > RETURN)) {
+      include(pc + 1, next);
+    }
+    switch (opcode) {
+      case ISTORE, LSTORE, ASTORE -> next[operand / 32] &= ~(3L << (2 * operand));
+      case ILOAD, LLOAD, IINC -> next[operand / 32] |= 1L << (2 * operand);
+      case ALOAD -> next[operand / 32] |= 2L << (2 * operand);
+      default -> {}
+    }
+    for (Body.Handler handler : body.handlers) {
+      if (handler.covers(pc)) {
+        include(handler.target(), next);
+      }
+    }
+    for (int i = 0; i < width; i++) {
+      changed |= live[pc * width + i] != next[i];
+      live[pc * width + i] = next[i];
+    }
+  }
+
+  private void include(int pc, long[] into) {
+    for (int i = 0; i < width; i++) {
+      into[i] |= live[pc * width + i];
+    }
+  }
+}

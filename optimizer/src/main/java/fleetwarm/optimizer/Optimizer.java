@@ -1,0 +1,88 @@
+package fleetwarm.optimizer;
+
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.ClaimSet;
+import fleetwarm.claims.ClaimTree;
+import fleetwarm.runtime.claims.ConstantValue;
+import fleetwarm.runtime.claims.ExactClass;
+import fleetwarm.runtime.claims.Initialized;
+import fleetwarm.runtime.claims.PluginDigest;
+import fleetwarm.runtime.claims.SameObject;
+import fleetwarm.runtime.claims.SoleTarget;
+import fleetwarm.runtime.claims.Unwritten;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.code.Code;
+import fleetwarm.runtime.code.FrameState;
+import fleetwarm.runtime.code.JumpTable;
+import fleetwarm.runtime.code.Op;
+import fleetwarm.runtime.code.Symbol;
+import fleetwarm.runtime.exec.Heap;
+import fleetwarm.runtime.exec.OperandStack;
+import fleetwarm.runtime.model.Body;
+import fleetwarm.runtime.model.ConstantPool;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.Literal;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Native;
+import fleetwarm.runtime.model.Routine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles routines of one guest process. Equal bytecode, profiles and facts give equal code. */
+public final class Optimizer {
+  private final Modules modules;
+  private final Set<Field> privateFacts = ConcurrentHashMap.newKeySet();
+  private final Facts.Memory memory = new Facts.Memory();
+
+  /** The code, what it relies on, and the routines that were inlined into it. */
+  public record Result(Code code, ClaimSet<Modules> claims, List<Routine> inlined) {}
+
+  public Optimizer(Modules modules) {
+    this.modules = modules;
+  }
+
+  /** Stops folding a static whose value differs between instances. Any thread may call this. */
+  public void keepPrivate(Field field) {
+    privateFacts.add(field);
+  }
+
+  /**
+   * Returns null for a routine that is too large for the form of the code.
+   *
+   * @param loopPc the head of the loop to enter at, or {@link Code#CALL_ENTRY}
+   * @param speculate whether to replace what the profile never saw with exits
+   */
+  public @Nullable Result compile(Routine routine, int loopPc, boolean speculate) {
+    Result result = attempt(routine, loopPc, speculate, true);
+    return result != null ? result : attempt(routine, loopPc, speculate, false);
+  }
+
+  private @Nullable Result attempt(Routine routine, int loopPc, boolean speculate, boolean inline) {
+    Facts facts = new Facts(modules, privateFacts, memory);
+    Compilation compilation = new Compilation(facts, speculate, inline);
+    try {
+      RoutineParser.parseRoot(compilation, routine, loopPc);
+      Code code = new Emitter(compilation).emit(loopPc);
+      return new Result(code, facts.seal(), compilation.inlined);
+    } catch (Bailout e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package fleetwarm.runtime.claims;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** A primitive {@code static final} has exactly these bits. */
+public final class ConstantValue extends StaticClaim {
+  static final int KIND = 3;
+
+  private final char type;
+  private final long bits;
+
+  /** The type is the field's descriptor, and serves only to show the value. */
+  public ConstantValue(String module, String name, char type, long bits) {
+    super(module, name);
+    this.type = type;
+    this.bits = bits;
+  }
+
+  @Override
+  Verdict checkValue(Modules world, Field field, Watch watch) {
+    return holdsIf(field.prim() == bits);
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    out.u8(KIND).string(module).string(name).u8(type).signed(bits);
+  }
+
+  @Override
+  public String describe() {
+    return subject() + " is " + shownValue(type, bits);
+  }
+}

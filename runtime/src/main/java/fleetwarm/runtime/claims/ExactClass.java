@@ -1,0 +1,46 @@
+package fleetwarm.runtime.claims;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The object in a constant static is of exactly this class, or is null. */
+public final class ExactClass extends StaticClaim {
+  /** Stands for null in place of a class's name. */
+  public static final String NULL = "";
+
+  static final int KIND = 5;
+
+  private final String type;
+
+  public ExactClass(String module, String name, String type) {
+    super(module, name);
+    this.type = type;
+  }
+
+  @Override
+  Verdict checkValue(Modules world, Field field, Watch watch) {
+    Object object = field.ref();
+    return holdsIf(type.equals(object == null ? NULL : world.typeOf(object).name));
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    out.u8(KIND).string(module).string(name).string(type);
+  }
+
+  @Override
+  public String describe() {
+    return subject() + (type.equals(NULL) ? " is null" : " is an object of class " + shown(type));
+  }
+}

@@ -1,0 +1,66 @@
+package fleetwarm.runtime.claims;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The guest has loaded a plugin of this name, from exactly these bytes. */
+public final class PluginDigest extends ModuleClaim {
+  static final int KIND = 7;
+
+  private final byte[] digest;
+
+  public PluginDigest(String module, byte[] digest) {
+    super(module);
+    this.digest = digest;
+  }
+
+  @Override
+  public Verdict check(Modules world, Watch watch) {
+    GuestModule found = world.find(module);
+    if (found == null) {
+      watch.on(world.pluginsFact());
+      return Verdict.NOT_YET;
+    }
+    return Arrays.equals(digestOf(found), digest) ? Verdict.HOLDS : Verdict.BROKEN;
+  }
+
+  private byte[] digestOf(GuestModule found) {
+    for (GuestModule.Plugin plugin : found.plugins()) {
+      if (plugin.name().equals(module)) {
+        return plugin.digest();
+      }
+    }
+    return new byte[0];
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    out.u8(KIND).string(module).bytes(digest);
+  }
+
+  @Override
+  public String describe() {
+    return withDigest(digest);
+  }
+
+  @Override
+  public String observed(Modules world) {
+    GuestModule found = world.find(module);
+    return found == null ? "the plugin " + shown(module) + " is not loaded" : withDigest(digestOf(found));
+  }
+
+  private String withDigest(byte[] bytes) {
+    return "the plugin " + shown(module) + " is loaded with SHA-256 " + HexFormat.of().formatHex(bytes);
+  }
+}

@@ -1,0 +1,86 @@
+package fleetwarm.runtime.claims;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A claim about the value that an initializer left in a static. It waits for that initializer, and
+ * breaks when anything else writes a different value.
+ */
+public abstract class StaticClaim extends ModuleClaim {
+  protected final String name;
+
+  StaticClaim(String module, String name) {
+    super(module);
+    this.name = name;
+  }
+
+  /** Judges a static that is still a constant. */
+  abstract Verdict checkValue(Modules world, Field field, Watch watch);
+
+  @Override
+  public final Verdict check(Modules world, Watch watch) {
+    GuestModule found = world.find(module);
+    if (found == null || !found.isInitialized()) {
+      return initialization(world, found, module, watch);
+    }
+    Field field = found.declaredField(name);
+    return field != null && staysConstant(field, watch) ? checkValue(world, field, watch) : Verdict.BROKEN;
+  }
+
+  static boolean staysConstant(Field field, Watch watch) {
+    if (!field.isFinal()) {
+      watch.on(field.fact());
+    }
+    return field.isConstant();
+  }
+
+  /** Returns the static in this process, if its module is loaded. */
+  public final @Nullable Field field(Modules world) {
+    GuestModule found = world.find(module);
+    return found == null ? null : found.declaredField(name);
+  }
+
+  @Override
+  public final String observed(Modules world) {
+    Field field = field(world);
+    if (field == null || !field.module.isInitialized()) {
+      return observedInitialization(world);
+    }
+    // An object is shown by its class alone: a string may be a secret.
+    Object object = field.ref();
+    String value =
+        field.kind != Kinds.REFERENCE
+            ? shownValue(field.descriptor.charAt(0), field.prim())
+            : object == null ? "null" : "an object of class " + world.typeOf(object);
+    return subject() + (field.isConstant() ? " is " : " has been written since, and is ") + value;
+  }
+
+  final String subject() {
+    return shown(module) + "." + name;
+  }
+
+  static String shownValue(char type, long bits) {
+    return switch (type) {
+      case 'Z' -> Boolean.toString(bits != 0);
+      case 'F' -> Float.toString(Arithmetic.asFloat(bits));
+      case 'D' -> Double.toString(Arithmetic.asDouble(bits));
+      default -> Long.toString(bits);
+    };
+  }
+
+  static Verdict holdsIf(boolean condition) {
+    return condition ? Verdict.HOLDS : Verdict.BROKEN;
+  }
+}

@@ -1,0 +1,49 @@
+package fleetwarm.runtime.claims;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A static that is not final still has its first value. A primitive's value is part of the claim. A
+ * reference's is not, since the code takes the receiver's own object when it links.
+ */
+public final class Unwritten extends StaticClaim {
+  static final int KIND = 4;
+
+  private final char type;
+  private final long bits;
+
+  /** The type is the first letter of the field's descriptor; a reference has zero for bits. */
+  public Unwritten(String module, String name, char type, long bits) {
+    super(module, name);
+    this.type = type;
+    this.bits = bits;
+  }
+
+  @Override
+  Verdict checkValue(Modules world, Field field, Watch watch) {
+    return holdsIf(field.prim() == bits);
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    out.u8(KIND).string(module).string(name).u8(type).signed(bits);
+  }
+
+  @Override
+  public String describe() {
+    String value = Kinds.of(type) == Kinds.REFERENCE ? "" : " is " + shownValue(type, bits) + " and";
+    return subject() + value + " has not been written since initialization";
+  }
+}
