@@ -2,49 +2,15 @@ package fleetwarm.optimizer;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
-import fleetwarm.runtime.claims.ConstantValue;
-import fleetwarm.runtime.claims.ExactClass;
-import fleetwarm.runtime.claims.Initialized;
-import fleetwarm.runtime.claims.PluginDigest;
-import fleetwarm.runtime.claims.SameObject;
-import fleetwarm.runtime.claims.SoleTarget;
-import fleetwarm.runtime.claims.Unwritten;
 import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.FrameState;
 import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
-import fleetwarm.runtime.code.Symbol;
-import fleetwarm.runtime.exec.Heap;
-import fleetwarm.runtime.exec.OperandStack;
-import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.ConstantPool;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.Literal;
-import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Native;
-import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Conditional jumps and switches: folds them, turns them into guards, or splits the path. */
 final class BranchParser {
@@ -78,7 +44,9 @@ final class BranchParser {
       if (same != null) {
         return same == (opcode == IF_ACMPEQ || opcode == IFNULL) ? target : path.pc + 1;
       }
-      return opcode >= IFNULL ? split(path, target, opcode, left) : split(path, target, opcode, left, right);
+      return opcode >= IFNULL
+          ? split(path, target, opcode, left)
+          : split(path, target, opcode, left, right);
     }
     Node right = opcode <= IFLE ? Node.constant(0) : path.pop(1);
     Node left = path.pop(1);
@@ -149,7 +117,9 @@ final class BranchParser {
     if (prune && runsByTarget.containsValue(0)) {
       path.guardState(); // One state for all the exits.
     }
-    graph.end(path, new Node(Op.SWITCH, Kinds.VOID, key).subject(new JumpTable(table.keys(), successors)));
+    graph.end(
+        path,
+        new Node(Op.SWITCH, Kinds.VOID, key).subject(new JumpTable(table.keys(), successors)));
     for (Map.Entry<Integer, Integer> way : runsByTarget.entrySet()) {
       float share = (way.getValue() + 0.5f) / (total + 0.5f * order.size());
       Path next = path.fork(path.block.branch(), frequency(path, way.getKey(), share));

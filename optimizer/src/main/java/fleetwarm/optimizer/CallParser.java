@@ -2,49 +2,16 @@ package fleetwarm.optimizer;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
-import fleetwarm.runtime.claims.ConstantValue;
-import fleetwarm.runtime.claims.ExactClass;
-import fleetwarm.runtime.claims.Initialized;
-import fleetwarm.runtime.claims.PluginDigest;
-import fleetwarm.runtime.claims.SameObject;
-import fleetwarm.runtime.claims.SoleTarget;
-import fleetwarm.runtime.claims.Unwritten;
-import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.FrameState;
-import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
 import fleetwarm.runtime.code.Symbol;
-import fleetwarm.runtime.exec.Heap;
-import fleetwarm.runtime.exec.OperandStack;
 import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.ConstantPool;
-import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.Literal;
-import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** One call: finds its target if it can, and inlines it if that pays. */
 final class CallParser {
@@ -86,7 +53,9 @@ final class CallParser {
 
   private boolean virtual(Node receiver) {
     GuestModule host = scope.routine.module;
-    GuestModule named = (GuestModule) Objects.requireNonNull(facts.dependOnEntry(host, host.pool().ownerIndex(poolIndex)));
+    GuestModule named =
+        (GuestModule)
+            Objects.requireNonNull(facts.dependOnEntry(host, host.pool().ownerIndex(poolIndex)));
     Routine target;
     if (!named.isInterface() && (resolved.is(ACC_PRIVATE | ACC_FINAL) || named.is(ACC_FINAL))) {
       target = resolved;
@@ -116,7 +85,8 @@ final class CallParser {
     Routine[] targets = new Routine[seen.length];
     for (int i = 0; i < seen.length; i++) {
       Routine target = seen[i].dispatch.select(resolved);
-      if (target == null || (target.hasBody() && !compilation.shouldInline(target, scope, start.frequency))) {
+      if (target == null
+          || (target.hasBody() && !compilation.shouldInline(target, scope, start.frequency))) {
         return call(start, Op.CALL_VIRTUAL, resolved);
       }
       targets[i] = target;
@@ -156,7 +126,10 @@ final class CallParser {
   /** Calls a known target, whose receiver has been checked. */
   private boolean direct(Path path, Routine target) {
     if (target.hasBody()) {
-      Body body = compilation.shouldInline(target, scope, path.frequency) ? facts.dependOnBody(target) : null;
+      Body body =
+          compilation.shouldInline(target, scope, path.frequency)
+              ? facts.dependOnBody(target)
+              : null;
       return body == null ? call(path, Op.CALL, target) : inline(path, target, body);
     }
     boolean bound = target.module.isLibrary() && !target.is(ACC_ABSTRACT);
@@ -170,7 +143,8 @@ final class CallParser {
     Node result =
         code instanceof Native.Function function
             ? apply(path, target, function, arguments[0], other)
-            : graph.guard(path, new Node(Op.ASK, Kinds.NARROW, arguments[0], other).subject(target));
+            : graph.guard(
+                path, new Node(Op.ASK, Kinds.NARROW, arguments[0], other).subject(target));
     return push(path, result);
   }
 
@@ -208,7 +182,10 @@ final class CallParser {
   }
 
   private boolean call(Path path, int opcode, Routine target) {
-    Node call = new Node(opcode, resolved.resultKind, popArguments(path)).subject(target).number(scope.depth);
+    Node call =
+        new Node(opcode, resolved.resultKind, popArguments(path))
+            .subject(target)
+            .number(scope.depth);
     call.nonNull = resolved.isFactory();
     return push(path, graph.effect(path, call, path.snapshot(first)));
   }

@@ -1,48 +1,18 @@
 package fleetwarm.optimizer;
 
-
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
-import fleetwarm.runtime.claims.ConstantValue;
-import fleetwarm.runtime.claims.ExactClass;
-import fleetwarm.runtime.claims.Initialized;
-import fleetwarm.runtime.claims.PluginDigest;
-import fleetwarm.runtime.claims.SameObject;
-import fleetwarm.runtime.claims.SoleTarget;
-import fleetwarm.runtime.claims.Unwritten;
-import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.FrameState;
 import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
-import fleetwarm.runtime.code.Symbol;
-import fleetwarm.runtime.exec.Heap;
-import fleetwarm.runtime.exec.OperandStack;
 import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.ConstantPool;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.Literal;
-import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a graph out as instructions: the blocks in their order, then the exits of the guards. */
@@ -104,7 +74,10 @@ final class Emitter {
       Block taken = destination(block.successors.get(0));
       Block notTaken = destination(block.successors.get(1));
       boolean invert = taken == following;
-      branch(node, invert ? BranchParser.inverse(node.opcode) : node.opcode, invert ? notTaken : taken);
+      branch(
+          node,
+          invert ? BranchParser.inverse(node.opcode) : node.opcode,
+          invert ? notTaken : taken);
       jump(block, invert ? taken : notTaken, following);
     } else if (node.opcode == Op.CALL || node.opcode == Op.CALL_VIRTUAL) {
       call(node, (Routine) Objects.requireNonNull(node.subject));
@@ -132,7 +105,10 @@ final class Emitter {
       values[position] =
           switch (shape.charAt(position)) {
             case '-' -> 0;
-            case 'P', 'R' -> position == 0 && node.kind != Kinds.VOID ? node.register : operands.register(node.inputs[input++]);
+            case 'P', 'R' ->
+                position == 0 && node.kind != Kinds.VOID
+                    ? node.register
+                    : operands.register(node.inputs[input++]);
             case 'N' -> Bailout.unlessBelow(Op.OPERAND_LIMIT, (int) node.number);
             case 'S' -> operands.state(node.state);
             case 'O' -> symbols.indexOfObject(node.subject);
@@ -150,17 +126,32 @@ final class Emitter {
   }
 
   private void call(Node node, Routine target) {
-    add(node.opcode, Math.max(0, node.register), symbols.indexOf(target), (int) node.number, operands.state(node.state));
+    add(
+        node.opcode,
+        Math.max(0, node.register),
+        symbols.indexOf(target),
+        (int) node.number,
+        operands.state(node.state));
     String kinds = target.parameterKinds();
     for (int i = 0, slot = 0; i < kinds.length(); slot += Kinds.slots(kinds.charAt(i++))) {
       Node argument = node.inputs[i];
-      add(argument.isReference() ? Op.ARGUMENT_REF : Op.ARGUMENT, operands.register(argument), slot, 0, 0);
+      add(
+          argument.isReference() ? Op.ARGUMENT_REF : Op.ARGUMENT,
+          operands.register(argument),
+          slot,
+          0,
+          0);
     }
   }
 
   private void branch(Node node, int opcode, Object target) {
     jumps.put(size, target);
-    add(opcode, operands.register(node.inputs[0]), node.inputs.length > 1 ? operands.register(node.inputs[1]) : 0, 0, 0);
+    add(
+        opcode,
+        operands.register(node.inputs[0]),
+        node.inputs.length > 1 ? operands.register(node.inputs[1]) : 0,
+        0,
+        0);
   }
 
   private void jump(Block from, Block to, @Nullable Block following) {

@@ -1,6 +1,5 @@
 package fleetwarm.optimizer;
 
-
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.ClaimSet;
 import fleetwarm.claims.ClaimTree;
@@ -11,43 +10,25 @@ import fleetwarm.runtime.claims.PluginDigest;
 import fleetwarm.runtime.claims.SameObject;
 import fleetwarm.runtime.claims.SoleTarget;
 import fleetwarm.runtime.claims.Unwritten;
-import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.FrameState;
-import fleetwarm.runtime.code.JumpTable;
-import fleetwarm.runtime.code.Op;
-import fleetwarm.runtime.code.Symbol;
-import fleetwarm.runtime.exec.Heap;
-import fleetwarm.runtime.exec.OperandStack;
 import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.ConstantPool;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.Literal;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The optimizer's only way to learn about the process. Each method answers and records the claim
- * that makes the answer safe, in one step. An answer that promises nothing (false or null) needs none.
+ * that makes the answer safe, in one step. An answer that promises nothing (false or null) needs
+ * none.
  *
  * <p>The guest runs meanwhile, so an answer may be out of date at once. Its claim then fails at the
  * gate, as do two answers that contradict each other.
@@ -89,7 +70,8 @@ final class Facts {
     Object entry = module.pool().peek(index);
     if (entry instanceof GuestModule named) {
       dependOnBytes(named);
-    } else if (entry instanceof Field || (entry instanceof Routine && !module.pool().isSite(index))) {
+    } else if (entry instanceof Field
+        || (entry instanceof Routine && !module.pool().isSite(index))) {
       // The class that the reference names covers the supertype that declares the member.
       return dependOnEntry(module, module.pool().ownerIndex(index)) == null ? null : entry;
     }
@@ -104,7 +86,9 @@ final class Facts {
     return module;
   }
 
-  /** Allows looking at a module's members and supertypes. The fingerprint covers all but plugins. */
+  /**
+   * Allows looking at a module's members and supertypes. The fingerprint covers all but plugins.
+   */
   void dependOnBytes(GuestModule module) {
     List<GuestModule.Plugin> plugins = module.plugins();
     for (int i = 0; i < plugins.size(); i++) {
@@ -185,7 +169,8 @@ final class Facts {
     if (target == null) {
       return null;
     }
-    SoleTarget claim = new SoleTarget(context.name, resolved.name, resolved.descriptor, target.module.name);
+    SoleTarget claim =
+        new SoleTarget(context.name, resolved.name, resolved.descriptor, target.module.name);
     if (claim.offender(context) != null) {
       return null;
     }

@@ -1,48 +1,12 @@
 package fleetwarm.optimizer;
 
-
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
-import fleetwarm.runtime.claims.ConstantValue;
-import fleetwarm.runtime.claims.ExactClass;
-import fleetwarm.runtime.claims.Initialized;
-import fleetwarm.runtime.claims.PluginDigest;
-import fleetwarm.runtime.claims.SameObject;
-import fleetwarm.runtime.claims.SoleTarget;
-import fleetwarm.runtime.claims.Unwritten;
-import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.FrameState;
-import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
-import fleetwarm.runtime.code.Symbol;
-import fleetwarm.runtime.exec.Heap;
-import fleetwarm.runtime.exec.OperandStack;
-import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.ConstantPool;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.Literal;
-import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Native;
-import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,10 +49,18 @@ final class Graph {
     @Override
     public int hashCode() {
       int hash = node.opcode * 31 + node.memory;
-      hash = hash * 31 + (node.inputs.length == 0 ? System.identityHashCode(node.subject) : (int) node.number);
+      hash =
+          hash * 31
+              + (node.inputs.length == 0
+                  ? System.identityHashCode(node.subject)
+                  : (int) node.number);
       for (Node input : node.inputs) {
         Node value = source(input);
-        hash = hash * 31 + (value.isConstant() ? Long.hashCode(value.number) : System.identityHashCode(value.floats() ? value.subject : value));
+        hash =
+            hash * 31
+                + (value.isConstant()
+                    ? Long.hashCode(value.number)
+                    : System.identityHashCode(value.floats() ? value.subject : value));
       }
       return hash;
     }
@@ -113,7 +85,9 @@ final class Graph {
   /** Returns an equal node that has already run on this path, or null. */
   @Nullable Node find(Path path, Node node) {
     Node earlier = available.get(new Key(node));
-    return earlier != null && Objects.requireNonNull(earlier.block).dominates(path.block) ? earlier : null;
+    return earlier != null && Objects.requireNonNull(earlier.block).dominates(path.block)
+        ? earlier
+        : null;
   }
 
   /** Notes that from here on {@code question} has the given answer, without emitting anything. */
@@ -189,7 +163,8 @@ final class Graph {
     for (int i = 0; i < node.inputs.length; i++) {
       Node input = node.inputs[i];
       if (input.opcode == Node.OBJECT) {
-        node.inputs[i] = pure(path, new Node(Op.LOAD_OBJECT, Kinds.REFERENCE).subject(input.subject));
+        node.inputs[i] =
+            pure(path, new Node(Op.LOAD_OBJECT, Kinds.REFERENCE).subject(input.subject));
       }
     }
     place(path.block);

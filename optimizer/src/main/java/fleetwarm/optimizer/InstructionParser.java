@@ -2,20 +2,7 @@ package fleetwarm.optimizer;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
-import fleetwarm.runtime.claims.ConstantValue;
-import fleetwarm.runtime.claims.ExactClass;
-import fleetwarm.runtime.claims.Initialized;
-import fleetwarm.runtime.claims.PluginDigest;
-import fleetwarm.runtime.claims.SameObject;
-import fleetwarm.runtime.claims.SoleTarget;
-import fleetwarm.runtime.claims.Unwritten;
 import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.FrameState;
-import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
 import fleetwarm.runtime.code.Symbol;
 import fleetwarm.runtime.exec.Heap;
@@ -25,25 +12,8 @@ import fleetwarm.runtime.model.ConstantPool;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
-import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Literal;
-import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the instructions that do not jump into nodes. Calls are in {@link CallParser}. */
@@ -78,11 +48,17 @@ final class InstructionParser {
       case POP, POP2 -> path.sp -= opcode - POP + 1;
       case DUP, DUP_X1, DUP_X2, DUP2, DUP2_X1, DUP2_X2, SWAP ->
           path.sp = OperandStack.shuffle(opcode, path.slots, path.sp);
-      case IALOAD, LALOAD, FALOAD, DALOAD, AALOAD, BALOAD, CALOAD, SALOAD -> loadElement(path, opcode);
-      case IASTORE, LASTORE, FASTORE, DASTORE, AASTORE, BASTORE, CASTORE, SASTORE -> storeElement(path, opcode);
+      case IALOAD, LALOAD, FALOAD, DALOAD, AALOAD, BALOAD, CALOAD, SALOAD ->
+          loadElement(path, opcode);
+      case IASTORE, LASTORE, FASTORE, DASTORE, AASTORE, BASTORE, CASTORE, SASTORE ->
+          storeElement(path, opcode);
       case ARRAYLENGTH -> {
         Node array = path.pop(1);
-        path.push(array.opcode == Op.NEW_ARRAY ? array.inputs[0] : access(path, array, new Node(Op.ARRAY_LENGTH, Kinds.NARROW, array)), 1);
+        path.push(
+            array.opcode == Op.NEW_ARRAY
+                ? array.inputs[0]
+                : access(path, array, new Node(Op.ARRAY_LENGTH, Kinds.NARROW, array)),
+            1);
       }
       case MONITORENTER, MONITOREXIT -> types.checkNonNull(path, path.pop(1));
       case NEWARRAY -> {
@@ -99,7 +75,9 @@ final class InstructionParser {
         int rightSlots = Arithmetic.rightSlots(opcode);
         Node right = rightSlots == 0 ? null : path.pop(rightSlots);
         Node left = path.pop(Arithmetic.leftSlots(opcode));
-        path.push(Algebra.apply(graph, path, opcode, left, right == null ? left : right), Arithmetic.resultSlots(opcode));
+        path.push(
+            Algebra.apply(graph, path, opcode, left, right == null ? left : right),
+            Arithmetic.resultSlots(opcode));
       }
     }
     return true;
@@ -137,7 +115,8 @@ final class InstructionParser {
     if (entry instanceof ConstantPool.Primitive primitive) {
       path.push(Node.constant(primitive.bits()), Kinds.slots(primitive.kind()));
     } else if (entry instanceof Literal) {
-      scope.compilation.symbols.nameByIndex(entry, Symbol.Kind.LITERAL, scope.routine.module, index);
+      scope.compilation.symbols.nameByIndex(
+          entry, Symbol.Kind.LITERAL, scope.routine.module, index);
       Node literal = new Node(Op.LOAD_LITERAL, Kinds.REFERENCE).subject(entry).nonNull();
       literal.pinned = true; // Evaluating it interns it.
       path.push(graph.pure(path, literal), 1);
@@ -148,7 +127,8 @@ final class InstructionParser {
 
   private void loadElement(Path path, int opcode) {
     Node index = path.pop(1);
-    Node load = new Node(opcode, opcode == AALOAD ? Kinds.REFERENCE : Kinds.NARROW, path.pop(1), index);
+    Node load =
+        new Node(opcode, opcode == AALOAD ? Kinds.REFERENCE : Kinds.NARROW, path.pop(1), index);
     load.memory = path.memory;
     path.push(graph.guarded(path, load), opcode == LALOAD || opcode == DALOAD ? 2 : 1);
   }
@@ -171,7 +151,8 @@ final class InstructionParser {
       return;
     }
     Node constant = initialized && !path.isRare() ? facts.dependOnValue(field) : null;
-    path.push(constant != null ? constant : graph.pure(path, loadStatic(path, field, variant)), size);
+    path.push(
+        constant != null ? constant : graph.pure(path, loadStatic(path, field, variant)), size);
   }
 
   private static Node loadStatic(Path path, Field field, int variant) {
@@ -218,7 +199,8 @@ final class InstructionParser {
       return leave(path, Op.HAND_OVER);
     } else {
       initialize(path, type);
-      path.push(graph.append(path, new Node(Op.NEW_OBJECT, Kinds.REFERENCE).subject(type).nonNull()), 1);
+      path.push(
+          graph.append(path, new Node(Op.NEW_OBJECT, Kinds.REFERENCE).subject(type).nonNull()), 1);
     }
     return true;
   }
@@ -227,7 +209,10 @@ final class InstructionParser {
     if (type == null) {
       return leave(path, Op.EXIT);
     }
-    path.push(graph.guard(path, new Node(Op.NEW_ARRAY, Kinds.REFERENCE, path.pop(1)).subject(type).nonNull()), 1);
+    path.push(
+        graph.guard(
+            path, new Node(Op.NEW_ARRAY, Kinds.REFERENCE, path.pop(1)).subject(type).nonNull()),
+        1);
     return true;
   }
 

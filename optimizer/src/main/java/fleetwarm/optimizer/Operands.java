@@ -1,48 +1,14 @@
 package fleetwarm.optimizer;
 
-
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
-import fleetwarm.runtime.claims.ConstantValue;
-import fleetwarm.runtime.claims.ExactClass;
-import fleetwarm.runtime.claims.Initialized;
-import fleetwarm.runtime.claims.PluginDigest;
-import fleetwarm.runtime.claims.SameObject;
-import fleetwarm.runtime.claims.SoleTarget;
-import fleetwarm.runtime.claims.Unwritten;
-import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.code.FrameState;
 import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
-import fleetwarm.runtime.code.Symbol;
-import fleetwarm.runtime.exec.Heap;
-import fleetwarm.runtime.exec.OperandStack;
-import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.ConstantPool;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.Literal;
-import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Native;
-import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The constants and frame states that the instructions of one piece of code refer to. */
@@ -89,7 +55,17 @@ final class Operands {
     for (Map.Entry<Long, Integer> constant : constants.entrySet()) {
       values[constant.getValue()] = constant.getKey();
     }
-    return new Code(loopPc, depth, registers, firstConstant, preloaded, values, symbols.toArray(), tables, states, words);
+    return new Code(
+        loopPc,
+        depth,
+        registers,
+        firstConstant,
+        preloaded,
+        values,
+        symbols.toArray(),
+        tables,
+        states,
+        words);
   }
 
   private FrameState frameState(Snapshot snapshot) {
@@ -102,7 +78,12 @@ final class Operands {
       }
     }
     int caller = snapshot.caller == null ? -1 : snapshot.caller.index;
-    return new FrameState(caller, symbols.indexOf(snapshot.routine), snapshot.pc, values.length, Arrays.copyOf(values, count));
+    return new FrameState(
+        caller,
+        symbols.indexOf(snapshot.routine),
+        snapshot.pc,
+        values.length,
+        Arrays.copyOf(values, count));
   }
 
   private int describe(int slot, Node value) {
@@ -112,7 +93,10 @@ final class Operands {
     if (value.floats()) {
       return FrameState.value(slot, FrameState.LINK, symbols.indexOfObject(value.subject));
     }
-    return FrameState.value(slot, value.isReference() ? FrameState.REF_REGISTER : FrameState.PRIM_REGISTER, value.register);
+    return FrameState.value(
+        slot,
+        value.isReference() ? FrameState.REF_REGISTER : FrameState.PRIM_REGISTER,
+        value.register);
   }
 
   private int constant(long bits) {

@@ -2,56 +2,24 @@ package fleetwarm.optimizer;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
-import fleetwarm.runtime.claims.ConstantValue;
-import fleetwarm.runtime.claims.ExactClass;
-import fleetwarm.runtime.claims.Initialized;
-import fleetwarm.runtime.claims.PluginDigest;
-import fleetwarm.runtime.claims.SameObject;
-import fleetwarm.runtime.claims.SoleTarget;
-import fleetwarm.runtime.claims.Unwritten;
-import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.FrameState;
-import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
-import fleetwarm.runtime.code.Symbol;
-import fleetwarm.runtime.exec.Heap;
-import fleetwarm.runtime.exec.OperandStack;
 import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.ConstantPool;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.Literal;
-import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the control flow of one scope.
  *
  * <p>javac lays code out so that all jumps but those of loops go forward. So paths wait at their
- * targets, the lowest target goes next, and by then every path into it has arrived. Exception handlers
- * are never parsed: whatever throws goes on in the interpreter.
+ * targets, the lowest target goes next, and by then every path into it has arrived. Exception
+ * handlers are never parsed: whatever throws goes on in the interpreter.
  *
  * <p>Code that is entered in an inner loop later jumps back to an outer head that it never passed.
  * Such a path waits for another round, which parses the outer loop whole.
@@ -96,7 +64,8 @@ final class RoutineParser {
       char kind = compilation.liveness(body).kindAt(path.pc, slot);
       if (kind != Kinds.VOID) {
         Node parameter = new Node(Node.PARAMETER, kind).number(slot);
-        parameter.nonNull = slot == 0 && !routine.isStatic() && !routine.isFactory() && loopPc == Code.CALL_ENTRY;
+        parameter.nonNull =
+            slot == 0 && !routine.isStatic() && !routine.isFactory() && loopPc == Code.CALL_ENTRY;
         path.slots[slot] = parameter;
         compilation.graph.parameters.add(parameter);
       }
@@ -104,7 +73,9 @@ final class RoutineParser {
     new RoutineParser(scope).parse(path);
   }
 
-  /** Returns the path on which an inlined routine returns, with the result in slot 0, if it does. */
+  /**
+   * Returns the path on which an inlined routine returns, with the result in slot 0, if it does.
+   */
   @Nullable Path parse(Path entry) {
     follow(entry);
     for (int round = 0; !waiting.isEmpty() || !nextRounds.isEmpty(); ) {
@@ -233,7 +204,8 @@ final class RoutineParser {
   private void leave(Path path, int opcode) {
     Node result = opcode == RETURN ? Node.constant(0) : path.pop(opcode == LRETURN ? 2 : 1);
     if (scope.depth == 0) {
-      graph.end(path, new Node(opcode == ARETURN ? Op.RETURN_REF : Op.RETURN_PRIM, Kinds.VOID, result));
+      graph.end(
+          path, new Node(opcode == ARETURN ? Op.RETURN_REF : Op.RETURN_PRIM, Kinds.VOID, result));
     } else {
       path.slots[0] = result;
       path.sp = 1;

@@ -1,18 +1,10 @@
 package fleetwarm.runtime.claims;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.util.Arrays;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 /** The object in a constant static is of exactly this class, or is null. */
 public final class ExactClass extends StaticClaim {

@@ -1,18 +1,9 @@
 package fleetwarm.runtime.claims;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.util.Arrays;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 /** A module's initializer has run to its end, so using the module needs no barrier. */
 public final class Initialized extends ModuleClaim {

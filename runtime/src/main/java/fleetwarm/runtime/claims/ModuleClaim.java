@@ -3,15 +3,8 @@ package fleetwarm.runtime.claims;
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
-import fleetwarm.codec.ByteWriter;
-import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.util.Arrays;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** A claim whose subject is a module or one of its members. */
@@ -29,7 +22,8 @@ public abstract class ModuleClaim extends Claim<Modules> {
   }
 
   /** Says how a module's initialization stands, and waits for its end if that is still to come. */
-  static Verdict initialization(Modules world, @Nullable GuestModule found, String name, Watch watch) {
+  static Verdict initialization(
+      Modules world, @Nullable GuestModule found, String name, Watch watch) {
     if (found != null && found.isInitialized()) {
       return Verdict.HOLDS;
     }

@@ -1,18 +1,12 @@
 package fleetwarm.runtime.claims;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
 import java.util.Arrays;
 import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 /** The guest has loaded a plugin of this name, from exactly these bytes. */
 public final class PluginDigest extends ModuleClaim {
@@ -57,10 +51,15 @@ public final class PluginDigest extends ModuleClaim {
   @Override
   public String observed(Modules world) {
     GuestModule found = world.find(module);
-    return found == null ? "the plugin " + shown(module) + " is not loaded" : withDigest(digestOf(found));
+    return found == null
+        ? "the plugin " + shown(module) + " is not loaded"
+        : withDigest(digestOf(found));
   }
 
   private String withDigest(byte[] bytes) {
-    return "the plugin " + shown(module) + " is loaded with SHA-256 " + HexFormat.of().formatHex(bytes);
+    return "the plugin "
+        + shown(module)
+        + " is loaded with SHA-256 "
+        + HexFormat.of().formatHex(bytes);
   }
 }

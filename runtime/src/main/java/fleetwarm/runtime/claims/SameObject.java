@@ -1,18 +1,11 @@
 package fleetwarm.runtime.claims;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.util.Arrays;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 /** Two constant statics hold the same object, or they do not. */
 public final class SameObject extends StaticClaim {
@@ -22,7 +15,8 @@ public final class SameObject extends StaticClaim {
   private final String otherName;
   private final boolean same;
 
-  public SameObject(String module, String name, String otherModule, String otherName, boolean same) {
+  public SameObject(
+      String module, String name, String otherModule, String otherName, boolean same) {
     super(module, name);
     this.otherModule = otherModule;
     this.otherName = otherName;
@@ -36,7 +30,8 @@ public final class SameObject extends StaticClaim {
       return initialization(world, found, otherModule, watch);
     }
     Field other = found.declaredField(otherName);
-    return holdsIf(other != null && staysConstant(other, watch) && same == (field.ref() == other.ref()));
+    return holdsIf(
+        other != null && staysConstant(other, watch) && same == (field.ref() == other.ref()));
   }
 
   @Override
@@ -46,6 +41,11 @@ public final class SameObject extends StaticClaim {
 
   @Override
   public String describe() {
-    return subject() + (same ? " is" : " is not") + " the same object as " + shown(otherModule) + "." + otherName;
+    return subject()
+        + (same ? " is" : " is not")
+        + " the same object as "
+        + shown(otherModule)
+        + "."
+        + otherName;
   }
 }

@@ -1,17 +1,11 @@
 package fleetwarm.runtime.claims;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
-import java.util.Arrays;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +60,13 @@ public final class SoleTarget extends ModuleClaim {
 
   @Override
   public String describe() {
-    return "every call of " + shown(module) + "." + name + descriptor + " runs the one in " + shown(declarer);
+    return "every call of "
+        + shown(module)
+        + "."
+        + name
+        + descriptor
+        + " runs the one in "
+        + shown(declarer);
   }
 
   @Override

@@ -1,17 +1,12 @@
 package fleetwarm.runtime.claims;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
-import fleetwarm.codec.ByteWriter;
 import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.util.Arrays;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +31,9 @@ public abstract class StaticClaim extends ModuleClaim {
       return initialization(world, found, module, watch);
     }
     Field field = found.declaredField(name);
-    return field != null && staysConstant(field, watch) ? checkValue(world, field, watch) : Verdict.BROKEN;
+    return field != null && staysConstant(field, watch)
+        ? checkValue(world, field, watch)
+        : Verdict.BROKEN;
   }
 
   static boolean staysConstant(Field field, Watch watch) {

@@ -1,18 +1,11 @@
 package fleetwarm.runtime.claims;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.util.Arrays;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A static that is not final still has its first value. A primitive's value is part of the claim. A
@@ -43,7 +36,8 @@ public final class Unwritten extends StaticClaim {
 
   @Override
   public String describe() {
-    String value = Kinds.of(type) == Kinds.REFERENCE ? "" : " is " + shownValue(type, bits) + " and";
+    String value =
+        Kinds.of(type) == Kinds.REFERENCE ? "" : " is " + shownValue(type, bits) + " and";
     return subject() + value + " has not been written since initialization";
   }
 }

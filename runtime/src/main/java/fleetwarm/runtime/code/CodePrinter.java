@@ -24,7 +24,8 @@ public final class CodePrinter {
   private String text() {
     StringBuilder out = new StringBuilder();
     for (int pc = 0; pc < code.words().length; pc++) {
-      out.append(String.format(Locale.ROOT, "%4d  %s", pc, instruction(code.words()[pc])).stripTrailing());
+      out.append(
+          String.format(Locale.ROOT, "%4d  %s", pc, instruction(code.words()[pc])).stripTrailing());
       out.append('\n');
     }
     for (int i = 0; i < code.states().length; i++) {
@@ -62,13 +63,18 @@ public final class CodePrinter {
 
   private String prim(int register) {
     int constant = register - code.firstConstant();
-    return constant >= 0 && constant < code.preloaded() ? Long.toString(code.constants()[constant]) : "p" + register;
+    return constant >= 0 && constant < code.preloaded()
+        ? Long.toString(code.constants()[constant])
+        : "p" + register;
   }
 
   private static String table(JumpTable table) {
     StringJoiner cases = new StringJoiner(", ", "{", "}");
     for (int i = 0; i < table.targets().length; i++) {
-      cases.add((i < table.keys().length ? Integer.toString(table.keys()[i]) : "else") + " -> " + table.targets()[i]);
+      cases.add(
+          (i < table.keys().length ? Integer.toString(table.keys()[i]) : "else")
+              + " -> "
+              + table.targets()[i]);
     }
     return cases.toString();
   }

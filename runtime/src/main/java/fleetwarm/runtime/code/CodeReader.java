@@ -52,7 +52,16 @@ public final class CodeReader {
     readWords(words);
     in.expectEnd();
     return new Code(
-        loopPc, depth, registers, firstConstant, preloaded, constants, symbols, tables, states, words);
+        loopPc,
+        depth,
+        registers,
+        firstConstant,
+        preloaded,
+        constants,
+        symbols,
+        tables,
+        states,
+        words);
   }
 
   private void readSymbols() {
@@ -84,7 +93,9 @@ public final class CodeReader {
       values[i] = in.below(sp) << 16 | in.below(1 << 16);
       int source = FrameState.source(values[i]);
       int limit =
-          source == FrameState.CONSTANT ? constants.length : source == FrameState.LINK ? symbols.length : registers;
+          source == FrameState.CONSTANT
+              ? constants.length
+              : source == FrameState.LINK ? symbols.length : registers;
       inRange(FrameState.index(values[i]), limit);
     }
     return new FrameState(back == 0 ? -1 : index - back, routine, pc, sp, values);
@@ -115,7 +126,9 @@ public final class CodeReader {
       if (shape == null) {
         throw new MalformedException("the code has the unknown opcode " + opcode);
       }
-      require((opcode == Op.NATIVE) == (previous == Op.APPLY || previous == Op.ASK), "a native is misplaced");
+      require(
+          (opcode == Op.NATIVE) == (previous == Op.APPLY || previous == Op.ASK),
+          "a native is misplaced");
       int a = operand(shape.charAt(0));
       int b = operand(shape.charAt(1));
       int c = operand(shape.charAt(2));

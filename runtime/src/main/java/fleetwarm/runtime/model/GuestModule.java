@@ -126,6 +126,11 @@ public final class GuestModule {
     return pool == null && !isArray();
   }
 
+  /** Returns the name of the type of an array of this. */
+  public String arrayName() {
+    return isArray() ? "[" + name : "[L" + name + ";";
+  }
+
   public boolean isLibrary() {
     return origin == Origin.LIBRARY;
   }

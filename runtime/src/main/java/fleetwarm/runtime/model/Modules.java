@@ -204,7 +204,7 @@ public final class Modules {
   public GuestModule arrayOf(GuestModule element) {
     GuestModule array = element.arrayType;
     if (array == null) {
-      array = require(element.isArray() ? "[" + element.name : "[L" + element.name + ";");
+      array = require(element.arrayName());
       element.arrayType = array;
     }
     return array;

@@ -1,0 +1,115 @@
+package fleetwarm.app.tiering;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.ClaimSource;
+import fleetwarm.claims.Ledger;
+import fleetwarm.claims.Listener;
+import fleetwarm.claims.Ticket;
+import fleetwarm.claims.Verdict;
+import fleetwarm.client.CacheClient;
+import fleetwarm.client.Counters;
+import fleetwarm.client.Receiver;
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.optimizer.Optimizer;
+import fleetwarm.protocol.Catalog;
+import fleetwarm.protocol.Received;
+import fleetwarm.runtime.Guest;
+import fleetwarm.runtime.claims.ClaimKinds;
+import fleetwarm.runtime.claims.StaticClaim;
+import fleetwarm.runtime.code.Code;
+import fleetwarm.runtime.code.CodeReader;
+import fleetwarm.runtime.code.CodeWriter;
+import fleetwarm.runtime.exec.Machine;
+import fleetwarm.runtime.exec.Tier;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.LinkedCode;
+import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
+import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** What is compiled as one: a routine, or a routine from the head of one of its loops. */
+final class Unit {
+  final String name;
+
+  /** Null until the guest has run it. Until then its offers are left untouched. */
+  @Nullable Routine routine;
+
+  int loopPc = Code.CALL_ENTRY;
+
+  /** The units of a routine's loops. */
+  final List<Unit> loops = new ArrayList<>(0);
+
+  /** Entries that have not been to the gate, the most promising first. */
+  final List<Offer> offers = new ArrayList<>(0);
+
+  /** Code that waits for its claims, stands by, or is installed. */
+  final List<Candidate> candidates = new ArrayList<>(0);
+
+  @Nullable Candidate installed;
+
+  /** The latest code to be refused or discarded. */
+  @Nullable Candidate lastFailure;
+
+  /** Interpreted calls, or for a loop backward jumps, since it last had code. */
+  int heat;
+
+  /** How many calls and jumps the interpreter was told to let pass. */
+  int callsGranted;
+
+  int jumpsGranted;
+
+  /** Whether compiled callers have inlined it, so that its heat may be about to stop growing. */
+  boolean inlined;
+
+  /** The revision that code compiled here gets; see {@link Payload}. */
+  int revision;
+
+  /** How often code compiled here has been given up for its exits. */
+  int wrongGuesses;
+
+  boolean uncompilable;
+
+  /** Set by the guest thread when it asks for a compile; cleared when that is over or needless. */
+  volatile boolean queued;
+
+  /** Its place in this instance's own order among equally hot units. */
+  int lot;
+
+  Unit(String name) {
+    this.name = name;
+  }
+
+  Routine routine() {
+    return Objects.requireNonNull(routine);
+  }
+
+  void addOffer(Offer offer) {
+    int offered = Payload.revision(offer.payload());
+    int at = offers.size();
+    while (at > 0 && Payload.revision(offers.get(at - 1).payload()) < offered) {
+      at--;
+    }
+    offers.add(at, offer);
+  }
+}
