@@ -6,7 +6,6 @@ import fleetwarm.runtime.model.Routine;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** What the parts of one compilation share, and the limits on its inlining. */
 final class Compilation {
@@ -39,7 +38,7 @@ final class Compilation {
   int steps;
 
   private final boolean inline;
-  private final Map<Body, Liveness> liveness = new IdentityHashMap<>();
+  private final IdentityHashMap<Body, Liveness> liveness = new IdentityHashMap<>();
 
   Compilation(Facts facts, boolean speculate, boolean inline) {
     this.facts = facts;

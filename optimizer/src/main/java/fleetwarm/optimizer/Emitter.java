@@ -181,7 +181,7 @@ final class Emitter {
   }
 
   private void resolveJumps() {
-    Map<Snapshot, Integer> exits = new IdentityHashMap<>();
+    IdentityHashMap<Snapshot, Integer> exits = new IdentityHashMap<>();
     for (Map.Entry<Integer, Object> jump : jumps.entrySet()) {
       int target;
       if (jump.getValue() instanceof Snapshot state) {

@@ -42,8 +42,8 @@ final class Facts {
 
   /** Claims made by earlier compilations, so that each is built and encoded once. */
   static final class Memory {
-    private final Map<GuestModule, Initialized> initialized = new IdentityHashMap<>();
-    private final Map<Field, Constant> constants = new IdentityHashMap<>();
+    private final IdentityHashMap<GuestModule, Initialized> initialized = new IdentityHashMap<>();
+    private final IdentityHashMap<Field, Constant> constants = new IdentityHashMap<>();
     private final Map<Claim<Modules>, Claim<Modules>> others = new HashMap<>();
   }
 

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,7 @@ final class Registers {
   }
 
   /** Returns what is live before a block's phis. Notes each value's last user there, if asked. */
-  private BitSet walkBack(Block block, @Nullable Map<Node, Node> lastUsers) {
+  private BitSet walkBack(Block block, @Nullable IdentityHashMap<Node, Node> lastUsers) {
     BitSet live = new BitSet();
     for (Block successor : block.successors) {
       live.or(liveIn[successor.order]);
@@ -91,7 +90,8 @@ final class Registers {
     return live;
   }
 
-  private static void use(Node value, Node user, BitSet live, @Nullable Map<Node, Node> lastUsers) {
+  private static void use(
+      Node value, Node user, BitSet live, @Nullable IdentityHashMap<Node, Node> lastUsers) {
     if (!value.floats() && !live.get(value.id)) {
       live.set(value.id);
       if (lastUsers != null) {
@@ -101,7 +101,7 @@ final class Registers {
   }
 
   private void allocate(Block block) {
-    Map<Node, Node> lastUsers = new IdentityHashMap<>();
+    IdentityHashMap<Node, Node> lastUsers = new IdentityHashMap<>();
     BitSet live = walkBack(block, lastUsers);
     busyPrims.clear();
     busyRefs.clear();
@@ -127,7 +127,7 @@ final class Registers {
     }
   }
 
-  private void release(List<Node> used, Node user, Map<Node, Node> lastUsers) {
+  private void release(List<Node> used, Node user, IdentityHashMap<Node, Node> lastUsers) {
     for (Node value : used) {
       if (value.register >= 0 && lastUsers.get(value) == user) {
         busy(value).clear(value.register);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -156,7 +157,7 @@ final class RoutineParser {
     return -1;
   }
 
-  private void await(TreeMap<Integer, List<Path>> queue, Path path) {
+  private void await(Map<Integer, List<Path>> queue, Path path) {
     List<Path> paths = queue.get(path.pc);
     if (paths == null) {
       paths = new ArrayList<>();

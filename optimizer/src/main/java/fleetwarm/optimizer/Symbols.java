@@ -8,15 +8,14 @@ import fleetwarm.runtime.model.Routine;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the things that code names their symbols, numbered in the order of first use. */
 final class Symbols {
   private final List<Symbol> used = new ArrayList<>();
-  private final Map<Object, Symbol> byPoolIndex = new IdentityHashMap<>();
-  private final Map<@Nullable Object, Integer> indexes = new IdentityHashMap<>();
-  private final Map<@Nullable Object, Integer> valueIndexes = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Symbol> byPoolIndex = new IdentityHashMap<>();
+  private final IdentityHashMap<@Nullable Object, Integer> indexes = new IdentityHashMap<>();
+  private final IdentityHashMap<@Nullable Object, Integer> valueIndexes = new IdentityHashMap<>();
 
   /** Names something that has no name of its own by its place in a constant pool. */
   void nameByIndex(Object entry, Symbol.Kind kind, GuestModule module, int index) {
@@ -40,7 +39,9 @@ final class Symbols {
   }
 
   private int index(
-      Map<@Nullable Object, Integer> known, @Nullable Object subject, Symbol.Kind fieldKind) {
+      IdentityHashMap<@Nullable Object, Integer> known,
+      @Nullable Object subject,
+      Symbol.Kind fieldKind) {
     Integer index = known.get(subject);
     if (index == null) {
       index = Bailout.unlessBelow(Op.OPERAND_LIMIT, used.size());

@@ -1,50 +1,10 @@
 package fleetwarm.app.tiering;
 
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSource;
-import fleetwarm.claims.Ledger;
-import fleetwarm.claims.Listener;
-import fleetwarm.claims.Ticket;
-import fleetwarm.claims.Verdict;
-import fleetwarm.client.CacheClient;
-import fleetwarm.client.Counters;
-import fleetwarm.client.Receiver;
-import fleetwarm.codec.ByteReader;
-import fleetwarm.codec.ByteWriter;
-import fleetwarm.codec.MalformedException;
 import fleetwarm.optimizer.Optimizer;
-import fleetwarm.protocol.Catalog;
-import fleetwarm.protocol.Received;
-import fleetwarm.runtime.Guest;
-import fleetwarm.runtime.claims.ClaimKinds;
-import fleetwarm.runtime.claims.StaticClaim;
-import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.CodeReader;
-import fleetwarm.runtime.code.CodeWriter;
-import fleetwarm.runtime.exec.Machine;
-import fleetwarm.runtime.exec.Tier;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.LinkedCode;
-import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.io.PrintStream;
-import java.lang.management.ManagementFactory;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +64,11 @@ final class Compiler implements Runnable {
     Optimizer.Result result = compile(unit);
     tiering.post(new Compiled(unit, revision, result));
     if (result != null && cache != null) {
-      cache.publish(unit.name, unit.heat, new Payload(revision, result.code()).write(), result.claims().parts());
+      cache.publish(
+          unit.name,
+          unit.heat,
+          new Payload(revision, result.code()).write(),
+          result.claims().parts());
     }
   }
 
@@ -113,7 +77,8 @@ final class Compiler implements Runnable {
     try {
       result = optimizer.compile(unit.routine(), unit.loopPc, unit.wrongGuesses < GUESSES);
     } catch (RuntimeException e) {
-      result = null; // Bytecode that no verifier has seen. The interpreter reports it if it matters.
+      result =
+          null; // Bytecode that no verifier has seen. The interpreter reports it if it matters.
     }
     count(result);
     return result;
@@ -138,8 +103,8 @@ final class Compiler implements Runnable {
         unit.queued = false;
         continue;
       }
-      long band = (Integer.SIZE - Integer.numberOfLeadingZeros(unit.heat)) / BAND_BITS;
-      long rank = band << Integer.SIZE | unit.lot;
+      int band = (Integer.SIZE - Integer.numberOfLeadingZeros(unit.heat)) / BAND_BITS;
+      long rank = (long) band << Integer.SIZE | unit.lot;
       if (rank > bestRank) {
         best = kept;
         bestRank = rank;
@@ -152,7 +117,8 @@ final class Compiler implements Runnable {
 
   synchronized void addStatistics(Map<String, Number> statistics) {
     statistics.put("compiled_locally", compiled);
-    statistics.put("compile_cpu_ms", executor instanceof CompileThread thread ? thread.cpuNanos() / 1e6 : 0);
+    statistics.put(
+        "compile_cpu_ms", executor instanceof CompileThread thread ? thread.cpuNanos() / 1e6 : 0);
     statistics.put("claims_made", claimsMade);
     statistics.put("compiles_failed", failed);
     statistics.put("compiles_queued", queue.size());

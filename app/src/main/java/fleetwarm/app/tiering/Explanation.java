@@ -1,52 +1,12 @@
 package fleetwarm.app.tiering;
 
 import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSource;
-import fleetwarm.claims.Ledger;
-import fleetwarm.claims.Listener;
-import fleetwarm.claims.Ticket;
-import fleetwarm.claims.Verdict;
-import fleetwarm.client.CacheClient;
-import fleetwarm.client.Counters;
-import fleetwarm.client.Receiver;
-import fleetwarm.codec.ByteReader;
-import fleetwarm.codec.ByteWriter;
-import fleetwarm.codec.MalformedException;
-import fleetwarm.optimizer.Optimizer;
-import fleetwarm.protocol.Catalog;
-import fleetwarm.protocol.Received;
-import fleetwarm.runtime.Guest;
-import fleetwarm.runtime.claims.ClaimKinds;
-import fleetwarm.runtime.claims.StaticClaim;
-import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.CodeReader;
-import fleetwarm.runtime.code.CodeWriter;
-import fleetwarm.runtime.exec.Machine;
-import fleetwarm.runtime.exec.Tier;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.LinkException;
-import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
-import java.io.PrintStream;
-import java.lang.management.ManagementFactory;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Answers "why is this routine cold?" in plain words. */
 final class Explanation {
@@ -66,14 +26,17 @@ final class Explanation {
         units.stream()
             .filter(unit -> unit.name.contains(filter))
             .filter(unit -> !filter.isEmpty() || (unit.routine != null && unit.installed == null))
-            .sorted(Comparator.<Unit>comparingInt(unit -> -unit.heat).thenComparing(unit -> unit.name))
+            .sorted(
+                Comparator.<Unit>comparingInt(unit -> -unit.heat).thenComparing(unit -> unit.name))
             .toList();
     chosen.stream().limit(MAX_ROUTINES).forEach(explanation::describe);
     if (chosen.isEmpty()) {
       explanation.line(
           filter.isEmpty()
               ? "Every routine that has run has optimized code."
-              : "No routine whose name contains \"" + filter + "\" has run here or arrived from the cache.");
+              : "No routine whose name contains \""
+                  + filter
+                  + "\" has run here or arrived from the cache.");
     } else if (chosen.size() > MAX_ROUTINES) {
       explanation.line("... and " + (chosen.size() - MAX_ROUTINES) + " more.");
     }
@@ -88,7 +51,10 @@ final class Explanation {
       String origin = installed.offer == null ? "compiled here" : "from the cache";
       line("  runs code " + origin + ", under " + installed.ticket().claimCount() + " claims");
     } else if (unit.routine == null) {
-      line("  has not been called; its " + unit.offers.size() + " entries are checked at the first call");
+      line(
+          "  has not been called; its "
+              + unit.offers.size()
+              + " entries are checked at the first call");
     } else {
       line("  is interpreted: " + localState(unit));
       if (unit.candidates.isEmpty() && unit.lastFailure == null) {
@@ -108,7 +74,9 @@ final class Explanation {
     if (unit.uncompilable) {
       return "the optimizer cannot compile it";
     }
-    return unit.queued ? "it is hot, and waits for the optimizer" : "it is not hot yet (heat " + unit.heat + ")";
+    return unit.queued
+        ? "it is hot, and waits for the optimizer"
+        : "it is not hot yet (heat " + unit.heat + ")";
   }
 
   private void blame(String lead, Candidate candidate) {
@@ -122,9 +90,15 @@ final class Explanation {
   private void listBlockers(Collection<Unit> units) {
     Map<Claim<Modules>, Integer> blocked = new HashMap<>();
     for (Unit unit : units) {
-      Candidate candidate = unit.installed == null && !unit.candidates.isEmpty() ? unit.candidates.get(0) : unit.lastFailure;
+      Candidate candidate =
+          unit.installed == null && !unit.candidates.isEmpty()
+              ? unit.candidates.get(0)
+              : unit.lastFailure;
       boolean cached = unit.installed != null && unit.installed.offer != null;
-      Claim<Modules> claim = cached || candidate == null || candidate.offer == null ? null : candidate.ticket().blocker();
+      Claim<Modules> claim =
+          cached || candidate == null || candidate.offer == null
+              ? null
+              : candidate.ticket().blocker();
       if (claim != null) {
         blocked.merge(claim, 1, Integer::sum);
       }
@@ -135,7 +109,15 @@ final class Explanation {
     blocked.entrySet().stream()
         .sorted(Map.Entry.<Claim<Modules>, Integer>comparingByValue().reversed())
         .limit(MAX_BLOCKERS)
-        .forEach(entry -> line("  " + entry.getValue() + "  " + entry.getKey().describe() + "; here, " + entry.getKey().observed(modules)));
+        .forEach(
+            entry ->
+                line(
+                    "  "
+                        + entry.getValue()
+                        + "  "
+                        + entry.getKey().describe()
+                        + "; here, "
+                        + entry.getKey().observed(modules)));
   }
 
   private void line(String words) {

@@ -3,60 +3,33 @@ package fleetwarm.app.tiering;
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.ClaimSource;
 import fleetwarm.claims.Ledger;
-import fleetwarm.claims.Listener;
 import fleetwarm.claims.Ticket;
 import fleetwarm.claims.Verdict;
-import fleetwarm.client.CacheClient;
-import fleetwarm.client.Counters;
-import fleetwarm.client.Receiver;
-import fleetwarm.codec.ByteReader;
-import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.optimizer.Optimizer;
-import fleetwarm.protocol.Catalog;
-import fleetwarm.protocol.Received;
-import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.claims.ClaimKinds;
 import fleetwarm.runtime.claims.StaticClaim;
 import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.CodeReader;
-import fleetwarm.runtime.code.CodeWriter;
-import fleetwarm.runtime.exec.Machine;
-import fleetwarm.runtime.exec.Tier;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
-import java.io.PrintStream;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one way in and out for optimized code. Code goes in only while the ledger says that all of its
- * claims hold and watches them, and it goes out inside the very change that breaks one.
+ * The one way in and out for optimized code. Code goes in only while the ledger says that all of
+ * its claims hold and watches them, and it goes out inside the very change that breaks one.
  */
 final class Gate {
   private final Modules modules;
   private final Ledger<Modules> ledger;
   private final Optimizer optimizer;
-  private final Map<ClaimSource, Ledger.Table> tables = new IdentityHashMap<>();
+  private final IdentityHashMap<ClaimSource, Ledger.Table> tables = new IdentityHashMap<>();
 
   /** Units with a candidate that may go in now, or whose code has just gone. */
   private final ArrayDeque<Unit> due = new ArrayDeque<>();
@@ -129,7 +102,8 @@ final class Gate {
     Offer offer = candidate.offer;
     LinkedCode linked;
     try {
-      Payload payload = offer == null ? Objects.requireNonNull(candidate.payload) : Payload.read(offer.payload());
+      Payload payload =
+          offer == null ? Objects.requireNonNull(candidate.payload) : Payload.read(offer.payload());
       if (payload.code().loopPc() != unit.loopPc) {
         throw new MalformedException("the code is for another entry point");
       }
@@ -211,7 +185,9 @@ final class Gate {
     return broken.get(0).getClass().getSimpleName();
   }
 
-  /** Has the gate look at a unit in its next slice, or when the unit next runs if that is sooner. */
+  /**
+   * Has the gate look at a unit in its next slice, or when the unit next runs if that is sooner.
+   */
   private void schedule(Unit unit) {
     if (unit.installed == null && (!unit.candidates.isEmpty() || !unit.offers.isEmpty())) {
       due.add(unit);

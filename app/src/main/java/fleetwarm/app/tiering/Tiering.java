@@ -1,41 +1,18 @@
 package fleetwarm.app.tiering;
 
-import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSource;
-import fleetwarm.claims.Ledger;
-import fleetwarm.claims.Listener;
 import fleetwarm.claims.Ticket;
-import fleetwarm.claims.Verdict;
 import fleetwarm.client.CacheClient;
-import fleetwarm.client.Counters;
-import fleetwarm.client.Receiver;
-import fleetwarm.codec.ByteReader;
-import fleetwarm.codec.ByteWriter;
-import fleetwarm.codec.MalformedException;
 import fleetwarm.optimizer.Optimizer;
-import fleetwarm.protocol.Catalog;
-import fleetwarm.protocol.Received;
 import fleetwarm.runtime.Guest;
-import fleetwarm.runtime.claims.ClaimKinds;
-import fleetwarm.runtime.claims.StaticClaim;
 import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.code.CodeReader;
-import fleetwarm.runtime.code.CodeWriter;
 import fleetwarm.runtime.exec.Machine;
 import fleetwarm.runtime.exec.Tier;
-import fleetwarm.runtime.model.Field;
-import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
 import java.io.PrintStream;
-import java.lang.management.ManagementFactory;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +20,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Counts heat, asks for compiles, and runs the gate in short slices on the guest thread. */
@@ -76,9 +50,11 @@ public final class Tiering implements Tier {
   private final Queue<Object> mailbox = new ConcurrentLinkedQueue<>();
 
   /** Code that is installed now, and the claims that it relies on. */
-  public record Installed(String name, LinkedCode code, boolean fromCache, Ticket<Modules> ticket) {}
+  public record Installed(
+      String name, LinkedCode code, boolean fromCache, Ticket<Modules> ticket) {}
 
-  private Tiering(Machine machine, Policy policy, Executor compiles, @Nullable Cache cache, Runnable wake) {
+  private Tiering(
+      Machine machine, Policy policy, Executor compiles, @Nullable Cache cache, Runnable wake) {
     Optimizer optimizer = new Optimizer(machine.modules);
     this.machine = machine;
     this.policy = policy;
@@ -94,12 +70,21 @@ public final class Tiering implements Tier {
    * @param cache null for a cache-free instance
    * @param wake called on other threads when {@link #work} has something to do
    */
-  public static Tiering start(Guest guest, CacheClient.@Nullable Config cache, Runnable wake, PrintStream log) {
-    return start(guest, Policy.standard(), new CompileThread(), cache == null ? null : new FleetCache(cache, log), wake);
+  public static Tiering start(
+      Guest guest, CacheClient.@Nullable Config cache, Runnable wake, PrintStream log) {
+    return start(
+        guest,
+        Policy.standard(),
+        new CompileThread(),
+        cache == null ? null : new FleetCache(cache, log),
+        wake);
   }
 
-  /** Starts tiering whose compiles run, one at a time, when and where {@code compiles} runs them. */
-  public static Tiering start(Guest guest, Policy policy, Executor compiles, @Nullable Cache cache, Runnable wake) {
+  /**
+   * Starts tiering whose compiles run, one at a time, when and where {@code compiles} runs them.
+   */
+  public static Tiering start(
+      Guest guest, Policy policy, Executor compiles, @Nullable Cache cache, Runnable wake) {
     Tiering tiering = new Tiering(guest.machine(), policy, compiles, cache, wake);
     guest.machine().setTier(tiering);
     if (cache != null) {
@@ -225,10 +210,12 @@ public final class Tiering implements Tier {
         && candidate.keepsExiting(code.entries, policy)
         && (candidate.offer != null || !Compiler.hasGivenUp(candidate.unit))) {
       Unit unit = candidate.unit;
-      unit.revision = Math.max(unit.revision, Objects.requireNonNull(candidate.payload).revision() + 1);
+      unit.revision =
+          Math.max(unit.revision, Objects.requireNonNull(candidate.payload).revision() + 1);
       unit.wrongGuesses += candidate.offer == null ? 1 : 0;
       tally.discardedForExits++;
-      gate.drop(candidate, "it kept leaving for the interpreter, so its profile was of other traffic");
+      gate.drop(
+          candidate, "it kept leaving for the interpreter, so its profile was of other traffic");
     }
   }
 
@@ -270,7 +257,9 @@ public final class Tiering implements Tier {
     for (Unit unit : units.values()) {
       Candidate candidate = unit.installed;
       if (candidate != null && candidate.linked != null) {
-        installed.add(new Installed(unit.name, candidate.linked, candidate.offer != null, candidate.ticket()));
+        installed.add(
+            new Installed(
+                unit.name, candidate.linked, candidate.offer != null, candidate.ticket()));
       }
     }
     return installed;
