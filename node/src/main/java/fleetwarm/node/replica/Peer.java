@@ -6,6 +6,7 @@ import fleetwarm.node.store.Lists;
 import fleetwarm.node.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,15 +52,20 @@ final class Peer {
     return sightings.isEmpty() ? Position.START : sightings.get(sightings.size() - 1);
   }
 
-  /** The entries up to the position must be in the store, so that they reach the disk first. */
-  void advance(Position position) {
+  /**
+   * The entries up to the position must be in the store, so that they reach the disk first. The
+   * peer's past runs count as seen, so that a copy of its disk from any of them is found out.
+   */
+  void advance(List<Position> pastRuns, Position position) {
     if (position.equals(cursor())) {
       return;
     }
     List<Position> next = new ArrayList<>(sightings);
-    next.removeIf(sighting -> sighting.run() == position.run());
-    next.add(position);
-    sightings = Lists.last(next, Runs.REMEMBERED);
+    for (Position seen : Stream.concat(pastRuns.stream(), Stream.of(position)).toList()) {
+      next.removeIf(sighting -> sighting.run() == seen.run());
+      next.add(seen);
+    }
+    sightings = Lists.last(next, 2 * Runs.REMEMBERED);
     ByteWriter out = new ByteWriter();
     Lists.write(out, sightings, Position::write);
     store.writeNote(note(), out.toByteArray());

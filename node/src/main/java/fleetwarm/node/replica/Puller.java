@@ -164,7 +164,8 @@ final class Puller {
   }
 
   private void finish(Work work) {
-    peer.advance(work.page().end());
+    // A peer that has lost data must not rewrite the sightings that prove it.
+    peer.advance(work.peerHadData() ? work.page().pastRuns() : List.of(), work.page().end());
     if (!work.page().isLast()) {
       readPage();
       return;

@@ -1,0 +1,160 @@
+package fleetwarm.node.sim;
+
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Shelf;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** What clients have been told, and the checks that the nodes keep to it. */
+final class Promises {
+  /** An entry in one epoch of its build. */
+  record Item(BuildId build, Hash name) {}
+
+  /** The promises that had been made when a read began. */
+  record Moment(int saved, int retired) {}
+
+  private final List<SimNode> nodes;
+  private final List<Item> saved = new ArrayList<>();
+  private final List<BuildId> retired = new ArrayList<>();
+  private final Map<Hash, Long> highestEpochAsked = new HashMap<>();
+  private final Set<Item> offered = new HashSet<>();
+  private long cluster;
+
+  Promises(List<SimNode> nodes) {
+    this.nodes = nodes;
+  }
+
+  Moment now() {
+    return new Moment(saved.size(), retired.size());
+  }
+
+  void onOffered(BuildId build, Entry entry) {
+    offered.add(new Item(build, entry.name()));
+  }
+
+  void onSaved(Entry entry, long epoch) {
+    Item item = new Item(new BuildId(entry.label().fingerprint(), epoch), entry.name());
+    saved.add(item);
+    checkCopies(item, inspectAll());
+  }
+
+  /** From here on the build's entries may vanish, whether or not the retirer hears back. */
+  void onRetireSent(BuildId next) {
+    highestEpochAsked.merge(next.fingerprint(), next.epoch(), Math::max);
+  }
+
+  void onRetired(BuildId next) {
+    retired.add(next);
+    checkDurability();
+  }
+
+  void onReady(SimNode node) {
+    long id = node.replica.member().cluster();
+    check(cluster == 0 || cluster == id, () -> "a second cluster has formed");
+    cluster = id;
+    checkDurability();
+  }
+
+  /**
+   * What was saved or retired is on a majority of the disks. A node that lost data counts as having
+   * it until it is ready again, and no longer: so any minority can always be lost next.
+   */
+  void checkDurability() {
+    List<Shelf> disks = inspectAll();
+    saved.forEach(item -> checkCopies(item, disks));
+    for (BuildId build : retired) {
+      checkMajority(disks, disk -> epochOn(disk, build) >= build.epoch(), build);
+    }
+  }
+
+  private void checkCopies(Item item, List<Shelf> disks) {
+    if (isLive(item)) {
+      checkMajority(disks, disk -> holds(disk, item), item);
+    }
+  }
+
+  private void checkMajority(List<Shelf> disks, Predicate<Shelf> has, Object what) {
+    long copies =
+        nodes.stream().filter(node -> node.lostData || has.test(disks.get(node.index))).count();
+    check(copies > nodes.size() / 2, () -> "only " + copies + " copies of " + what);
+  }
+
+  /** A fetch finds all that was saved before it began, and no epoch that had been retired. */
+  void checkFetch(Moment began, SimNode node) {
+    Shelf shelf = node.store.shelf();
+    for (Item item : saved.subList(0, began.saved())) {
+      check(!isLive(item) || holds(shelf, item), () -> "node " + node.index + " lacks " + item);
+    }
+    for (BuildId build : retired.subList(0, began.retired())) {
+      check(
+          epochOn(shelf, build) >= build.epoch(),
+          () -> "node " + node.index + " serves a retired epoch");
+    }
+  }
+
+  /** A follower has been sent all that was saved before its poll began. */
+  void checkFeed(Moment began, Hash fingerprint, Set<Item> sent) {
+    for (Item item : saved.subList(0, began.saved())) {
+      check(
+          !item.build().fingerprint().equals(fingerprint) || !isLive(item) || sent.contains(item),
+          () -> "a follower has missed " + item);
+    }
+  }
+
+  /** All nodes hold the same entries, each once, whole, and in an epoch that it was sent in. */
+  void checkConvergence(Hash fingerprint) {
+    Set<Set<Item>> holdings = new HashSet<>();
+    for (Shelf disk : inspectAll()) {
+      BuildId build = disk.build(fingerprint).id();
+      List<Hash> names = disk.namesBetween(build, 0, Long.MAX_VALUE);
+      Set<Item> items = new HashSet<>();
+      names.forEach(name -> items.add(new Item(build, name)));
+      check(items.size() == names.size(), () -> "an entry is logged twice");
+      check(items.size() == disk.build(fingerprint).entries(), () -> "the count of entries is off");
+      check(offered.containsAll(items), () -> "an entry has come back from a retired epoch");
+      check(items.stream().allMatch(item -> holds(disk, item)), () -> "an entry lacks chunks");
+      holdings.add(items);
+    }
+    check(holdings.size() == 1, () -> "the nodes have not converged");
+  }
+
+  private boolean isLive(Item item) {
+    return item.build().epoch() >= highestEpochAsked.getOrDefault(item.build().fingerprint(), 0L);
+  }
+
+  private static boolean holds(Shelf disk, Item item) {
+    Entry entry = disk.entry(item.build(), item.name());
+    return entry != null
+        && disk.chunk(item.build(), entry.code()) != null
+        && entry.parts().stream().allMatch(part -> disk.chunk(item.build(), part) != null);
+  }
+
+  private static long epochOn(Shelf disk, BuildId build) {
+    return disk.build(build.fingerprint()).id().epoch();
+  }
+
+  private List<Shelf> inspectAll() {
+    return nodes.stream().map(SimNode::inspect).toList();
+  }
+
+  static void check(boolean kept, Supplier<String> otherwise) {
+    if (!kept) {
+      throw new Broken(otherwise.get());
+    }
+  }
+
+  /** A promise was not kept. */
+  static final class Broken extends RuntimeException {
+    Broken(String message) {
+      super(message);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package fleetwarm.node.sim;
+
+import fleetwarm.node.replica.Bookmark;
+import fleetwarm.node.replica.View;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Shelf;
+import fleetwarm.protocol.Hash;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A client that fetches, and one that follows a build from node to node with its bookmark. */
+final class Readers {
+  private final World world;
+  private final Promises promises;
+  private final Hash followed = Writers.BUILDS.get(0);
+  private final Set<Promises.Item> sent = new HashSet<>();
+  private byte[] position = new byte[0];
+  private int answers;
+
+  Readers(World world, Promises promises) {
+    this.world = world;
+    this.promises = promises;
+  }
+
+  void read(SimNode node) {
+    Promises.Moment began = promises.now();
+    Bookmark bookmark = Bookmark.decode(position);
+    Consumer<View> onView =
+        view -> {
+          answers++;
+          promises.checkFetch(began, node);
+          follow(node.store.shelf(), view, bookmark);
+          promises.checkFeed(began, followed, sent);
+        };
+    node.run(
+        () -> {
+          if (world.bug == Bug.READ_WITHOUT_BARRIER && node.isReady()) {
+            node.replica.view(onView);
+          } else {
+            node.replica.completeView(onView, refusal -> {});
+          }
+        });
+  }
+
+  private void follow(Shelf shelf, View view, Bookmark bookmark) {
+    BuildId build = shelf.build(followed).id();
+    for (Hash name : shelf.namesBetween(build, view.reachedBy(bookmark), view.end())) {
+      sent.add(new Promises.Item(build, name));
+    }
+    position = view.position();
+  }
+
+  int answers() {
+    return answers;
+  }
+}

@@ -1,0 +1,166 @@
+package fleetwarm.node.sim;
+
+import static fleetwarm.node.sim.Promises.check;
+
+import fleetwarm.client.PublishAttempt;
+import fleetwarm.node.replica.Members;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One life of a cluster: formation and load under faults, then a calm in which all must recover.
+ */
+final class Schedule {
+  private static final long RECOVERY_MS = 15_000;
+  private static final long FETCH_MS = 2_000;
+
+  /** What happened, to show that the schedules are not idle. */
+  record Totals(long saved, long reads, long wipes, long oldDisks) {
+    Totals plus(Totals other) {
+      return new Totals(
+          saved + other.saved, reads + other.reads, wipes + other.wipes, oldDisks + other.oldDisks);
+    }
+  }
+
+  private final World world;
+  private final List<SimNode> nodes = new ArrayList<>();
+  private final Promises promises = new Promises(nodes);
+  private final Faults faults;
+  private final Writers writers;
+  private final Readers readers;
+  private boolean storming;
+  private int oldDisks;
+
+  Schedule(long seed, Bug bug, Consumer<String> trace) {
+    world = new World(seed, bug, trace);
+    int size = world.anyOf(List.of(3, 3, 3, 5, 5, 7));
+    SimNetwork network = new SimNetwork(world, nodes, size);
+    List<String> names = IntStream.range(0, size).mapToObj(i -> "node " + i).toList();
+    for (int i = 0; i < size; i++) {
+      nodes.add(new SimNode(world, new Members(names, i), network.from(i), promises::onReady));
+    }
+    faults = new Faults(world, nodes, network, promises);
+    writers = new Writers(world, nodes, promises);
+    readers = new Readers(world, promises);
+    double strikeRate = world.random.nextDouble(0.25) / size;
+    writers.onAcknowledged = node -> strikeSoon(node, strikeRate);
+  }
+
+  /** Throws {@link Promises.Broken} if a promise is. */
+  Totals run() {
+    nodes.forEach(node -> world.after(world.skewed(500), node::start));
+    if (world.chance(0.25)) {
+      storm(1_000, 60);
+    }
+    if (world.chance(0.85)) {
+      calm();
+    }
+    storm(world.random.nextLong(2_000, 9_000), world.random.nextLong(200, 1_500));
+    if (world.chance(0.3)) {
+      putBackAnOldDisk();
+    }
+    calm();
+    world.runFor(5_000 - world.random.nextInt(500));
+    converge();
+    serveWithAMinorityDown();
+    return new Totals(promises.now().saved(), readers.answers(), faults.wipes, oldDisks);
+  }
+
+  private void strikeSoon(SimNode node, double rate) {
+    if (world.chance(rate)) {
+      world.after(
+          world.skewed(30),
+          () -> {
+            if (storming) {
+              faults.strike(node);
+            }
+          });
+    }
+  }
+
+  private void storm(long lengthMs, long meanFaultGapMs) {
+    storming = true;
+    for (long atMs = 0; atMs < lengthMs; atMs += world.random.nextLong(2 * meanFaultGapMs)) {
+      world.after(atMs, faults::any);
+    }
+    load(lengthMs);
+    storming = false;
+  }
+
+  private void load(long lengthMs) {
+    for (long atMs = 0; atMs < lengthMs; atMs += world.random.nextLong(300)) {
+      world.after(atMs, world.chance(0.015) ? writers::retire : writers::publish);
+      world.after(atMs + world.skewed(200), () -> readers.read(world.anyOf(nodes)));
+    }
+    world.runFor(lengthMs);
+  }
+
+  /** Once faults end, every node becomes ready. */
+  private void calm() {
+    faults.endAll();
+    for (long waitedMs = 0; !nodes.stream().allMatch(SimNode::isReady); waitedMs += 100) {
+      check(waitedMs < RECOVERY_MS, () -> "a node is not ready long after the faults ended");
+      world.runFor(100);
+    }
+  }
+
+  /**
+   * An old disk is safe in two cases: the peers have seen more of the node than the disk has, or
+   * the node can reach them all when it comes back.
+   */
+  private void putBackAnOldDisk() {
+    oldDisks++;
+    SimNode node = world.anyOf(nodes);
+    faults.sparingDisks = true;
+    calm();
+    NavigableMap<byte[], byte[]> old = node.disk.copy();
+    long oldEnd = node.store.logEnd();
+    storm(world.skewed(3_000), 700);
+    calm();
+    boolean hasMovedOn = node.store.logEnd() > oldEnd;
+    // Calls and commits that the faults held up come to their end.
+    world.runFor(4_500);
+    load(world.skewed(500));
+    node.trace("gets an old disk");
+    faults.replaceDisk(node, old);
+    if (hasMovedOn && world.chance(0.7)) {
+      storm(5_000, 400);
+    } else {
+      load(3_000);
+    }
+  }
+
+  private void converge() {
+    writers.rough = false;
+    // Requests that were held up have arrived by now; this is for pulling what they brought.
+    world.runFor(1_500);
+    Writers.BUILDS.forEach(promises::checkConvergence);
+  }
+
+  /** With any minority down or hung, a publish is saved and a fetch is answered within 2 s. */
+  private void serveWithAMinorityDown() {
+    List<SimNode> up = new ArrayList<>(nodes);
+    while (up.size() > nodes.size() / 2 + 1) {
+      SimNode victim = up.remove(world.random.nextInt(up.size()));
+      if (world.chance(0.5)) {
+        victim.pause();
+      } else {
+        victim.losePower();
+      }
+    }
+    PublishAttempt attempt = writers.publish();
+    world.runFor(200);
+    check(
+        attempt.state(world.nowMs() * 1_000_000) == PublishAttempt.State.SAVED,
+        () -> "a majority does not save");
+    int expected = readers.answers() + up.size();
+    up.forEach(readers::read);
+    for (long waitedMs = 0; readers.answers() < expected; waitedMs += 50) {
+      check(waitedMs < FETCH_MS, () -> "a fetch takes longer than 2 s");
+      world.runFor(50);
+    }
+  }
+}
