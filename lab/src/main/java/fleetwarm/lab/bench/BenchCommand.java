@@ -5,6 +5,7 @@ import static fleetwarm.lab.measure.Figures.format;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.measure.LongRuns;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
 import fleetwarm.lab.measure.Patience;
@@ -38,9 +39,6 @@ public final class BenchCommand implements Callable<Integer> {
   private static final String WARM = "warm";
   private static final int NODES = 3;
 
-  /** A long run may last this many times its least length, if it is still getting faster. */
-  private static final int EXTENSION = 3;
-
   @Mixin ServiceOptions serviceOptions = new ServiceOptions();
 
   @Option(names = "--mix", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -67,10 +65,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--warm-seconds", description = "The length of a warm run.")
   double warmSeconds = 10;
 
-  @Option(
-      names = "--long-seconds",
-      description = "The least length of a cache-free run. It goes on while it gets faster.")
-  double longSeconds = 30;
+  @Mixin LongRuns longRuns = new LongRuns();
 
   @Option(names = "--interpreter", description = "Also time --interpret-only.")
   boolean interpreter;
@@ -90,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (repeats < 1 || warmStarts < 1 || Math.min(warmSeconds, longSeconds) < 2) {
+    if (repeats < 1 || warmStarts < 1 || warmSeconds < 2) {
       throw new LabException("a benchmark needs a run of each kind, of 2 seconds or more");
     }
     try (Scratch scratch = new Scratch()) {
@@ -122,11 +117,7 @@ public final class BenchCommand implements Callable<Integer> {
   private void timeFleetwarm(Launcher launcher, Workload training, Workload workload)
       throws IOException, InterruptedException {
     Nodes nodes = Nodes.start(launcher.scratch(), NODES);
-    Instance seeder = launcher.cached(0, training, nodes.cache());
-    Outcome canary =
-        new Patience(0, EXTENSION * longSeconds, System.out)
-            .untilSeeded(List.of(seeder), nodes.cache())
-            .get(0);
+    Outcome canary = launcher.seed(nodes.cache(), training, longRuns.forCanaries());
     System.out.printf(
         "canary: saved %s entries in %s s%n",
         format(canary.statistic("published_saved"), 0), format(canary.curve().lengthSeconds(), 0));
@@ -149,7 +140,9 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Path aotCache = launcher.scratch().folder().resolve("service.aot");
     List<String> train = List.of("-XX:AOTCacheOutput=" + aotCache);
-    longPatience().untilSteady("JDK 25 training", launcher.stock(0, training, home, train));
+    longRuns
+        .forSteadySpeed()
+        .untilSteady("JDK 25 training", launcher.stock(0, training, home, train));
     List<String> useCache = List.of("-XX:AOTMode=on", "-XX:AOTCache=" + aotCache);
     for (int repeat = 0; repeat < repeats; repeat++) {
       Timed plain = longRun("JDK 25", launcher.stock(0, onNextShard(workload), home, List.of()));
@@ -162,10 +155,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Timed longRun(String name, Instance instance) throws IOException, InterruptedException {
-    Timed run = Timed.byItself(longPatience().untilSteady(name, instance));
-    if (run.outcome().curve().lengthSeconds() >= EXTENSION * longSeconds) {
-      System.out.println(name + " was still getting faster: raise --long-seconds");
-    }
+    Timed run = Timed.byItself(longRuns.forSteadySpeed().untilSteady(name, instance));
     add(name, run);
     return run;
   }
@@ -173,10 +163,6 @@ public final class BenchCommand implements Callable<Integer> {
   private Outcome shortRun(String name, Instance instance)
       throws IOException, InterruptedException {
     return Patience.exactly(warmSeconds, System.out).untilSteady(name, instance);
-  }
-
-  private Patience longPatience() {
-    return new Patience(longSeconds, EXTENSION * longSeconds, System.out);
   }
 
   private Workload onNextShard(Workload workload) {

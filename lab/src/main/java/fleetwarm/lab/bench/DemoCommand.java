@@ -3,7 +3,6 @@ package fleetwarm.lab.bench;
 import static fleetwarm.lab.measure.Figures.format;
 
 import fleetwarm.lab.measure.Cores;
-import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
@@ -19,7 +18,6 @@ import fleetwarm.lab.support.Commands;
 import fleetwarm.lab.support.Scratch;
 import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,6 +31,8 @@ import picocli.CommandLine.Option;
             + " node, and compares a cache-free start with a warm one.",
     footer = "%nExample: fleetwarm demo")
 public final class DemoCommand implements Callable<Integer> {
+  private static final int WARM_SECONDS = 10;
+
   @Option(names = "--size", description = "The service's size: ${COMPLETION-CANDIDATES}.")
   Size size = Size.MEDIUM;
 
@@ -57,12 +57,8 @@ public final class DemoCommand implements Callable<Integer> {
       Nodes nodes = Nodes.start(scratch, 3, FleetKey.locate(keyFile));
 
       System.out.println("3/6 Seeding them from one instance");
-      int seconds = size.choose(4, 12, 30);
-      Instance seeder = launcher.cached(0, training, nodes.cache());
-      Outcome canary =
-          new Patience(0, 2.5 * seconds, System.out)
-              .untilSeeded(List.of(seeder), nodes.cache())
-              .get(0);
+      int most = size.choose(30, 50, 300);
+      Outcome canary = launcher.seed(nodes.cache(), training, new Patience(0, most, System.out));
       System.out.printf("  it saved %s entries%n", format(canary.statistic("published_saved"), 0));
 
       System.out.println("4/6 Killing a node");
@@ -71,19 +67,20 @@ public final class DemoCommand implements Callable<Integer> {
       System.out.println("5/6 Starting an instance without the cache, on one core");
       Timed cacheFree =
           Timed.byItself(
-              new Patience(seconds, 2.0 * seconds, System.out)
+              new Patience(WARM_SECONDS, most, System.out)
                   .untilSteady("cache-free", launcher.cacheFree(0, workload)));
 
       System.out.println("6/6 Starting an instance with the cache, on the same core");
       Outcome warm =
-          Patience.exactly(seconds, System.out)
+          Patience.exactly(WARM_SECONDS, System.out)
               .untilSteady("warm", launcher.cached(0, workload, nodes.cache()));
-      report(cacheFree, new Timed(warm, cacheFree.fullSpeed()), seconds);
+      report(cacheFree, new Timed(warm, cacheFree.fullSpeed()));
       return 0;
     }
   }
 
-  private static void report(Timed cacheFree, Timed warm, double seconds) {
+  private static void report(Timed cacheFree, Timed warm) {
+    double seconds = cacheFree.outcome().curve().lengthSeconds();
     System.out.printf("%nFull speed is %s requests a second.%n", format(cacheFree.fullSpeed(), 0));
     describe("Without the cache", cacheFree, seconds);
     describe("With the cache", warm, seconds);

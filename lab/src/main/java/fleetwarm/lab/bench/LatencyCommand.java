@@ -8,9 +8,9 @@ import com.google.gson.JsonParser;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.FixedRateLoad;
 import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.measure.LongRuns;
 import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
-import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Sample;
 import fleetwarm.lab.services.ServiceOptions;
@@ -42,7 +42,6 @@ import picocli.CommandLine.Option;
 public final class LatencyCommand implements Callable<Integer> {
   private static final String ROW = "%-44s%10s%10s%10s%10s%n";
   private static final int AFTER_PLUGIN_S = 2;
-  private static final int CANARY_MOST_S = 90;
   private static final int READY_POLL_MS = 5;
 
   @Mixin ServiceOptions serviceOptions = new ServiceOptions();
@@ -73,8 +72,7 @@ public final class LatencyCommand implements Callable<Integer> {
       System.out.printf("%s at %s requests/s; %s%n", sample, rate, launcher.cores());
       launcher.cores().stepAside();
       Nodes nodes = Nodes.start(scratch, 3);
-      new Patience(0, CANARY_MOST_S, System.out)
-          .untilSeeded(List.of(launcher.cached(0, training, nodes.cache())), nodes.cache());
+      launcher.seed(nodes.cache(), training, new LongRuns().forCanaries());
 
       System.out.printf("%n" + ROW, "milliseconds", "p50", "p99", "p99.9", "max");
       measure("cache-free", launcher, workload, List.of());

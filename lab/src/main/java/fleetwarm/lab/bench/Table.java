@@ -28,7 +28,7 @@ final class Table {
           statistic("validation CPU (ms)", "validation_cpu_ms"),
           statistic("claims in all", "claims_covered"),
           statistic("claims distinct", "claims_distinct"),
-          statistic("pack bytes", "bytes_received"),
+          statistic("pack bytes", "pack_bytes"),
           new Row("peak resident (MB)", 0, run -> run.outcome().peakResidentMb()),
           new Row("answers checked", 0, run -> (double) run.outcome().answersChecked()));
 

@@ -12,6 +12,7 @@ final class TextPlot {
 
   static void print(PrintStream out, Timed run, double seconds) {
     double step = seconds / COLUMNS;
+    double length = run.outcome().curve().lengthSeconds();
     for (int row = ROWS; row > 0; row--) {
       StringBuilder line = new StringBuilder(row % 4 == 0 ? 100 * row / ROWS + "% |" : "|");
       line.insert(0, " ".repeat(8 - line.length()));
@@ -19,7 +20,8 @@ final class TextPlot {
         double speed = run.outcome().curve().speedBetween(column * step, (column + 1) * step);
         line.append(Math.round(ROWS * speed / run.fullSpeed()) >= row ? '#' : ' ');
       }
-      out.println(line.toString().stripTrailing());
+      String note = row == 1 && length < seconds - step ? " (stopped here)" : "";
+      out.println(line.toString().stripTrailing() + note);
     }
     out.println("       +" + "-".repeat(COLUMNS));
     out.printf(Locale.ROOT, "       launch%" + (COLUMNS - 7) + ".1f s%n", seconds);

@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  * needs Linux; elsewhere there are no cores to divide, and instances run unpinned.
  */
 public final class Cores {
+  /** The slot of an instance that is not timed, and so may use every core to be done sooner. */
+  public static final int ALL = -1;
+
+  private final List<Integer> allowed;
   private final List<Integer> forInstances;
   private final List<Integer> forHarness;
 
   private Cores(List<Integer> forInstances, List<Integer> allowed) {
+    this.allowed = allowed;
     this.forInstances = forInstances;
     List<Integer> rest = allowed.stream().filter(core -> !forInstances.contains(core)).toList();
     this.forHarness = rest.isEmpty() ? allowed : rest;
@@ -48,10 +53,9 @@ public final class Cores {
     if (forInstances.isEmpty()) {
       return;
     }
-    String list = forHarness.stream().map(String::valueOf).collect(Collectors.joining(","));
     String pid = Long.toString(ProcessHandle.current().pid());
     // It may complain of a thread that has just ended, and still moves the others.
-    new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", list, pid)
+    new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", join(forHarness), pid)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.DISCARD)
         .start()
@@ -65,9 +69,11 @@ public final class Cores {
 
   /** The words that pin a command to a core. Slots go round the instances' cores. */
   public List<String> pin(int slot) {
-    return forInstances.isEmpty()
-        ? List.of()
-        : List.of("taskset", "--cpu-list", forInstances.get(slot % count()).toString());
+    if (forInstances.isEmpty()) {
+      return List.of();
+    }
+    List<Integer> cores = slot == ALL ? allowed : List.of(forInstances.get(slot % count()));
+    return List.of("taskset", "--cpu-list", join(cores));
   }
 
   @Override
@@ -76,6 +82,10 @@ public final class Cores {
       return "instances are not pinned";
     }
     return "instances on cores " + forInstances + ", the harness on " + forHarness;
+  }
+
+  private static String join(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   private static List<Integer> parse(String list) {

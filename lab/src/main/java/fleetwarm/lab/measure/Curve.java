@@ -7,8 +7,8 @@ public final class Curve {
   /** An instance is at full speed from this share of it. */
   private static final double ENOUGH = 0.9;
 
-  /** A run is steady once its last quarter is no more than this much faster than its third. */
-  private static final double STEADY_GAIN = 1.02;
+  /** Steady speed is the mean over a run's last seconds: this many, or half of a short run. */
+  private static final double STEADY_SECONDS = 15;
 
   private final long[] servedBefore;
 
@@ -41,15 +41,13 @@ public final class Curve {
     return new Start(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
   }
 
-  /** Requests a second over the second half of the run. */
+  /** Requests a second from {@link #steadyFromSeconds} on. */
   public double steadySpeed() {
-    return rate(ticks() / 2, ticks());
+    return speedBetween(steadyFromSeconds(), lengthSeconds());
   }
 
-  public boolean isSteady() {
-    int lastQuarter = ticks() * 3 / 4;
-    double before = rate(ticks() / 2, lastQuarter);
-    return before > 0 && rate(lastQuarter, ticks()) <= STEADY_GAIN * before;
+  double steadyFromSeconds() {
+    return Math.max(lengthSeconds() / 2, lengthSeconds() - STEADY_SECONDS);
   }
 
   /** Requests a second between two moments after the launch. */

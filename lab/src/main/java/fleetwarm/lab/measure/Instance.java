@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -22,7 +24,11 @@ public final class Instance {
   private static final int READ_BYTES = 64 * 1024;
   private static final int EXIT_TIMEOUT_S = 120;
   private static final int ERROR_LINES_SHOWN = 8;
+  private static final double STEADY_COMPILE_SHARE = 0.02;
 
+  private record CpuSeconds(double compiling, double all) {}
+
+  private final TreeMap<Double, CpuSeconds> cpuBySecond = new TreeMap<>();
   private final Path statisticsFile;
   private final Path errorFile;
   private final Process process;
@@ -50,6 +56,21 @@ public final class Instance {
   /** Its answers while it was busy, up to now. */
   public Curve curve() {
     return whileBusy != null ? whileBusy : tally.curve();
+  }
+
+  /**
+   * Whether its compilers have been all but idle for the period that its steady speed is taken
+   * from. Speed itself is too noisy on a shared machine to tell. Ask often: each call is a sample.
+   */
+  boolean isSteady() {
+    Curve curve = curve();
+    double compiling = Usage.compilerCpuSeconds(process);
+    double all = Usage.cpuSeconds(process);
+    cpuBySecond.put(curve.lengthSeconds(), new CpuSeconds(compiling, all));
+    Map.Entry<Double, CpuSeconds> before = cpuBySecond.floorEntry(curve.steadyFromSeconds());
+    return before != null
+        && compiling - before.getValue().compiling()
+            <= STEADY_COMPILE_SHARE * (all - before.getValue().all());
   }
 
   public boolean hasFailed() {

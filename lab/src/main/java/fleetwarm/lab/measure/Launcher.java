@@ -36,6 +36,12 @@ public record Launcher(Scratch scratch, Cores cores) {
     return replay(slot, workload, cacheOptions(workload, cache));
   }
 
+  /** Fills a cache from one canary, which is not timed. */
+  public Outcome seed(Cache cache, Workload workload, Patience patience)
+      throws IOException, InterruptedException {
+    return patience.untilSeeded(List.of(cached(Cores.ALL, workload, cache)), cache).get(0);
+  }
+
   /** The same service on a stock JVM. */
   public Instance stock(int slot, Workload workload, Path javaHome, List<String> jvmOptions)
       throws IOException {

@@ -13,7 +13,7 @@ import java.util.Locale;
  * @param mostSeconds no run lasts longer
  */
 public record Patience(double leastSeconds, double mostSeconds, PrintStream progress) {
-  private static final int POLL_MS = 250;
+  private static final int POLL_MS = 500;
   private static final int PROGRESS_EVERY_S = 5;
 
   /** A canary is done once the cache has grown by less than a thousandth for this long. */
@@ -32,15 +32,13 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
     return untilSteady(name, List.of(instance)).get(0);
   }
 
-  /** Runs until most of the instances have stopped getting faster. */
+  /** Runs until most of the instances have stopped compiling. */
   public List<Outcome> untilSteady(String name, List<Instance> instances)
       throws IOException, InterruptedException {
     return until(
         name,
         instances,
-        seconds ->
-            2 * instances.stream().filter(one -> one.curve().isSteady()).count()
-                > instances.size());
+        seconds -> 2 * instances.stream().filter(Instance::isSteady).count() > instances.size());
   }
 
   /** Runs canaries until their hot routines are compiled and saved. */
@@ -70,7 +68,13 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
     while (instances.stream().noneMatch(Instance::hasFailed)) {
       Thread.sleep(POLL_MS);
       double seconds = instances.get(0).curve().lengthSeconds();
-      if (seconds >= mostSeconds || (goal.isMet(seconds) && seconds >= leastSeconds)) {
+      if (goal.isMet(seconds) && seconds >= leastSeconds) {
+        break;
+      }
+      if (seconds >= mostSeconds) {
+        if (mostSeconds > leastSeconds) {
+          progress.println("  " + name + " was cut short while it was still compiling");
+        }
         break;
       }
       if (seconds >= shown + PROGRESS_EVERY_S) {

@@ -16,7 +16,8 @@ import java.util.stream.Collectors;
 /** Works out a rollout's figures, as tables whose first row is their heading. */
 final class Summary {
   /** The statistics that count refused entries, each of which may be broken down by a suffix. */
-  private static final List<String> REFUSALS = List.of("waiting", "rejected", "invalidated");
+  private static final List<String> REFUSALS =
+      List.of("waiting", "rejected", "invalidated", "discarded");
 
   private final Results results;
   private final List<Life> fresh;
@@ -135,6 +136,7 @@ final class Summary {
       case "waiting" -> "waiting: a claim was not yet true at exit";
       case "rejected" -> "rejected: a claim was false";
       case "invalidated" -> "invalidated: code was thrown away after its install";
+      case "discarded_for_exits" -> "discarded: it kept exiting to the interpreter";
       default -> key.replaceFirst("_", ", of those: ").replace('_', ' ');
     };
   }

@@ -3,8 +3,8 @@ package fleetwarm.lab.rollout;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.measure.LongRuns;
 import fleetwarm.lab.measure.Nodes;
-import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.report.Life;
 import fleetwarm.lab.report.Report;
 import fleetwarm.lab.report.Results;
@@ -34,9 +34,6 @@ import picocli.CommandLine.Option;
     footer =
         "%nExample: fleetwarm lab rollout --instances 8 --seeded --fault 0.3:kill:busiest --out out")
 public final class RolloutCommand implements Callable<Integer> {
-  /** Canaries and cache-free twins may run this many times --long-seconds. */
-  private static final int EXTENSION = 3;
-
   @Mixin ServiceOptions serviceOptions = new ServiceOptions();
   @Mixin Plan plan = new Plan();
   @Mixin CacheOptions cacheOptions = new CacheOptions();
@@ -52,11 +49,7 @@ public final class RolloutCommand implements Callable<Integer> {
       description = "The instances' cores, such as 1-7 (default: all but an eighth, or one).")
   @Nullable String coreList;
 
-  @Option(
-      names = "--long-seconds",
-      description =
-          "The least length of the cache-free runs. They and canaries last three times that at most.")
-  double longSeconds = 30;
+  @Mixin LongRuns longRuns = new LongRuns();
 
   @Option(
       names = "--prepare-only",
@@ -101,8 +94,7 @@ public final class RolloutCommand implements Callable<Integer> {
         rollOnOwnNodes(share, Nodes.start(scratch, cacheOptions.nodes), faults);
       }
       System.out.println("Timing cache-free twins");
-      List<Run> twins =
-          share.baseline(new Patience(longSeconds, EXTENSION * longSeconds, System.out));
+      List<Run> twins = share.baseline(longRuns.forSteadySpeed());
       runs.addAll(twins);
       List<Life> lives = runs.stream().map(run -> run.judge(twins)).toList();
       var results =
@@ -143,7 +135,7 @@ public final class RolloutCommand implements Callable<Integer> {
   }
 
   private Clock seedAndSetClock(Share share, Cache cache) throws IOException, InterruptedException {
-    runs.addAll(share.seed(cache, EXTENSION * longSeconds));
+    runs.addAll(share.seed(cache, longRuns.forCanaries()));
     double lead = plan.running > 0 ? plan.headStartSeconds : 0;
     long earliestMs = System.currentTimeMillis() + Math.round(1e3 * lead);
     long startMs = startAt == null ? earliestMs : Math.round(1e3 * startAt);

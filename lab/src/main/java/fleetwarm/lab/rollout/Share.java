@@ -40,7 +40,7 @@ final class Share {
     this.launcher = launcher;
   }
 
-  List<Run> seed(Cache cache, double mostSeconds) throws IOException, InterruptedException {
+  List<Run> seed(Cache cache, Patience patience) throws IOException, InterruptedException {
     List<Member> members = plan.canaries();
     if (members.isEmpty()) {
       return List.of();
@@ -49,7 +49,6 @@ final class Share {
     for (Member member : members) {
       canaries.add(launcher.cached(canaries.size(), workloads.of(member), cache));
     }
-    Patience patience = new Patience(0, mostSeconds, System.out);
     return runs(Role.CANARY, members, patience.untilSeeded(canaries, cache));
   }
 

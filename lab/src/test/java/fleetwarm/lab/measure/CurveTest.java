@@ -48,10 +48,7 @@ final class CurveTest {
   }
 
   @Test
-  void isSteady_onlyOnceTheSecondHalfIsLevel() {
-    assertThat(curve(0, 0, 0, 0).isSteady()).isFalse();
-    assertThat(curve(0, 50, 90, 100).isSteady()).isFalse();
-    assertThat(curve(0, 50, 101, 99).isSteady()).isTrue();
+  void steadySpeed_ofAShortRun_isThatOfItsSecondHalf() {
     assertThat(curve(0, 50, 101, 99).steadySpeed()).isEqualTo(FULL_SPEED);
   }
 }
