@@ -4,9 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Holds reads until rounds that began after them have come in from a majority, this node included.
- * No clock vouches for a read, so a pause or a partition cannot make old data pass for complete;
- * the clock only says when to give up.
+ * Holds reads until rounds that began after them have come in from a ready majority, this node
+ * included. No clock vouches for a read, so a pause or a partition cannot make old data pass for
+ * complete; the clock only says when to give up.
  */
 final class Barriers {
   private static final long PATIENCE_MS = 700;
@@ -31,7 +31,7 @@ final class Barriers {
   void advance() {
     while (!waiters.isEmpty()) {
       Waiter first = waiters.getFirst();
-      if (rounds.witnesses(first.ticket()) + 1 >= majority) {
+      if (rounds.readyWitnesses(first.ticket()) + 1 >= majority) {
         waiters.removeFirst().onPass().run();
       } else if (host.nowMs() >= first.deadlineMs()) {
         waiters.removeFirst().onFailure().run();

@@ -4,7 +4,8 @@ import fleetwarm.node.store.Store;
 
 /**
  * Takes a node from its start to ready. Every start sits out the quarantine, not only one that is
- * known to have lost data: an old disk can look whole.
+ * known to have lost data: an old disk can look whole. For the same reason it hears out every peer
+ * that answers, and does not stop at a majority.
  */
 final class CatchUp {
   private static final long NO_TICKET = 0;
@@ -18,7 +19,6 @@ final class CatchUp {
   private final long quarantineEndMs;
   private long ticket = NO_TICKET;
   private boolean hasPulled;
-  private boolean caughtUp;
 
   CatchUp(Self self, Store store, Rounds rounds, Host host, Policy policy) {
     this.self = self;
@@ -30,16 +30,6 @@ final class CatchUp {
     quarantineEndMs = host.nowMs() + policy.quarantineMs();
   }
 
-  Standing standing() {
-    if (!self.identity().isFormed()) {
-      return Standing.FORMING;
-    }
-    if (!self.hasData()) {
-      return Standing.RECOVERING;
-    }
-    return caughtUp ? Standing.READY : Standing.CATCHING_UP;
-  }
-
   void advance() {
     if (!self.isSettled()) {
       return;
@@ -48,7 +38,7 @@ final class CatchUp {
       formation.advance();
     } else if (ticket == NO_TICKET) {
       sitOutQuarantine();
-    } else {
+    } else if (rounds.allTried(ticket)) {
       verify();
       becomeReady();
     }
@@ -75,10 +65,9 @@ final class CatchUp {
   private void becomeReady() {
     if (!hasPulled
         && !self.identity().lostData()
-        && rounds.allTried(ticket)
         && rounds.witnesses(ticket) + 1 >= self.members().majority()) {
       hasPulled = true;
-      store.whenDurable(() -> caughtUp = true);
+      store.whenDurable(self::markCaughtUp);
     }
   }
 }

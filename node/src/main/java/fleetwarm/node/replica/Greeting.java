@@ -17,7 +17,7 @@ public record Greeting(
     int member,
     long cluster,
     long pledge,
-    boolean hasData,
+    Standing standing,
     List<Position> sightings) {
 
   static Greeting read(ByteReader in) {
@@ -26,12 +26,12 @@ public record Greeting(
         in.below(Members.MAX_COUNT),
         in.unsigned(),
         in.unsigned(),
-        in.u8() != 0,
+        Standing.values()[in.below(Standing.values().length)],
         Lists.read(in, Position::read));
   }
 
   void write(ByteWriter out) {
     out.unsigned(membersDigest).unsigned(member).unsigned(cluster).unsigned(pledge);
-    Lists.write(out.u8(hasData ? 1 : 0), sightings, Position::write);
+    Lists.write(out.unsigned(standing.ordinal()), sightings, Position::write);
   }
 }

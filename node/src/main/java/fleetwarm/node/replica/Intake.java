@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,22 +49,21 @@ final class Intake {
     }
     Map<Hash, Chunk> sent = new HashMap<>();
     publish.chunks().forEach(chunk -> sent.put(chunk.hash(), chunk));
-    List<Hash> missing = new ArrayList<>();
-    for (Hash hash : store.missingChunks(id, lacking)) {
-      Chunk chunk = sent.get(hash);
-      if (chunk != null) {
-        store.putChunk(id, chunk);
-      } else if (missing.size() < Limits.MESSAGE_CHUNKS) {
-        missing.add(hash);
-      }
-    }
+    List<Hash> needed = store.missingChunks(id, lacking);
+    List<Hash> missing =
+        needed.stream()
+            .filter(hash -> !sent.containsKey(hash))
+            .limit(Limits.MESSAGE_CHUNKS)
+            .toList();
     Answer answer = new Answer.Published(member, id.epoch(), missing);
-    if (missing.isEmpty()) {
-      store.putEntries(id, lacking);
-      store.whenDurable(() -> reply.accept(answer));
-    } else {
+    if (!missing.isEmpty()) {
+      // Nothing is stored yet: half a publish could fill the quota that the other half needs.
       reply.accept(answer);
+      return;
     }
+    needed.forEach(hash -> store.putChunk(id, Objects.requireNonNull(sent.get(hash))));
+    store.putEntries(id, lacking);
+    store.whenDurable(() -> reply.accept(answer));
   }
 
   private @Nullable Refused refusal(Build build) {

@@ -30,6 +30,9 @@ final class Peer {
   /** The ticket of the last round that got all of it while the peer had its data. */
   long witnessed;
 
+  /** The ticket of the last round that got all of it while the peer was ready. */
+  long vouched;
+
   long drainedAtMs = NEVER;
 
   private final Store store;

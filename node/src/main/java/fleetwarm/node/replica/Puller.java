@@ -35,7 +35,7 @@ final class Puller {
   private record Wanted(BuildId build, Hash name) {}
 
   /** A page that is being copied. */
-  private record Work(LogPage page, boolean peerHadData, Deque<Wanted> wanted) {}
+  private record Work(LogPage page, Standing peerWas, Deque<Wanted> wanted) {}
 
   private final Peer peer;
   private final Store store;
@@ -87,7 +87,7 @@ final class Puller {
     }
     // Pullers that each begin at another place seldom fetch the same entry.
     Collections.rotate(wanted, host.random().nextInt(wanted.size() + 1));
-    getEntries(new Work(page, greeting.hasData(), new ArrayDeque<>(wanted)));
+    getEntries(new Work(page, greeting.standing(), new ArrayDeque<>(wanted)));
   }
 
   private void getEntries(Work work) {
@@ -165,15 +165,18 @@ final class Puller {
 
   private void finish(Work work) {
     // A peer that has lost data must not rewrite the sightings that prove it.
-    peer.advance(work.peerHadData() ? work.page().pastRuns() : List.of(), work.page().end());
+    peer.advance(work.peerWas().hasData() ? work.page().pastRuns() : List.of(), work.page().end());
     if (!work.page().isLast()) {
       readPage();
       return;
     }
     peer.drained = ticket;
     peer.drainedAtMs = host.nowMs();
-    if (work.peerHadData()) {
+    if (work.peerWas().hasData()) {
       peer.witnessed = ticket;
+    }
+    if (work.peerWas() == Standing.READY) {
+      peer.vouched = ticket;
     }
     endRound(0, IDLE_INTERVAL_MS);
   }

@@ -54,7 +54,7 @@ public final class Replica {
   }
 
   public Standing standing() {
-    return catchUp.standing();
+    return self.standing();
   }
 
   public Member member() {

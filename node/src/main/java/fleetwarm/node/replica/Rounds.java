@@ -45,12 +45,13 @@ final class Rounds {
   }
 
   /** How many peers that have their data gave all of it in a round begun after the ticket. */
-  int witnesses(long ticket) {
-    int count = 0;
-    for (Peer peer : peers) {
-      count += peer.witnessed >= ticket ? 1 : 0;
-    }
-    return count;
+  long witnesses(long ticket) {
+    return peers.stream().filter(peer -> peer.witnessed >= ticket).count();
+  }
+
+  /** How many of those were ready. One that is still catching up may be on an old disk. */
+  long readyWitnesses(long ticket) {
+    return peers.stream().filter(peer -> peer.vouched >= ticket).count();
   }
 
   boolean allTried(long ticket) {

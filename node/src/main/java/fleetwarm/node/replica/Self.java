@@ -14,6 +14,7 @@ final class Self {
   private Identity identity;
   private Identity durable;
   private boolean started;
+  private boolean caughtUp;
 
   Self(Members members, long run, Store store, Consumer<String> log) {
     this.store = store;
@@ -60,8 +61,18 @@ final class Self {
   }
 
   /** A loss counts at once, and a recovery when it is durable. */
-  boolean hasData() {
-    return !identity.lostData() && !durable.lostData();
+  Standing standing() {
+    if (!durable.isFormed()) {
+      return Standing.FORMING;
+    }
+    if (identity.lostData() || durable.lostData()) {
+      return Standing.RECOVERING;
+    }
+    return caughtUp ? Standing.READY : Standing.CATCHING_UP;
+  }
+
+  void markCaughtUp() {
+    caughtUp = true;
   }
 
   void change(Identity next) {
@@ -80,7 +91,7 @@ final class Self {
         members().self(),
         durable.cluster(),
         durable.lastPledge(),
-        hasData(),
+        standing(),
         sightings);
   }
 

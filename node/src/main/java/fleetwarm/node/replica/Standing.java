@@ -3,7 +3,7 @@ package fleetwarm.node.replica;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 
-/** How far a node is from serving instances. */
+/** How far a node is from serving instances. The order is part of the peers' format. */
 public enum Standing {
   FORMING("empty: waiting for every member, or for a majority that has formed"),
   RECOVERING("recovering lost data: needs a majority of the members from among the others"),
@@ -18,6 +18,11 @@ public enum Standing {
 
   public String words() {
     return words;
+  }
+
+  /** Whether its disk is not known to lack anything that it acknowledged. */
+  boolean hasData() {
+    return this == CATCHING_UP || this == READY;
   }
 
   /** What a node that is not ready tells an instance. */

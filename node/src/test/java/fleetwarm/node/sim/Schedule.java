@@ -124,6 +124,7 @@ final class Schedule {
     // Calls and commits that the faults held up come to their end.
     world.runFor(4_500);
     load(world.skewed(500));
+    runUntilItAcknowledges(node);
     node.trace("gets an old disk");
     faults.replaceDisk(node, old);
     if (hasMovedOn && world.chance(0.7)) {
@@ -131,6 +132,17 @@ final class Schedule {
     } else {
       load(3_000);
     }
+  }
+
+  /** Stops where the node may hold an entry that no peer has seen. */
+  private void runUntilItAcknowledges(SimNode node) {
+    List<SimNode> acknowledged = new ArrayList<>();
+    writers.onAcknowledged = acknowledged::add;
+    writers.publish();
+    for (int waitedMs = 0; waitedMs < 200 && !acknowledged.contains(node); waitedMs++) {
+      world.runFor(1);
+    }
+    writers.onAcknowledged = each -> strikeSoon(each, 0.03);
   }
 
   private void converge() {

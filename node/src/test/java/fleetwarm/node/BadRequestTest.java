@@ -1,0 +1,178 @@
+package fleetwarm.node;
+
+import static fleetwarm.node.TestInstance.BUILD;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import fleetwarm.client.Address;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BadRequestTest {
+  private static final Chunk CODE = Chunk.of(new byte[] {(byte) 0xFF});
+  private static final Label LABEL = new Label(BUILD, "r", "", 1, 1);
+  private static final Entry ENTRY = Entry.of(LABEL, CODE.hash(), List.of());
+  private static final Request PUBLISH = new Request.Publish(BUILD, List.of(ENTRY), List.of(CODE));
+
+  private LocalCluster cluster;
+  private Address node;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new LocalCluster(folder, 1).startAll();
+    node = cluster.address(0);
+  }
+
+  @AfterEach
+  void nodeStillServes() throws Exception {
+    try {
+      assertThat(TestInstance.seed(cluster, "afterwards", 1)).hasSize(1);
+      assertThat(cluster.log).containsExactly("ready");
+    } finally {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void publish_wrongKey_storesNothing() throws IOException {
+    byte[] frame = new Outgoing(new Sealer(FleetKey.generate()), 0, PUBLISH).body();
+    assertThat(Wire.post(node, Request.PATH, frame))
+        .startsWith("HTTP/1.1 401")
+        .contains("another fleet key");
+    assertThat(Wire.get(node, "/metrics"))
+        .contains("fleetwarm_node_entries 0\n", "fleetwarm_node_bad_requests_total 1\n");
+  }
+
+  @Test
+  void request_otherFormatVersion_isRefusedByName() throws IOException {
+    byte[] frame = new Outgoing(new Sealer(cluster.key), 0, PUBLISH).body();
+    frame[Sealer.LENGTH_BYTES]++;
+    assertThat(Wire.post(node, Request.PATH, frame))
+        .startsWith("HTTP/1.1 401")
+        .contains("format version");
+  }
+
+  @Test
+  void request_ofAClientAtThePeersPath_doesNotOpen() throws IOException {
+    byte[] frame = new Outgoing(new Sealer(cluster.key), 0, PUBLISH).body();
+    assertThat(Wire.post(node, "/peer", frame)).startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void request_sealedGarbage_neverHarmsTheNode() throws IOException {
+    Sealer sealer = new Sealer(cluster.key);
+    Random random = new Random(1);
+    for (int i = 0; i < 400; i++) {
+      byte[] plain = new byte[random.nextInt(80)];
+      for (int at = 0; at < plain.length; at++) {
+        plain[at] = (byte) (random.nextBoolean() ? random.nextInt(5) : random.nextInt());
+      }
+      boolean toPeer = random.nextBoolean();
+      byte[] frame = sealer.seal(0, new byte[] {(byte) (toPeer ? 4 : 1)}, plain);
+      assertThat(Wire.post(node, toPeer ? "/peer" : Request.PATH, frame))
+          .containsPattern("^HTTP/1.1 [24]00");
+    }
+  }
+
+  @Test
+  void publish_partThatIsNone_isInvalid() throws IOException {
+    Entry entry = Entry.of(LABEL, CODE.hash(), List.of(CODE.hash()));
+    assertInvalid(new Request.Publish(BUILD, List.of(entry), List.of(CODE)));
+  }
+
+  @Test
+  void publish_chunkNotSent_acknowledgesAndStoresNoEntry() throws IOException {
+    Answer answer =
+        Wire.ask(node, cluster.key, new Request.Publish(BUILD, List.of(ENTRY), List.of()));
+    assertThat(((Answer.Published) answer).missing()).containsExactly(CODE.hash());
+    Answer found = Wire.ask(node, cluster.key, new Request.FetchName(BUILD, ENTRY.name()));
+    assertThat(((Answer.Found) found).entries()).isEmpty();
+  }
+
+  @Test
+  void follow_garbledPosition_isInvalid() throws IOException {
+    assertInvalid(new Request.Follow(BUILD, "", new Cursor(1, new byte[] {9, 1}), 0));
+  }
+
+  @Test
+  void request_announcedTooLarge_isRefusedBeforeItsBody() throws IOException {
+    assertThat(Wire.send(node, Wire.head(Request.PATH, Limits.FRAME_BYTES + 1L)))
+        .startsWith("HTTP/1.1 413");
+    assertThat(Wire.send(node, Wire.head(Request.PATH, 1L << 50))).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void request_notProperHttp_isRefused() throws IOException {
+    assertThat(Wire.send(node, "\u0001\u0002 garbage\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(Wire.send(node, Wire.head(Request.PATH, -1))).startsWith("HTTP/1.1 400");
+    assertThat(Wire.send(node, "GET /live HTTP/1.1\r\nX: " + "x".repeat(9_000)))
+        .startsWith("HTTP/1.1 400");
+    assertThat(Wire.send(node, "POST /cache HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"))
+        .startsWith("HTTP/1.1 411");
+    assertThat(Wire.get(node, "/elsewhere")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void request_trickling_isCutOff() throws IOException {
+    byte[] request = (Wire.head(Request.PATH, 200) + "x".repeat(200)).getBytes(ISO_8859_1);
+    try (Socket socket = Wire.connect(node)) {
+      assertThatThrownBy(
+              () -> {
+                for (byte next : request) {
+                  socket.getOutputStream().write(next);
+                  Thread.sleep(40);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void requests_manyLargeOnesUnfinished_areRefusedWhileSmallOnesAreServed() throws Exception {
+    List<Socket> hogs = new ArrayList<>();
+    try {
+      for (int i = 0; i < 6; i++) {
+        Socket hog = Wire.connect(node);
+        hogs.add(hog);
+        hog.getOutputStream()
+            .write(Wire.head(Request.PATH, Limits.FRAME_BYTES).getBytes(ISO_8859_1));
+        hog.getOutputStream().write(new byte[i < 3 ? Limits.FRAME_BYTES - 1 : 1]);
+        Thread.sleep(100);
+      }
+      assertThat(new String(hogs.get(5).getInputStream().readNBytes(12), ISO_8859_1))
+          .isEqualTo("HTTP/1.1 503");
+      assertThat(Wire.ask(node, cluster.key, PUBLISH)).isInstanceOf(Answer.Published.class);
+    } finally {
+      for (Socket hog : hogs) {
+        hog.close();
+      }
+    }
+    LocalCluster.await(
+        "the memory to be free again",
+        () -> Wire.post(node, Request.PATH, new byte[300_000]).startsWith("HTTP/1.1 401"));
+  }
+
+  private void assertInvalid(Request request) throws IOException {
+    assertThat(((Answer.Refused) Wire.ask(node, cluster.key, request)).reason())
+        .isEqualTo(Answer.Reason.INVALID);
+  }
+}

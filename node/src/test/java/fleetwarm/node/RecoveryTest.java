@@ -1,0 +1,216 @@
+package fleetwarm.node;
+
+import static fleetwarm.node.TestInstance.BUILD;
+import static fleetwarm.node.TestInstance.seed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.node.replica.Standing;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Request;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+  @TempDir Path folder;
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void formation_oneMemberMissing_waitsForIt() throws Exception {
+    cluster = new LocalCluster(folder, 3);
+    cluster.start(2, 0);
+    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.FORMING);
+    assertThat(Wire.get(cluster.address(0), "/live")).startsWith("HTTP/1.1 200");
+    assertThat(Wire.get(cluster.address(0), "/ready")).startsWith("HTTP/1.1 503");
+    cluster.start(1);
+    cluster.awaitReady(0, 1, 2);
+    assertThat(Wire.get(cluster.address(0), "/ready")).startsWith("HTTP/1.1 200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void wipe_everyNodeInTurn_losesNothing(int size) throws Exception {
+    cluster = new LocalCluster(folder, size).startAll();
+    List<Entry> saved = new ArrayList<>();
+    for (int member = 0; member < size; member++) {
+      cluster.wipe(member);
+      saved.addAll(seed(cluster, "without " + member + " r", 20));
+      cluster.start(member);
+      cluster.awaitReady(member);
+    }
+    assertHolds(size - 1, saved);
+  }
+
+  @Test
+  void restart_allAtOnceAndOneStaysDown_losesNothing() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    cluster.stop(2);
+    List<Entry> saved = seed(cluster, "r", 1_200);
+    cluster.stop(0, 1);
+    cluster.start(2);
+    assertThat(cluster.settledStanding(2)).isEqualTo(Standing.CATCHING_UP);
+    cluster.start(1);
+    cluster.awaitReady(2);
+    assertHolds(2, saved.subList(1_100, 1_200));
+    assertThat(entriesOn(2)).isEqualTo(1_200);
+  }
+
+  @Test
+  void emptyDisk_onlyOneOtherNodeUp_saysNotReadyRatherThanAbsent() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    cluster.stop(2);
+    List<Entry> saved = seed(cluster, "r", 1);
+    cluster.wipe(0);
+    cluster.stop(1);
+    cluster.start(0, 2);
+    assertThat(cluster.settledStanding(0)).isNotEqualTo(Standing.READY);
+    assertNotReady(0, saved.get(0));
+    assertNotReady(2, saved.get(0));
+    cluster.start(1);
+    cluster.awaitReady(0);
+    assertHolds(0, saved);
+  }
+
+  @Test
+  void oldDisk_behindWhatAPeerSaw_needsAMajorityOfTheOthers() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    cluster.stop(0);
+    LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
+    cluster.start(0);
+    cluster.awaitReady(0);
+    Thread.sleep(600);
+    cluster.stop(2);
+    List<Entry> saved = seed(cluster, "r", 5);
+    cluster.wipe(0);
+    cluster.stop(1);
+    LocalCluster.copy(folder.resolve("backup"), cluster.data(0));
+    cluster.start(0, 2);
+    cluster.awaitStanding(0, Standing.RECOVERING);
+    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.RECOVERING);
+    assertNotReady(0, saved.get(0));
+    cluster.start(1);
+    cluster.awaitReady(0);
+    assertHolds(0, saved);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ".sst, flip",
+    ".sst, cut",
+    ".sst, delete",
+    ".log, flip",
+    ".log, cut",
+    ".log, delete",
+    "MANIFEST, flip",
+    "MANIFEST, delete",
+    "CURRENT, flip",
+    "CURRENT, delete"
+  })
+  void damagedFile_peersUp_recoversEverything(String kind, String damage) throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    List<Entry> saved = new ArrayList<>(seed(cluster, "in a table ", 100));
+    cluster.stop(0);
+    cluster.start(0);
+    cluster.awaitReady(0);
+    saved.addAll(seed(cluster, "in the log ", 100));
+    assertHolds(0, saved.subList(199, 200));
+    cluster.stop(0);
+    damage(largest(cluster.data(0), kind), damage);
+    cluster.start(0);
+    cluster.awaitReady(0);
+    assertThat(entriesOn(0)).isEqualTo(200);
+    assertHolds(0, List.of(saved.get(0), saved.get(99), saved.get(199)));
+  }
+
+  @Test
+  void cutOffNode_askedForAnEntry_refusesToVouchForItsAbsence() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    Entry entry = seed(cluster, "r", 1).get(0);
+    cluster.stop(1, 2);
+    assertNotReady(0, entry);
+  }
+
+  @Test
+  void lostMajority_untilTheLossIsAccepted_staysDown() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    List<Entry> saved = seed(cluster, "r", 10);
+    assertHolds(2, saved);
+    cluster.wipe(0);
+    cluster.wipe(1);
+    cluster.start(0, 1);
+    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.FORMING);
+    cluster.stop(0, 1);
+    cluster.acceptLoss = true;
+    cluster.start(0);
+    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.FORMING);
+    cluster.start(1);
+    cluster.awaitReady(0, 1);
+    cluster.stop(2);
+    assertHolds(0, saved);
+  }
+
+  @Test
+  void start_folderInUse_isRefused() throws Exception {
+    cluster = new LocalCluster(folder, 1).startAll();
+    assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("another node is using");
+  }
+
+  private void assertHolds(int member, List<Entry> entries) throws Exception {
+    try (CacheAdmin admin = cluster.admin(member)) {
+      for (Entry entry : entries) {
+        assertThat(admin.fetch(BUILD, entry.name()).entries()).containsExactly(entry);
+      }
+    }
+  }
+
+  private long entriesOn(int member) throws InterruptedException {
+    try (CacheAdmin admin = cluster.admin(member)) {
+      return admin.status().get(0).status().builds().get(0).entries();
+    }
+  }
+
+  private void assertNotReady(int member, Entry entry) throws IOException {
+    Request fetch = new Request.FetchName(BUILD, entry.name());
+    assertThat(Wire.ask(cluster.address(member), cluster.key, fetch))
+        .isInstanceOfSatisfying(
+            Answer.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Answer.Reason.NOT_READY));
+  }
+
+  private static Path largest(Path data, String kind) throws IOException {
+    try (Stream<Path> files = Files.list(data.resolve("store"))) {
+      return files
+          .filter(file -> file.getFileName().toString().contains(kind))
+          .max(Comparator.comparingLong(file -> file.toFile().length()))
+          .orElseThrow();
+    }
+  }
+
+  private static void damage(Path file, String damage) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 3] ^= damage.equals("flip") ? (byte) 0x55 : 0;
+    Files.delete(file);
+    if (!damage.equals("delete")) {
+      Files.write(file, damage.equals("cut") ? Arrays.copyOf(bytes, bytes.length / 3) : bytes);
+    }
+  }
+}

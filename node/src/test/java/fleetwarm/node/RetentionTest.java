@@ -1,0 +1,126 @@
+package fleetwarm.node;
+
+import static fleetwarm.node.TestInstance.BUILD;
+import static fleetwarm.node.TestInstance.OTHER_BUILD;
+import static fleetwarm.node.TestInstance.seed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.Publication;
+import fleetwarm.node.replica.Quotas;
+import fleetwarm.protocol.Entry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RetentionTest {
+  private static final String LARGE_CODE = "x".repeat(2_000);
+
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void create(@TempDir Path folder) {
+    cluster = new LocalCluster(folder, 3);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void retire_whileANodeIsAway_doesNotComeBack() throws Exception {
+    cluster.startAll();
+    Entry entry = seed(cluster, "r", 5).get(0);
+    try (CacheAdmin stale = cluster.admin(2);
+        CacheAdmin admin = cluster.admin()) {
+      assertThat(stale.fetch(BUILD, entry.name()).entries()).hasSize(1);
+      cluster.stop(2);
+      assertThat(admin.retire(BUILD)).isEqualTo(1);
+      cluster.wipe(0);
+      cluster.start(0, 2);
+      cluster.awaitReady(0, 2);
+      assertThat(stale.fetch(BUILD, entry.name()).entries()).isEmpty();
+      assertThat(admin.status()).allMatch(answer -> answer.status().diskBytes() == 0);
+    }
+  }
+
+  @Test
+  void retire_thenRollBack_servesOnlyWhatIsPublishedAgain() throws Exception {
+    cluster.startAll();
+    seed(cluster, "bad", 5);
+    try (CacheAdmin admin = cluster.admin();
+        TestInstance running = new TestInstance(cluster);
+        TestInstance other = new TestInstance(cluster.addresses(), cluster.key, OTHER_BUILD, "")) {
+      Entry kept = other.save("kept", 1).get(0);
+      running.awaitRoutine("bad4");
+      admin.retire(BUILD);
+      seed(cluster, "good", 1);
+      running.awaitRoutine("good0");
+      for (int member = 0; member < 3; member++) {
+        try (CacheAdmin one = cluster.admin(member);
+            TestInstance fresh =
+                new TestInstance(List.of(cluster.address(member)), cluster.key, BUILD, "")) {
+          assertThat(one.fetch(OTHER_BUILD, kept.name()).entries()).containsExactly(kept);
+          fresh.awaitRoutine("good0");
+          assertThat(fresh.routines()).containsExactly("good0");
+        }
+      }
+    }
+  }
+
+  @Test
+  void publish_pastTheBuildsQuota_isRefusedAndNothingIsDropped() throws Exception {
+    cluster.quotas = new Quotas(1_000, Long.MAX_VALUE);
+    cluster.startAll();
+    try (TestInstance publisher = new TestInstance(cluster);
+        TestInstance other = new TestInstance(cluster.addresses(), cluster.key, OTHER_BUILD, "");
+        CacheAdmin admin = cluster.admin()) {
+      fillUp(publisher);
+      assertThat(other.save("r", 1)).hasSize(1);
+      assertThat(admin.fetch(BUILD, "large", "").entries()).hasSize(1);
+    }
+  }
+
+  @Test
+  void publish_pastTheDisksQuota_isRefusedUntilABuildIsRetired() throws Exception {
+    cluster.quotas = new Quotas(Long.MAX_VALUE, 1_000);
+    cluster.startAll();
+    try (TestInstance publisher = new TestInstance(cluster);
+        TestInstance other = new TestInstance(cluster.addresses(), cluster.key, OTHER_BUILD, "");
+        CacheAdmin admin = cluster.admin()) {
+      fillUp(publisher);
+      assertThat(other.publish("r", 1, "c").await(30_000)).isEqualTo(Publication.State.REFUSED);
+      admin.retire(BUILD);
+      assertThat(other.save("r", 1)).hasSize(1);
+    }
+  }
+
+  @Test
+  void fullNode_othersHaveRoom_stillPulls() throws Exception {
+    cluster.start(0, 1);
+    cluster.quotas = new Quotas(0, 0);
+    cluster.start(2);
+    cluster.awaitReady(0, 1, 2);
+    Entry entry = seed(cluster, "r", 1).get(0);
+    try (CacheAdmin full = cluster.admin(2)) {
+      assertThat(full.fetch(BUILD, entry.name()).entries()).containsExactly(entry);
+    }
+  }
+
+  private void fillUp(TestInstance publisher) throws Exception {
+    assertThat(publisher.publish("large", 1, LARGE_CODE).await(30_000))
+        .isEqualTo(Publication.State.SAVED);
+    for (int member = 0; member < 3; member++) {
+      try (CacheAdmin one = cluster.admin(member)) {
+        assertThat(one.fetch(BUILD, "large", "").entries()).hasSize(1);
+      }
+    }
+    assertThat(publisher.publish("more", 1, "c").await(30_000))
+        .isEqualTo(Publication.State.REFUSED);
+  }
+}

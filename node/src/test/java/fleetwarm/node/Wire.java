@@ -1,0 +1,56 @@
+package fleetwarm.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import fleetwarm.client.Address;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.Arrays;
+
+/** Talks to a test's node on a bare socket, with no retries to hide what it says. */
+public final class Wire {
+  private Wire() {}
+
+  public static Socket connect(Address node) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.port());
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
+  /** Sends these characters as bytes, and returns all that comes back until the node hangs up. */
+  public static String send(Address node, String request) throws IOException {
+    try (Socket socket = connect(node)) {
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+  }
+
+  public static String get(Address node, String path) throws IOException {
+    return send(node, "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n");
+  }
+
+  public static String post(Address node, String path, byte[] body) throws IOException {
+    return send(node, head(path, body.length) + new String(body, ISO_8859_1));
+  }
+
+  public static String head(String path, long length) {
+    return "POST "
+        + path
+        + " HTTP/1.1\r\nConnection: close\r\nContent-Length: "
+        + length
+        + "\r\n\r\n";
+  }
+
+  public static Answer ask(Address node, FleetKey key, Request request) throws IOException {
+    Outgoing outgoing = new Outgoing(new Sealer(key), 0, request);
+    String response = post(node, Request.PATH, outgoing.body());
+    byte[] body = response.substring(response.indexOf("\r\n\r\n") + 4).getBytes(ISO_8859_1);
+    return outgoing.openAnswer(Arrays.copyOf(body, Sealer.frameLength(body)));
+  }
+}
