@@ -31,6 +31,10 @@ public final class ByteReader {
   }
 
   public long unsigned() {
+    return position < end && buffer[position] >= 0 ? buffer[position++] : longUnsigned();
+  }
+
+  private long longUnsigned() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = u8();
@@ -68,6 +72,15 @@ public final class ByteReader {
 
   public byte[] bytes() {
     return raw(count());
+  }
+
+  /** Does what {@link #bytes} does, but returns {@code usual} itself if they equal it. */
+  public byte[] bytesLike(byte[] usual) {
+    int length = count();
+    int start = skip(length);
+    return Arrays.equals(buffer, start, position, usual, 0, usual.length)
+        ? usual
+        : Arrays.copyOfRange(buffer, start, position);
   }
 
   public String string() {

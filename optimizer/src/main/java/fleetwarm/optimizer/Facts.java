@@ -9,6 +9,7 @@ import fleetwarm.runtime.claims.Initialized;
 import fleetwarm.runtime.claims.PluginDigest;
 import fleetwarm.runtime.claims.SameObject;
 import fleetwarm.runtime.claims.SoleTarget;
+import fleetwarm.runtime.claims.StaticName;
 import fleetwarm.runtime.claims.Unwritten;
 import fleetwarm.runtime.model.Body;
 import fleetwarm.runtime.model.Field;
@@ -135,8 +136,8 @@ final class Facts {
           new Constant(
               bits,
               field.isFinal()
-                  ? new ConstantValue(field.module.name, field.name, type, bits)
-                  : new Unwritten(field.module.name, field.name, type, bits));
+                  ? new ConstantValue(StaticName.of(field), type, bits)
+                  : new Unwritten(StaticName.of(field), type, bits));
       memory.constants.put(field, constant);
     }
     claims.add(constant.claim);
@@ -147,7 +148,7 @@ final class Facts {
   @Nullable GuestModule dependOnClass(Field field) {
     Object object = field.ref();
     GuestModule type = object == null ? null : modules.typeOf(object);
-    add(new ExactClass(field.module.name, field.name, type == null ? ExactClass.NULL : type.name));
+    add(new ExactClass(StaticName.of(field), type == null ? ExactClass.NULL : type.name));
     if (type != null) {
       dependOnBytes(type);
     }
@@ -157,7 +158,7 @@ final class Facts {
   /** Tells whether two constant statics hold the same object. */
   boolean dependOnIdentity(Field one, Field other) {
     boolean same = one.ref() == other.ref();
-    add(new SameObject(one.module.name, one.name, other.module.name, other.name, same));
+    add(new SameObject(StaticName.of(one), StaticName.of(other), same));
     return same;
   }
 

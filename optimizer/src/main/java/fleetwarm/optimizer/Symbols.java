@@ -58,7 +58,7 @@ final class Symbols {
     } else if (subject instanceof GuestModule module) {
       return new Symbol(Symbol.Kind.MODULE, module.name, "", "", 0);
     } else if (subject instanceof Field field) {
-      return new Symbol(fieldKind, field.module.name, field.name, "", 0);
+      return new Symbol(fieldKind, field.module.name, field.name(), "", 0);
     } else if (subject instanceof Routine routine) {
       return new Symbol(
           Symbol.Kind.ROUTINE, routine.module.name, routine.name, routine.descriptor, 0);

@@ -14,7 +14,6 @@ import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
-import fleetwarm.runtime.model.Routine;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -188,15 +187,11 @@ final class Gate {
   /**
    * Has the gate look at a unit in its next slice, or when the unit next runs if that is sooner.
    */
-  private void schedule(Unit unit) {
+  void schedule(Unit unit) {
     if (unit.installed == null && (!unit.candidates.isEmpty() || !unit.offers.isEmpty())) {
       due.add(unit);
     }
-    Routine routine = unit.routine();
-    if (unit.loopPc == Code.CALL_ENTRY) {
-      unit.callsGranted -= Math.max(0, routine.callsUntilAttention);
-      routine.callsUntilAttention = 0;
-    }
+    unit.askForAttention();
   }
 
   private void setWaiting(Candidate candidate, boolean waiting) {

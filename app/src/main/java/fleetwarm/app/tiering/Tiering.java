@@ -118,14 +118,13 @@ public final class Tiering implements Tier {
       Unit due = gate.nextDue();
       Object message = due == null ? mailbox.poll() : null;
       if (message instanceof Offer offer) {
-        due = file(offer);
+        file(offer);
       } else if (message instanceof Compiler.Compiled compiled) {
         finish(compiled);
         budget--;
       } else if (due == null) {
         return false;
-      }
-      if (due != null) {
+      } else {
         gate.fill(due);
         budget--;
       }
@@ -133,12 +132,16 @@ public final class Tiering implements Tier {
     return hasWork();
   }
 
-  /** Files an offer, and returns its unit if the guest is running that without code. */
-  private @Nullable Unit file(Offer offer) {
+  /** Leaves an offer for its unit's next call, unless it can spare a compile now. */
+  private void file(Offer offer) {
     Unit unit = unit(offer.name());
     unit.addOffer(offer);
     tally.received++;
-    return unit.routine != null && unit.installed == null ? unit : null;
+    if (unit.queued) {
+      gate.schedule(unit);
+    } else if (unit.routine != null) {
+      unit.askForAttention();
+    }
   }
 
   private void finish(Compiler.Compiled compiled) {

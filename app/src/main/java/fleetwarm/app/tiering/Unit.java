@@ -63,6 +63,14 @@ final class Unit {
     return Objects.requireNonNull(routine);
   }
 
+  /** Has the interpreter report the routine's next call. Loops report often enough. */
+  void askForAttention() {
+    if (loopPc == Code.CALL_ENTRY) {
+      callsGranted -= Math.max(0, routine().callsUntilAttention);
+      routine().callsUntilAttention = 0;
+    }
+  }
+
   void addOffer(Offer offer) {
     int offered = Payload.revision(offer.payload());
     int at = offers.size();

@@ -1,27 +1,44 @@
 package fleetwarm.runtime.claims;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.ClaimDecoder;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.runtime.model.Modules;
 
-/** Reads a claim of any kind. */
+/** Reads a claim of any kind. One thread at a time. */
 public final class ClaimKinds implements ClaimDecoder<Modules> {
+  // Claims come in runs about one module, which then share its name.
+  private byte[] lastBytes = {};
+  private String lastModule = "";
+
   @Override
   public Claim<Modules> read(ByteReader in) {
     int kind = in.u8();
     return switch (kind) {
-      case Initialized.KIND -> new Initialized(in.string());
-      case SoleTarget.KIND -> new SoleTarget(in.string(), in.string(), in.string(), in.string());
-      case ConstantValue.KIND ->
-          new ConstantValue(in.string(), in.string(), (char) in.u8(), in.signed());
-      case Unwritten.KIND -> new Unwritten(in.string(), in.string(), (char) in.u8(), in.signed());
-      case ExactClass.KIND -> new ExactClass(in.string(), in.string(), in.string());
-      case SameObject.KIND ->
-          new SameObject(in.string(), in.string(), in.string(), in.string(), in.u8() != 0);
-      case PluginDigest.KIND -> new PluginDigest(in.string(), in.bytes());
+      case Initialized.KIND -> new Initialized(module(in));
+      case SoleTarget.KIND -> new SoleTarget(module(in), in.string(), in.string(), in.string());
+      case ConstantValue.KIND -> new ConstantValue(name(in), (char) in.u8(), in.signed());
+      case Unwritten.KIND -> new Unwritten(name(in), (char) in.u8(), in.signed());
+      case ExactClass.KIND -> new ExactClass(name(in), in.string());
+      case SameObject.KIND -> new SameObject(name(in), name(in), in.u8() != 0);
+      case PluginDigest.KIND -> new PluginDigest(module(in), in.bytes());
       default -> throw new MalformedException("unknown kind of claim " + kind);
     };
+  }
+
+  private StaticName name(ByteReader in) {
+    return new StaticName(module(in), in.below(1 << 16), in.bytes());
+  }
+
+  private String module(ByteReader in) {
+    byte[] bytes = in.bytesLike(lastBytes);
+    if (bytes != lastBytes) {
+      lastBytes = bytes;
+      lastModule = new String(bytes, UTF_8);
+    }
+    return lastModule;
   }
 }

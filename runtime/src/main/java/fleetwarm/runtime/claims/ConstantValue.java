@@ -14,8 +14,8 @@ public final class ConstantValue extends StaticClaim {
   private final long bits;
 
   /** The type is the field's descriptor, and serves only to show the value. */
-  public ConstantValue(String module, String name, char type, long bits) {
-    super(module, name);
+  public ConstantValue(StaticName subject, char type, long bits) {
+    super(subject);
     this.type = type;
     this.bits = bits;
   }
@@ -27,11 +27,11 @@ public final class ConstantValue extends StaticClaim {
 
   @Override
   protected void write(ByteWriter out) {
-    out.u8(KIND).string(module).string(name).u8(type).signed(bits);
+    subject.write(out.u8(KIND)).u8(type).signed(bits);
   }
 
   @Override
   public String describe() {
-    return subject() + " is " + shownValue(type, bits);
+    return subject + " is " + shownValue(type, bits);
   }
 }

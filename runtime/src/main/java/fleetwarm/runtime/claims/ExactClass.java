@@ -15,8 +15,8 @@ public final class ExactClass extends StaticClaim {
 
   private final String type;
 
-  public ExactClass(String module, String name, String type) {
-    super(module, name);
+  public ExactClass(StaticName subject, String type) {
+    super(subject);
     this.type = type;
   }
 
@@ -28,11 +28,11 @@ public final class ExactClass extends StaticClaim {
 
   @Override
   protected void write(ByteWriter out) {
-    out.u8(KIND).string(module).string(name).string(type);
+    subject.write(out.u8(KIND)).string(type);
   }
 
   @Override
   public String describe() {
-    return subject() + (type.equals(NULL) ? " is null" : " is an object of class " + shown(type));
+    return subject + (type.equals(NULL) ? " is null" : " is an object of class " + shown(type));
   }
 }

@@ -11,41 +11,33 @@ import fleetwarm.runtime.model.Modules;
 public final class SameObject extends StaticClaim {
   static final int KIND = 6;
 
-  private final String otherModule;
-  private final String otherName;
+  private final StaticName second;
   private final boolean same;
 
-  public SameObject(
-      String module, String name, String otherModule, String otherName, boolean same) {
-    super(module, name);
-    this.otherModule = otherModule;
-    this.otherName = otherName;
+  public SameObject(StaticName subject, StaticName second, boolean same) {
+    super(subject);
+    this.second = second;
     this.same = same;
   }
 
   @Override
   Verdict checkValue(Modules world, Field field, Watch watch) {
-    GuestModule found = world.find(otherModule);
+    GuestModule found = world.find(second.module());
     if (found == null || !found.isInitialized()) {
-      return initialization(world, found, otherModule, watch);
+      return initialization(world, found, second.module(), watch);
     }
-    Field other = found.declaredField(otherName);
+    Field other = second.in(found);
     return holdsIf(
         other != null && staysConstant(other, watch) && same == (field.ref() == other.ref()));
   }
 
   @Override
   protected void write(ByteWriter out) {
-    out.u8(KIND).string(module).string(name).string(otherModule).string(otherName).u8(same ? 1 : 0);
+    second.write(subject.write(out.u8(KIND))).u8(same ? 1 : 0);
   }
 
   @Override
   public String describe() {
-    return subject()
-        + (same ? " is" : " is not")
-        + " the same object as "
-        + shown(otherModule)
-        + "."
-        + otherName;
+    return subject + (same ? " is" : " is not") + " the same object as " + second;
   }
 }

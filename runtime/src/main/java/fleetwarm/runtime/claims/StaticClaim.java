@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * breaks when anything else writes a different value.
  */
 public abstract class StaticClaim extends ModuleClaim {
-  protected final String name;
+  final StaticName subject;
 
-  StaticClaim(String module, String name) {
-    super(module);
-    this.name = name;
+  StaticClaim(StaticName subject) {
+    super(subject.module());
+    this.subject = subject;
   }
 
   /** Judges a static that is still a constant. */
@@ -30,7 +30,7 @@ public abstract class StaticClaim extends ModuleClaim {
     if (found == null || !found.isInitialized()) {
       return initialization(world, found, module, watch);
     }
-    Field field = found.declaredField(name);
+    Field field = subject.in(found);
     return field != null && staysConstant(field, watch)
         ? checkValue(world, field, watch)
         : Verdict.BROKEN;
@@ -46,7 +46,7 @@ public abstract class StaticClaim extends ModuleClaim {
   /** Returns the static in this process, if its module is loaded. */
   public final @Nullable Field field(Modules world) {
     GuestModule found = world.find(module);
-    return found == null ? null : found.declaredField(name);
+    return found == null ? null : subject.in(found);
   }
 
   @Override
@@ -61,11 +61,7 @@ public abstract class StaticClaim extends ModuleClaim {
         field.kind != Kinds.REFERENCE
             ? shownValue(field.descriptor.charAt(0), field.prim())
             : object == null ? "null" : "an object of class " + world.typeOf(object);
-    return subject() + (field.isConstant() ? " is " : " has been written since, and is ") + value;
-  }
-
-  final String subject() {
-    return shown(module) + "." + name;
+    return subject + (field.isConstant() ? " is " : " has been written since, and is ") + value;
   }
 
   static String shownValue(char type, long bits) {

@@ -18,8 +18,8 @@ public final class Unwritten extends StaticClaim {
   private final long bits;
 
   /** The type is the first letter of the field's descriptor; a reference has zero for bits. */
-  public Unwritten(String module, String name, char type, long bits) {
-    super(module, name);
+  public Unwritten(StaticName subject, char type, long bits) {
+    super(subject);
     this.type = type;
     this.bits = bits;
   }
@@ -31,13 +31,13 @@ public final class Unwritten extends StaticClaim {
 
   @Override
   protected void write(ByteWriter out) {
-    out.u8(KIND).string(module).string(name).u8(type).signed(bits);
+    subject.write(out.u8(KIND)).u8(type).signed(bits);
   }
 
   @Override
   public String describe() {
     String value =
         Kinds.of(type) == Kinds.REFERENCE ? "" : " is " + shownValue(type, bits) + " and";
-    return subject() + value + " has not been written since initialization";
+    return subject + value + " has not been written since initialization";
   }
 }

@@ -3,7 +3,6 @@ package fleetwarm.runtime.exec;
 import static org.objectweb.asm.Opcodes.*;
 
 import fleetwarm.runtime.code.Arithmetic;
-import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
 import fleetwarm.runtime.model.Field;
@@ -41,10 +40,10 @@ final class Executor {
    * interpreter that entered it, which then finds {@code sp} not negative.
    */
   long run(LinkedCode linked, Frame frame) {
-    Code code = linked.code;
+
     linked.entries++;
-    frame.reserve(code.registers());
-    System.arraycopy(code.constants(), 0, frame.prims, code.firstConstant(), code.preloaded());
+    frame.reserve(linked.registers);
+    System.arraycopy(linked.constants, 0, frame.prims, linked.firstConstant, linked.preloaded);
     frame.sp = -1;
     RuntimeException problem = null;
     try {
@@ -60,7 +59,7 @@ final class Executor {
 
   /** Runs until a return, or until an exit, which sets {@code sp} to zero. */
   private long loop(LinkedCode linked, Frame frame) {
-    long[] words = linked.code.words();
+    long[] words = linked.words;
     Object[] links = linked.links;
     long[] p = frame.prims;
     Object[] r = frame.refs;

@@ -77,7 +77,7 @@ public final class Machine {
   }
 
   static boolean fits(LinkedCode code, Frame frame) {
-    return frame.depth + code.code.depth() < DEPTH_LIMIT;
+    return frame.depth + code.depth < DEPTH_LIMIT;
   }
 
   private long callSlowly(Routine routine, Frame frame) {

@@ -1,5 +1,9 @@
 package fleetwarm.runtime.model;
 
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 
@@ -19,9 +23,13 @@ public final class ConstantPool {
   private static final int INTERFACE_METHOD = 11;
   private static final int INVOKE_DYNAMIC = 18;
 
+  /** What decoding as ASCII makes of any other byte. */
+  private static final char NOT_ASCII = 0xFFFD;
+
   public final ClassReader reader;
 
   private final GuestModule module;
+  private final byte[] bytes;
   private final @Nullable Object[] resolved;
 
   /** The offset of the class's own attributes, after its routines. */
@@ -30,7 +38,8 @@ public final class ConstantPool {
   /** A primitive constant, in the form that a frame holds. */
   public record Primitive(long bits, char kind) {}
 
-  ConstantPool(GuestModule module, ClassReader reader) {
+  ConstantPool(GuestModule module, ClassReader reader, byte[] bytes) {
+    this.bytes = bytes;
     this.module = module;
     this.reader = reader;
     this.resolved = new Object[reader.getItemCount()];
@@ -83,8 +92,30 @@ public final class ConstantPool {
 
   /** Returns the text whose index in the pool stands at {@code offset}. */
   public String text(int offset) {
-    synchronized (module.modules) {
-      return reader.readUTF8(offset, module.modules.textBuffer);
+    return utf8(reader.readUnsignedShort(offset));
+  }
+
+  String utf8(int index) {
+    if (resolved[index] instanceof String known) {
+      return known;
+    }
+    // Names and most literals are ASCII, which the host copies much faster than ASM decodes it.
+    int item = reader.getItem(index);
+    int length = reader.readUnsignedShort(item);
+    String text = new String(bytes, item + 2, length, StandardCharsets.US_ASCII);
+    if (text.indexOf(NOT_ASCII) >= 0) {
+      text = modifiedUtf8(item);
+    }
+    resolved[index] = text;
+    return text;
+  }
+
+  private String modifiedUtf8(int item) {
+    try {
+      return new DataInputStream(new ByteArrayInputStream(bytes, item, bytes.length - item))
+          .readUTF();
+    } catch (IOException e) {
+      throw new LinkException("the class file of " + module + " is damaged");
     }
   }
 
@@ -129,6 +160,13 @@ public final class ConstantPool {
   private Object member(int index, int offset) {
     GuestModule owner = (GuestModule) get(ownerIndex(index));
     int nameAndType = reader.getItem(reader.readUnsignedShort(offset + 2));
+    Field own =
+        owner == module && tag(index) == FIELD
+            ? module.ownField(reader.readInt(nameAndType))
+            : null;
+    if (own != null) {
+      return own;
+    }
     String name = text(nameAndType);
     String descriptor = text(nameAndType + 2);
     boolean field = tag(index) == FIELD;

@@ -7,7 +7,7 @@ import org.objectweb.asm.Opcodes;
 /** A field. A static one also holds its value, and knows whether that is still a constant. */
 public final class Field {
   public final GuestModule module;
-  public final String name;
+
   public final String descriptor;
   public final char kind;
 
@@ -17,19 +17,32 @@ public final class Field {
    */
   public final int index;
 
+  /** Its place among the fields of its class file. */
+  public final int position;
+
+  /** The pool indexes of its name and its descriptor, 16 bits each. */
+  final int nameAndType;
+
   private final int access;
   private long prim;
   private @Nullable Object ref;
   private boolean written;
   private @Nullable Fact fact;
 
-  Field(GuestModule module, int access, String name, String descriptor, int index) {
+  Field(
+      GuestModule module, int access, int position, int nameAndType, String descriptor, int index) {
     this.module = module;
     this.access = access;
-    this.name = name;
+    this.position = position;
+    this.nameAndType = nameAndType;
     this.descriptor = descriptor;
     this.kind = Kinds.of(descriptor.charAt(0));
     this.index = index;
+  }
+
+  /** Decodes the name, which a start needs for few fields. */
+  public String name() {
+    return module.pool().utf8(nameAndType >>> 16);
   }
 
   public boolean isStatic() {
@@ -88,6 +101,6 @@ public final class Field {
 
   @Override
   public String toString() {
-    return module + "." + name;
+    return module + "." + name();
   }
 }

@@ -2,7 +2,9 @@ package fleetwarm.runtime.model;
 
 import fleetwarm.claims.Fact;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -56,6 +58,7 @@ public final class GuestModule {
   private final int access;
   private final List<GuestModule> liveSubtypes = new ArrayList<>();
   private @Nullable Fact subtypesFact;
+  private volatile @Nullable Map<String, Field> fieldsByName;
   private int lastField;
 
   /** The name and digest of a class file from the plugin path. */
@@ -193,17 +196,34 @@ public final class GuestModule {
 
   /** Finds a field by name alone, which is unique in what javac writes. */
   public @Nullable Field declaredField(String fieldName) {
-    // Initializers and claims mostly go through the fields in order, so start at the last one
-    // found.
+    if (fieldsByName == null) {
+      Map<String, Field> byName = new HashMap<>();
+      for (Field field : fields) {
+        byName.putIfAbsent(field.name(), field);
+      }
+      fieldsByName = byName;
+    }
+    return fieldsByName.get(fieldName);
+  }
+
+  /**
+   * Finds a field by the four bytes that give its name and descriptor in this module's own pool.
+   */
+  @Nullable Field ownField(int nameAndType) {
+    // An initializer goes through the fields in order, so start at the last one found.
     int index = lastField;
     for (int tried = 0; tried < fields.length; tried++) {
-      if (fields[index].name.equals(fieldName)) {
+      if (fields[index].nameAndType == nameAndType) {
         lastField = index;
         return fields[index];
       }
       index = index + 1 == fields.length ? 0 : index + 1;
     }
     return null;
+  }
+
+  public @Nullable Field fieldAt(int position) {
+    return position < fields.length ? fields[position] : null;
   }
 
   public @Nullable Routine declaredRoutine(String routineName, String descriptor) {

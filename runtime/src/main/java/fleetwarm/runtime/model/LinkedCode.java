@@ -12,6 +12,14 @@ public final class LinkedCode {
   /** What each of the code's symbols means here. */
   public final @Nullable Object[] links;
 
+  // Copies from the code, which save each call some cache misses.
+  public final long[] words;
+  public final long[] constants;
+  public final int registers;
+  public final int firstConstant;
+  public final int preloaded;
+  public final int depth;
+
   /** Cleared when the code is discarded. Running frames look at it after every call. */
   public boolean valid = true;
 
@@ -29,6 +37,12 @@ public final class LinkedCode {
   public LinkedCode(Routine routine, Code code) {
     this.routine = routine;
     this.code = code;
+    this.words = code.words();
+    this.constants = code.constants();
+    this.registers = code.registers();
+    this.firstConstant = code.firstConstant();
+    this.preloaded = code.preloaded();
+    this.depth = code.depth();
     Symbol[] symbols = code.symbols();
     this.links = new Object[symbols.length];
     for (int i = 0; i < symbols.length; i++) {

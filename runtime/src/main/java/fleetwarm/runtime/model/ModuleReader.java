@@ -12,10 +12,10 @@ final class ModuleReader {
   private final ConstantPool pool;
   private int at;
 
-  private ModuleReader(GuestModule module, ClassReader reader) {
+  private ModuleReader(GuestModule module, ClassReader reader, byte[] bytes) {
     this.module = module;
     this.reader = reader;
-    this.pool = new ConstantPool(module, reader);
+    this.pool = new ConstantPool(module, reader, bytes);
     this.at = reader.header + 8 + 2 * module.interfaces.length;
     module.pool = pool;
   }
@@ -45,7 +45,7 @@ final class ModuleReader {
       }
       GuestModule module =
           new GuestModule(modules, name, origin, reader.getAccess(), superclass, interfaces);
-      if (new ModuleReader(module, reader).readMembers() != bytes.length) {
+      if (new ModuleReader(module, reader, bytes).readMembers() != bytes.length) {
         throw new LinkException(file + " is damaged");
       }
       return module;
@@ -61,7 +61,7 @@ final class ModuleReader {
   private int readMembers() {
     module.fields = new Field[count()];
     for (int i = 0; i < module.fields.length; i++) {
-      module.fields[i] = field();
+      module.fields[i] = field(i);
     }
     module.routines = new Routine[count()];
     for (int i = 0; i < module.routines.length; i++) {
@@ -74,7 +74,7 @@ final class ModuleReader {
     return afterAttributes(at);
   }
 
-  private Field field() {
+  private Field field(int position) {
     int access = reader.readUnsignedShort(at);
     String descriptor = pool.text(at + 4);
     int index;
@@ -86,7 +86,7 @@ final class ModuleReader {
     } else {
       index = module.primFields++;
     }
-    Field field = new Field(module, access, pool.text(at + 2), descriptor, index);
+    Field field = new Field(module, access, position, reader.readInt(at + 2), descriptor, index);
     at = afterAttributes(at + 6);
     return field;
   }
