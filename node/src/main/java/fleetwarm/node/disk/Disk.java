@@ -2,7 +2,10 @@ package fleetwarm.node.disk;
 
 import org.jspecify.annotations.Nullable;
 
-/** Keys in unsigned byte order. Whatever a read returns would survive a power loss. */
+/**
+ * Keys in unsigned byte order, none starting with 0xFF. Whatever a read returns would survive a
+ * power loss.
+ */
 public interface Disk {
   /** Receives the pairs of a scan. */
   interface Visitor {

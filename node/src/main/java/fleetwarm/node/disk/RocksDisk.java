@@ -39,6 +39,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Options options;
   private final WriteOptions synced;
   private final RocksDB db;
+  private final CommitMark mark;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "disk"));
 
@@ -53,6 +54,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       options = options(cache, filter);
       synced = new WriteOptions().setSync(true);
       db = openOrReplace(folder, options, log);
+      mark = CommitMark.read(db);
     } catch (RocksDBException | IOException e) {
       folder.close();
       throw new IOException("cannot open the store in " + path + ": " + e.getMessage(), e);
@@ -99,6 +101,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     RocksDB db = RocksDB.open(options, folder.store().toString());
     try {
       db.verifyChecksum();
+      CommitMark.read(db);
       return db;
     } catch (RocksDBException e) {
       db.close();
@@ -180,6 +183,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
           rocks.deleteRange(range.from(), range.to());
         }
       }
+      mark.advance(rocks);
       db.write(synced, rocks);
     }
   }

@@ -10,5 +10,5 @@ public record Quotas(long buildBytes, long diskBytes) {
   public static final Quotas STANDARD = new Quotas(2L << 30, 20L << 30);
 
   /** Room that is kept free on the file system, for pulling and for RocksDB's compactions. */
-  static final long RESERVE_BYTES = 256 << 20;
+  static final long RESERVE_BYTES = 128 << 20;
 }
