@@ -1,17 +1,33 @@
 package fleetwarm.claims;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Records the claims of one compilation, and cuts them into parts that other code will share. */
+/**
+ * Records the claims of one compilation, and cuts them into parts that other code will share.
+ *
+ * <p>Routines that inline the same callee make the same claims inside it, so the cuts follow the
+ * inlined calls: each largest call that fits in a part is one. A claim belongs to the call that
+ * made it first, which keeps the parts of a set free of overlap.
+ */
 public final class ClaimTree<W> {
-  private static final int MEAN_PART_SIZE = 64;
+  private static final int MAX_PART_CLAIMS = 256;
+
+  /** A call with fewer claims leaves them to its caller: a part's name is 32 bytes. */
+  private static final int MIN_CALL_CLAIMS = 8;
+
+  /** A call's claims, with those of the calls inside it, are one range of {@link #claims}. */
+  private record Call(int start, int end, List<Call> inlined) {}
 
   private final Set<Claim<W>> seen = new HashSet<>();
   private final List<Claim<W>> claims = new ArrayList<>();
-  private int depth;
+  private final ArrayDeque<Integer> openStarts = new ArrayDeque<>();
+
+  /** The ended calls whose caller has not ended, in order. */
+  private final List<Call> ended = new ArrayList<>();
 
   /** Records a claim. Making the same one again changes nothing. */
   public void add(Claim<W> claim) {
@@ -22,27 +38,45 @@ public final class ClaimTree<W> {
 
   /** Marks the start of an inlined call. Its claims belong to the caller too. */
   public void enter() {
-    depth++;
+    openStarts.push(claims.size());
   }
 
-  /** Marks the end of an inlined call. */
+  /** Marks the end of the inlined call that was entered last. */
   public void exit() {
-    if (depth == 0) {
-      throw new IllegalStateException("exit without enter");
+    int start = openStarts.pop();
+    if (claims.size() - start < MIN_CALL_CLAIMS) {
+      return;
     }
-    depth--;
+    int first = ended.size();
+    while (first > 0 && ended.get(first - 1).start() >= start) {
+      first--;
+    }
+    List<Call> inside = ended.subList(first, ended.size());
+    Call call = new Call(start, claims.size(), new ArrayList<>(inside));
+    inside.clear();
+    ended.add(call);
   }
 
-  /** Cuts the claims so far into parts. Equal recordings give equal parts in any process. */
+  /** Cuts all claims so far into parts. Equal recordings give equal parts in any process. */
   public ClaimSet<W> seal() {
     List<List<Claim<W>>> parts = new ArrayList<>();
-    int start = 0;
-    for (int end = 1; end <= claims.size(); end++) {
-      if (end == claims.size() || claims.get(end).hashCode() % MEAN_PART_SIZE == 0) {
-        parts.add(new ArrayList<>(claims.subList(start, end)));
-        start = end;
+    cut(new Call(0, claims.size(), ended), parts);
+    return new ClaimSet<>(parts);
+  }
+
+  private void cut(Call call, List<List<Claim<W>>> parts) {
+    List<Claim<W>> own = new ArrayList<>();
+    int next = call.start();
+    if (call.end() - call.start() > MAX_PART_CLAIMS) {
+      for (Call inlined : call.inlined()) {
+        own.addAll(claims.subList(next, inlined.start()));
+        cut(inlined, parts);
+        next = inlined.end();
       }
     }
-    return new ClaimSet<>(parts);
+    own.addAll(claims.subList(next, call.end()));
+    for (int from = 0; from < own.size(); from += MAX_PART_CLAIMS) {
+      parts.add(new ArrayList<>(own.subList(from, Math.min(own.size(), from + MAX_PART_CLAIMS))));
+    }
   }
 }

@@ -104,11 +104,6 @@ final class Switches implements ClaimSource, ClaimDecoder<Switches> {
     }
 
     @Override
-    protected String group() {
-      return "bank" + first / 20;
-    }
-
-    @Override
     public String describe() {
       return "on " + first + " " + second;
     }
