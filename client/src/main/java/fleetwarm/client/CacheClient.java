@@ -56,6 +56,11 @@ public final class CacheClient implements AutoCloseable {
     return start(config, receiver, new Resolver());
   }
 
+  /** A client that only publishes, such as a tool that seeds the cache. */
+  public static CacheClient startWithoutReceiving(Config config) {
+    return new CacheClient(config, entries -> {}, new Resolver());
+  }
+
   static CacheClient start(Config config, Receiver receiver, Resolver resolver) {
     CacheClient client = new CacheClient(config, receiver, resolver);
     Network.startThread("follower", client.follower);

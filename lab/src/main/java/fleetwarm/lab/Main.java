@@ -4,6 +4,7 @@ import fleetwarm.lab.bench.BenchCommand;
 import fleetwarm.lab.bench.DemoCommand;
 import fleetwarm.lab.bench.KernelsCommand;
 import fleetwarm.lab.bench.LatencyCommand;
+import fleetwarm.lab.herd.HerdCommand;
 import fleetwarm.lab.report.MergeCommand;
 import fleetwarm.lab.rollout.RolloutCommand;
 import fleetwarm.lab.services.GenerateCommand;
@@ -27,6 +28,7 @@ public final class Main {
     new Command("bench", "time cache-free and warm starts", BenchCommand::main),
     new Command("kernels", "time plain loops and calls in each tier", KernelsCommand::main),
     new Command("latency", "time requests to 'serve' at a fixed rate", LatencyCommand::main),
+    new Command("herd", "load the cache alone, beside nginx and etcd", HerdCommand::main),
     new Command("rollout", "start a fleet while nodes fail", RolloutCommand::main),
     new Command("merge", "join the shares of a rollout into one report", MergeCommand::main),
     new Command("generate", "write a sample service and its requests", GenerateCommand::main),

@@ -76,6 +76,12 @@ public final class Cores {
     return List.of("taskset", "--cpu-list", join(cores));
   }
 
+  /** The words that let a command use all of the instances' cores, and no others. */
+  public List<String> pinToAll() {
+    String list = forInstances.stream().map(String::valueOf).collect(Collectors.joining(","));
+    return forInstances.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", list);
+  }
+
   @Override
   public String toString() {
     if (forInstances.isEmpty()) {

@@ -18,14 +18,16 @@ public final class Nodes {
   private static final int POLL_MS = 50;
 
   private final Scratch scratch;
+  private final List<String> pin;
   private final Path folder;
   private final List<String> addresses;
   private final Cache cache;
   private final Process[] processes;
   private final double[] cpuSecondsOfKilled;
 
-  private Nodes(Scratch scratch, int count, Path keyFile) throws IOException {
+  private Nodes(Scratch scratch, int count, Path keyFile, List<String> pin) throws IOException {
     this.scratch = scratch;
+    this.pin = pin;
     folder = Files.createTempDirectory(scratch.folder(), "nodes-");
     addresses = Loopback.freeAddresses(count);
     cache = new Cache(String.join(",", addresses), keyFile);
@@ -43,8 +45,14 @@ public final class Nodes {
   /** Returns once every node is ready. Creates the key file if it is missing. */
   public static Nodes start(Scratch scratch, int count, Path keyFile)
       throws IOException, InterruptedException {
+    return start(scratch, count, keyFile, List.of());
+  }
+
+  /** Puts {@code pin}, such as {@link Cores#pinToAll}, before each node's command. */
+  public static Nodes start(Scratch scratch, int count, Path keyFile, List<String> pin)
+      throws IOException, InterruptedException {
     FleetKey.readOrCreate(keyFile);
-    Nodes nodes = new Nodes(scratch, count, keyFile);
+    Nodes nodes = new Nodes(scratch, count, keyFile, pin);
     for (int node = 0; node < count; node++) {
       nodes.launch(node);
     }
@@ -73,6 +81,11 @@ public final class Nodes {
   /** The CPU time of all the processes that this node has been. */
   public double cpuSeconds(int node) {
     return cpuSecondsOfKilled[node] + (isRunning(node) ? Usage.cpuSeconds(processes[node]) : 0);
+  }
+
+  /** Of the process that is running now. */
+  public double peakResidentMb(int node) {
+    return Usage.peakResidentMb(processes[node]);
   }
 
   /** As {@code kill -9} does. */
@@ -109,7 +122,8 @@ public final class Nodes {
   }
 
   private void launch(int node) throws IOException {
-    List<String> command = new ArrayList<>(List.of(Launcher.script(), "node"));
+    List<String> command = new ArrayList<>(pin);
+    command.addAll(List.of(Launcher.script(), "node"));
     command.addAll(List.of("--listen", addresses.get(node), "--peers", cache.addresses()));
     command.addAll(List.of("--data", data(node).toString()));
     command.addAll(List.of("--key-file", cache.keyFile().toString()));

@@ -1,0 +1,162 @@
+package fleetwarm.lab.herd;
+
+import fleetwarm.client.Address;
+import fleetwarm.lab.support.LabException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoopGroup;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the feed with the real protocol on a connection of its own, and reads every byte. Unlike
+ * a real client it has no thread, stays with one node, and skips a segment that its crowd has
+ * decoded already.
+ */
+final class LightFollower {
+  private static final int RETRY_MS = 100;
+
+  /** What all followers of a process share. */
+  record Shared(
+      EventLoopGroup loops,
+      Sealer sealer,
+      Hash fingerprint,
+      SegmentIndex index,
+      Delays delays,
+      CountDownLatch booted,
+      AtomicLong failures) {}
+
+  private final Shared shared;
+  private final Address node;
+  private final BitSet routines = new BitSet();
+  private long chain;
+  private byte[] position = Cursor.START.position();
+
+  LightFollower(Shared shared, Address node) {
+    this.shared = shared;
+    this.node = node;
+  }
+
+  void connect() {
+    var unused =
+        HttpCaller.connect(shared.loops(), node)
+            .whenComplete(
+                (caller, failure) -> {
+                  if (failure == null) {
+                    poll(caller);
+                  } else {
+                    retry();
+                  }
+                });
+  }
+
+  private void poll(HttpCaller caller) {
+    int waitMs = position.length == 0 ? 0 : Limits.FOLLOW_WAIT_MS;
+    Request request =
+        new Request.Follow(shared.fingerprint(), "", new Cursor(chain, position), waitMs);
+    Response response = new Response(new Outgoing(shared.sealer(), 0, request));
+    var unused =
+        caller
+            .post(response.outgoing.body(), response::take)
+            .whenComplete(
+                (bytes, failure) -> {
+                  if (failure != null || response.head == null) {
+                    caller.close();
+                    retry();
+                    return;
+                  }
+                  if (position.length == 0) {
+                    shared.booted().countDown();
+                  }
+                  position = response.head.position();
+                  poll(caller);
+                });
+  }
+
+  private void retry() {
+    shared.failures().incrementAndGet();
+    var unused = shared.loops().schedule(this::connect, RETRY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Counts all of a segment's new entries with the delay of its oldest. */
+  private void note(SegmentIndex.Contents contents) {
+    long oldestMs = Long.MAX_VALUE;
+    int fresh = 0;
+    for (int i = 0; i < contents.routines().length; i++) {
+      if (!routines.get(contents.routines()[i])) {
+        routines.set(contents.routines()[i]);
+        oldestMs = Math.min(oldestMs, contents.publishedAtMs()[i]);
+        fresh++;
+      }
+    }
+    shared.delays().add(System.currentTimeMillis() - oldestMs, fresh);
+    chain = contents.chain();
+  }
+
+  /** Cuts one response into frames as its pieces arrive. */
+  private final class Response {
+    final Outgoing outgoing;
+    Answer.@Nullable Segments head;
+
+    private final byte[] length = new byte[Sealer.LENGTH_BYTES];
+    private byte[] frame = length;
+    private SegmentIndex.@Nullable Contents known;
+    private int size = length.length;
+    private int filled;
+    private int segments;
+
+    Response(Outgoing outgoing) {
+      this.outgoing = outgoing;
+    }
+
+    void take(ByteBuf piece) {
+      while (piece.isReadable()) {
+        int count = Math.min(piece.readableBytes(), size - filled);
+        if (known == null) {
+          piece.readBytes(frame, filled, count);
+        } else {
+          piece.skipBytes(count);
+        }
+        filled += count;
+        if (filled == size && size == length.length) {
+          beginFrame();
+        } else if (filled == size) {
+          endFrame();
+        }
+      }
+    }
+
+    private void beginFrame() {
+      size = Sealer.frameLength(length);
+      known = head == null ? null : shared.index().find(head.nonces().get(segments));
+      if (known == null) {
+        frame = Arrays.copyOf(length, size);
+      }
+    }
+
+    private void endFrame() {
+      if (head != null) {
+        byte[] nonce = head.nonces().get(segments++);
+        note(known != null ? known : shared.index().add(nonce, outgoing.openSegment(nonce, frame)));
+      } else if (outgoing.openAnswer(frame) instanceof Answer.Segments announced) {
+        head = announced;
+      } else {
+        throw new LabException("the node refused");
+      }
+      frame = length;
+      known = null;
+      size = length.length;
+      filled = 0;
+    }
+  }
+}
