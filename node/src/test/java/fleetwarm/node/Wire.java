@@ -50,6 +50,9 @@ public final class Wire {
   public static Answer ask(Address node, FleetKey key, Request request) throws IOException {
     Outgoing outgoing = new Outgoing(new Sealer(key), 0, request);
     String response = post(node, Request.PATH, outgoing.body());
+    if (!response.startsWith("HTTP/1.1 200")) {
+      throw new IOException("the node said '" + response + "'");
+    }
     byte[] body = response.substring(response.indexOf("\r\n\r\n") + 4).getBytes(ISO_8859_1);
     return outgoing.openAnswer(Arrays.copyOf(body, Sealer.frameLength(body)));
   }
