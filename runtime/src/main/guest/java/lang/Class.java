@@ -1,17 +1,14 @@
 package java.lang;
 
+import java.io.Serializable;
 import java.lang.reflect.Constructor;
 
 /** Its instances are the runtime's modules, so it can have no fields. */
-public final class Class<T> {
-  public static Class<?> forName(String name) throws ClassNotFoundException {
-    return find(name, true, false);
-  }
+public final class Class<T> implements Serializable {
+  public static native Class<?> forName(String name) throws ClassNotFoundException;
 
-  public static Class<?> forName(String name, boolean initialize, ClassLoader loader)
-      throws ClassNotFoundException {
-    return find(name, initialize, loader == null);
-  }
+  public static native Class<?> forName(String name, boolean initialize, ClassLoader loader)
+      throws ClassNotFoundException;
 
   public native ClassLoader getClassLoader();
 
@@ -34,6 +31,4 @@ public final class Class<T> {
 
   /** Returns what {@code values()} of an enum does, or null if this is no enum. */
   native Object[] enumValues();
-
-  private static native Class<?> find(String name, boolean initialize, boolean onlyLibrary);
 }

@@ -2,7 +2,7 @@ package java.lang;
 
 import java.io.Serializable;
 
-public final class StringBuilder implements Serializable, CharSequence {
+public final class StringBuilder implements Serializable, Comparable<StringBuilder>, CharSequence {
   public StringBuilder() {}
 
   public StringBuilder(int capacity) {}
@@ -14,6 +14,8 @@ public final class StringBuilder implements Serializable, CharSequence {
   public native int length();
 
   public native char charAt(int index);
+
+  public native int compareTo(StringBuilder other);
 
   public native void setLength(int length);
 
@@ -61,7 +63,7 @@ public final class StringBuilder implements Serializable, CharSequence {
 
   public StringBuilder insert(int at, CharSequence text, int from, int to) {
     if (at < 0 || at > length()) {
-      throw new IndexOutOfBoundsException(at);
+      throw new StringIndexOutOfBoundsException(at);
     }
     return insert(at, characters(text, from, to));
   }

@@ -23,6 +23,9 @@ public final class Arrays {
   }
 
   public static Object[] copyOfRange(Object[] array, int from, int to, Class<?> type) {
+    if (from > to) {
+      throw new IllegalArgumentException(from + " > " + to);
+    }
     Object[] range = copyOfRange(array, from, to);
     return copyOf(range, range.length, type);
   }

@@ -54,8 +54,8 @@ public final class Guest {
       host.err()
           .println("Exception in thread \"main\" " + describe(thrown.throwable, "\nCaused by: "));
       return 1;
-    } catch (LinkException e) {
-      throw new GuestFailure(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      throw failure(module, e);
     }
   }
 
@@ -74,10 +74,21 @@ public final class Guest {
               + module
               + " failed to start: "
               + describe(thrown.throwable, ", caused by "));
-    } catch (LinkException e) {
-      throw new GuestFailure(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      throw failure(module, e);
     }
     return new Service(machine, handle);
+  }
+
+  /** Explains what went wrong before the interpreter could blame a routine. */
+  private static GuestFailure failure(GuestModule entry, RuntimeException e) {
+    GuestFailure failure =
+        new GuestFailure(
+            e instanceof LinkException
+                ? e.getMessage() + " (wanted to start " + entry + ")"
+                : "the class file of " + entry + " or of a supertype is damaged");
+    failure.initCause(e);
+    return failure;
   }
 
   private GuestModule entryModule(String className) {

@@ -1,10 +1,8 @@
 package java.lang.reflect;
 
-/** A constructor without parameters. */
+/** A constructor without parameters. Its {@code newInstance} is bridged. */
 public final class Constructor<T> {
   private Class<T> type;
 
   private Constructor() {}
-
-  public native T newInstance(Object... arguments) throws ReflectiveOperationException;
 }

@@ -22,25 +22,26 @@ final class ArrayNative implements Native {
   @Override
   public long call(Frame frame) {
     long[] p = frame.prims;
-    Object first = frame.receiver();
+    Object first = frame.refs[0];
     switch (key) {
       case "Arrays.fill([II)" -> Arrays.fill((int[]) first, (int) p[1]);
       case "Arrays.fill([JJ)" -> Arrays.fill((long[]) first, p[1]);
-      case "Arrays.sort([LIIL)" -> sort((GuestArray) first, (int) p[1], (int) p[2], frame);
+      case "Arrays.sort([LIIL)" ->
+          sort((GuestArray) frame.receiver(), (int) p[1], (int) p[2], frame);
       case "Arrays.copyOf([II)" -> frame.answer(Arrays.copyOf((int[]) first, (int) p[1]));
       case "Arrays.copyOf([JI)" -> frame.answer(Arrays.copyOf((long[]) first, (int) p[1]));
       case "Arrays.copyOf([LI)" -> {
-        GuestArray array = (GuestArray) first;
+        GuestArray array = (GuestArray) frame.receiver();
         frame.answer(new GuestArray(array.module, Arrays.copyOf(array.elements, (int) p[1])));
       }
       case "Arrays.copyOfRange([LII)" -> {
-        GuestArray array = (GuestArray) first;
+        GuestArray array = (GuestArray) frame.receiver();
         frame.answer(
             new GuestArray(
                 array.module, Arrays.copyOfRange(array.elements, (int) p[1], (int) p[2])));
       }
       case "Arrays.make(LI)" ->
-          frame.answer(machine.heap.newArray((GuestModule) first, (int) p[1]));
+          frame.answer(machine.heap.newArray((GuestModule) frame.receiver(), (int) p[1]));
       default -> throw StandardLibrary.unimplemented(key);
     }
     return 0;

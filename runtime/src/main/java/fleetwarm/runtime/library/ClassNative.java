@@ -3,7 +3,6 @@ package fleetwarm.runtime.library;
 import static org.objectweb.asm.Opcodes.*;
 
 import fleetwarm.runtime.exec.Machine;
-import fleetwarm.runtime.exec.Thrown;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
@@ -15,15 +14,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 
-/** The natives of {@code Class} and {@code Constructor}. */
+/** The natives of {@code Class}. */
 final class ClassNative implements Native {
-  private final String name;
+  private final String key;
   private final Machine machine;
   private final Modules modules;
   private final GuestObject loader;
 
-  ClassNative(String name, Machine machine, GuestObject loader) {
-    this.name = name;
+  ClassNative(String key, Machine machine, GuestObject loader) {
+    this.key = key;
     this.machine = machine;
     this.modules = machine.modules;
     this.loader = loader;
@@ -31,38 +30,39 @@ final class ClassNative implements Native {
 
   @Override
   public long call(Frame frame) {
-    return switch (name) {
-      case "find" -> frame.answer(find((String) frame.receiver(), frame));
-      case "newInstance" -> frame.answer(newInstance((GuestObject) frame.receiver(), frame));
+    return switch (key) {
+      case "Class.forName(L)" -> frame.answer(forName(true, loader, frame));
+      case "Class.forName(LZL)" -> frame.answer(forName(frame.prims[1] != 0, frame.refs[2], frame));
       default -> onClass((GuestModule) frame.receiver(), frame);
     };
   }
 
   private long onClass(GuestModule type, Frame frame) {
-    return switch (name) {
-      case "isInstance" -> Primitive.bits(machine.heap.isInstance(frame.refs[1], type));
-      case "getName" -> frame.answer(modules.intern(type.toString()));
-      case "getSimpleName" -> frame.answer(simpleName(type));
-      case "toString" ->
+    return switch (key) {
+      case "Class.isInstance(L)" -> Primitive.bits(machine.heap.isInstance(frame.refs[1], type));
+      case "Class.getName()" -> frame.answer(modules.intern(type.toString()));
+      case "Class.getSimpleName()" -> frame.answer(simpleName(type));
+      case "Class.toString()" ->
           frame.answer(
               (type.isInterface() ? "interface " : type.isPrimitive() ? "" : "class ") + type);
-      case "getClassLoader" -> frame.answer(isLibrary(type) ? null : loader);
-      case "getDeclaredConstructor" -> frame.answer(constructor(type, frame.refs[1]));
-      case "parent" -> frame.answer(type.superclass);
-      case "enumValues" -> frame.answer(enumValues(type, frame));
-      default -> throw StandardLibrary.unimplemented(name);
+      case "Class.getClassLoader()" -> frame.answer(isLibrary(type) ? null : loader);
+      case "Class.getDeclaredConstructor([L)" -> frame.answer(constructor(type, frame.refs[1]));
+      case "Class.parent()" -> frame.answer(type.superclass);
+      case "Class.enumValues()" -> frame.answer(enumValues(type, frame));
+      default -> throw StandardLibrary.unimplemented(key);
     };
   }
 
-  private GuestModule find(String className, Frame frame) {
+  private GuestModule forName(boolean initialize, @Nullable Object through, Frame frame) {
+    String className = (String) frame.receiver();
     boolean wellFormed = className.indexOf('/') < 0 && !("." + className + ".").contains("..");
     GuestModule type = wellFormed ? load(className) : null;
     if (type == null
         || (type.is(ACC_SYNTHETIC) && type.name.contains("$$"))
-        || (frame.prims[2] != 0 && !isLibrary(type))) {
+        || (through == null && !isLibrary(type))) {
       throw machine.throwables.make("ClassNotFoundException", className);
     }
-    if (frame.prims[1] != 0) {
+    if (initialize) {
       machine.initialize(type, frame.depth);
     }
     return type;
@@ -126,32 +126,8 @@ final class ClassNative implements Native {
         || (type.hostValued && Primitive.ofBox(type.name) != null)) {
       throw machine.throwables.make("NoSuchMethodException", type + ".<init>()");
     }
-    GuestObject constructor = new GuestObject(modules.require("java/lang/reflect/Constructor"));
+    GuestObject constructor = new GuestObject(modules.require(Instantiation.OWNER));
     constructor.refs[StandardLibrary.field(constructor.module, "type").index] = type;
     return constructor;
-  }
-
-  private @Nullable Object newInstance(GuestObject constructor, Frame frame) {
-    GuestModule type =
-        (GuestModule)
-            Objects.requireNonNull(
-                constructor.refs[StandardLibrary.field(constructor.module, "type").index]);
-    if (type.is(ACC_ABSTRACT)) {
-      throw machine.throwables.make("InstantiationException", null);
-    }
-    machine.initialize(type, frame.depth);
-    if (frame.refs[1] != null && machine.heap.length(frame.refs[1]) > 0) {
-      throw machine.throwables.make("IllegalArgumentException", "wrong number of arguments");
-    }
-    GuestObject object = type.hostValued ? null : new GuestObject(type);
-    Frame callee = machine.frameAt(frame.depth + 1);
-    callee.refs[0] = object;
-    try {
-      machine.call(Objects.requireNonNull(type.declaredRoutine("<init>", "()V")), callee);
-    } catch (Thrown thrown) {
-      GuestModule wrapper = modules.require("java/lang/reflect/InvocationTargetException");
-      throw machine.throwables.make(wrapper, null, thrown.throwable);
-    }
-    return type.hostValued ? callee.result : object;
   }
 }

@@ -81,8 +81,7 @@ public final class StandardLibrary implements Library {
     return switch (routine.module.name) {
       case "java/lang/Object", "java/lang/System", "java/io/PrintStream" ->
           new SystemNative(key(routine), machine(), host, hashes);
-      case "java/lang/Class", "java/lang/reflect/Constructor" ->
-          new ClassNative(routine.name, machine(), loader());
+      case "java/lang/Class" -> new ClassNative(key(routine), machine(), loader());
       case "java/util/Arrays" -> new ArrayNative(key(routine), machine());
       default -> bindValue(routine);
     };
@@ -106,7 +105,17 @@ public final class StandardLibrary implements Library {
   }
 
   @Override
+  public String linkedName(GuestModule owner, String name, GuestModule caller) {
+    return name.equals("newInstance") && owner.name.equals(Instantiation.OWNER)
+        ? Instantiation.PREFIX + caller.name
+        : name;
+  }
+
+  @Override
   public @Nullable Routine bridge(GuestModule module, String name, String descriptor) {
+    if (module.name.equals(Instantiation.OWNER) && name.startsWith(Instantiation.PREFIX)) {
+      return Instantiation.bridge(module, name, machine());
+    }
     return HostBridge.offers(module, name) ? HostBridge.find(module, name, descriptor) : null;
   }
 

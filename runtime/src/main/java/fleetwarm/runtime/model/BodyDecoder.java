@@ -47,6 +47,9 @@ final class BodyDecoder {
   Body decode() {
     try {
       int length = routine.bytecodeSize();
+      if (length > Character.MAX_VALUE) {
+        throw damaged();
+      }
       out = new int[length];
       int[] indexAt = new int[length + 1];
       for (at = start; at < start + length; ) {

@@ -126,6 +126,12 @@ public final class ConstantPool {
     }
   }
 
+  /** Returns the name of the class with which this one shares its private members. */
+  public String nestHost() {
+    int attribute = attribute("NestHost");
+    return attribute == 0 ? module.name : className(reader.readUnsignedShort(attribute));
+  }
+
   String className(int index) {
     return text(reader.getItem(index));
   }
@@ -158,6 +164,9 @@ public final class ConstantPool {
   }
 
   private Object member(int index, int offset) {
+    if (tag(ownerIndex(index)) != CLASS) {
+      throw new LinkException("the class file of " + module + " is damaged");
+    }
     GuestModule owner = (GuestModule) get(ownerIndex(index));
     int nameAndType = reader.getItem(reader.readUnsignedShort(offset + 2));
     Field own =
@@ -171,7 +180,10 @@ public final class ConstantPool {
     String descriptor = text(nameAndType + 2);
     boolean field = tag(index) == FIELD;
     Object member =
-        field ? findField(owner, name, descriptor) : owner.dispatch.resolve(name, descriptor);
+        field
+            ? findField(owner, name, descriptor)
+            : owner.dispatch.resolve(
+                module.modules.library.linkedName(owner, name, module), descriptor);
     if (member == null) {
       String what =
           field ? "field " + owner + "." + name : "method " + owner + "." + name + descriptor;

@@ -23,6 +23,9 @@ public interface Library {
   /** Returns the implementation of a routine that a library module declares as native. */
   Native bind(Routine routine);
 
+  /** Returns the name that a call links to. It differs for a method that must know its caller. */
+  String linkedName(GuestModule owner, String name, GuestModule caller);
+
   /** Makes a native routine that a library module offers without declaring it, or returns null. */
   @Nullable Routine bridge(GuestModule module, String name, String descriptor);
 

@@ -1,0 +1,80 @@
+package fleetwarm.runtime.library;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import fleetwarm.runtime.exec.Machine;
+import fleetwarm.runtime.exec.Thrown;
+import fleetwarm.runtime.model.Frame;
+import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.GuestObject;
+import fleetwarm.runtime.model.Native;
+import fleetwarm.runtime.model.Routine;
+import java.util.Objects;
+
+/**
+ * {@code Constructor.newInstance} for one calling class. What it may construct depends on who asks,
+ * so each caller links to a routine of its own, whose name holds the caller's.
+ */
+final class Instantiation implements Native {
+  static final String OWNER = "java/lang/reflect/Constructor";
+  static final String PREFIX = "newInstance for ";
+  static final String DESCRIPTOR = "([Ljava/lang/Object;)Ljava/lang/Object;";
+
+  private final Machine machine;
+  private final String caller;
+
+  private Instantiation(Machine machine, String caller) {
+    this.machine = machine;
+    this.caller = caller;
+  }
+
+  /** The routine is private, so that a virtual call does not look for another. */
+  static Routine bridge(GuestModule owner, String name, Machine machine) {
+    return new Routine(owner, ACC_PRIVATE, name, DESCRIPTOR)
+        .implementedBy(new Instantiation(machine, name.substring(PREFIX.length())));
+  }
+
+  @Override
+  public long call(Frame frame) {
+    GuestObject reflected = (GuestObject) frame.receiver();
+    GuestModule type =
+        (GuestModule)
+            Objects.requireNonNull(
+                reflected.refs[StandardLibrary.field(reflected.module, "type").index]);
+    Routine constructor = Objects.requireNonNull(type.declaredRoutine("<init>", "()V"));
+    if (!isAccessible(constructor)) {
+      throw machine.throwables.make(
+          "IllegalAccessException",
+          "class " + caller.replace('/', '.') + " cannot access the constructor of " + type);
+    } else if (type.is(ACC_ABSTRACT)) {
+      throw machine.throwables.make("InstantiationException", null);
+    }
+    machine.initialize(type, frame.depth);
+    if (frame.refs[1] != null && machine.heap.length(frame.refs[1]) > 0) {
+      throw machine.throwables.make("IllegalArgumentException", "wrong number of arguments");
+    }
+    GuestObject object = type.hostValued ? null : new GuestObject(type);
+    Frame callee = machine.frameAt(frame.depth + 1);
+    callee.refs[0] = object;
+    try {
+      machine.call(constructor, callee);
+    } catch (Thrown thrown) {
+      GuestModule wrapper = machine.modules.require("java/lang/reflect/InvocationTargetException");
+      throw machine.throwables.make(wrapper, null, thrown.throwable);
+    }
+    return frame.answer(type.hostValued ? callee.result : object);
+  }
+
+  private boolean isAccessible(Routine constructor) {
+    GuestModule type = constructor.module;
+    if (constructor.is(ACC_PRIVATE)) {
+      return type.pool().nestHost().equals(machine.modules.require(caller).pool().nestHost());
+    }
+    return (constructor.is(ACC_PUBLIC) && type.is(ACC_PUBLIC))
+        || packageOf(type.name).equals(packageOf(caller));
+  }
+
+  private static String packageOf(String className) {
+    return className.substring(0, className.lastIndexOf('/') + 1);
+  }
+}
