@@ -59,15 +59,14 @@ public final class Instance {
   }
 
   /**
-   * Whether its compilers have been all but idle for the period that its steady speed is taken
-   * from. Speed itself is too noisy on a shared machine to tell. Ask often: each call is a sample.
+   * Whether its compilers have been all but idle since a moment after its launch. Speed itself is
+   * too noisy on a shared machine to tell. Ask often: each call is a sample.
    */
-  boolean isSteady() {
-    Curve curve = curve();
+  boolean hasNotCompiledSince(double seconds) {
     double compiling = Usage.compilerCpuSeconds(process);
     double all = Usage.cpuSeconds(process);
-    cpuBySecond.put(curve.lengthSeconds(), new CpuSeconds(compiling, all));
-    Map.Entry<Double, CpuSeconds> before = cpuBySecond.floorEntry(curve.steadyFromSeconds());
+    cpuBySecond.put(curve().lengthSeconds(), new CpuSeconds(compiling, all));
+    Map.Entry<Double, CpuSeconds> before = cpuBySecond.floorEntry(seconds);
     return before != null
         && compiling - before.getValue().compiling()
             <= STEADY_COMPILE_SHARE * (all - before.getValue().all());

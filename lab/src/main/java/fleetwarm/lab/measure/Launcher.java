@@ -10,8 +10,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Starts instances, each pinned to the core of its slot. */
-public record Launcher(Scratch scratch, Cores cores) {
+/**
+ * Starts instances, each pinned to the core of its slot.
+ *
+ * @param javaOptions for the host JVM of instances, in place of {@code FLEETWARM_JAVA_OPTS}
+ */
+public record Launcher(Scratch scratch, Cores cores, List<String> javaOptions) {
+  public Launcher(Scratch scratch, Cores cores) {
+    this(scratch, cores, List.of());
+  }
+
   /** The {@code fleetwarm} script that started this command. */
   public static String script() {
     return requireNonNull(System.getProperty("fleetwarm.launcher"), "start through ./fleetwarm");
@@ -57,6 +65,9 @@ public record Launcher(Scratch scratch, Cores cores) {
   /** The command line of {@code fleetwarm VERB OPTIONS... MAIN}. */
   public List<String> command(int slot, String verb, List<String> options, Guest guest) {
     List<String> command = new ArrayList<>(cores.pin(slot));
+    if (!javaOptions.isEmpty()) {
+      command.addAll(List.of("env", "FLEETWARM_JAVA_OPTS=" + String.join(" ", javaOptions)));
+    }
     command.addAll(List.of(script(), verb));
     command.addAll(options);
     command.addAll(guest.arguments());

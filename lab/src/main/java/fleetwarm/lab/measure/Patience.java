@@ -5,6 +5,7 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Keeps instances running for as long as their measurement needs, and shows how they are doing.
@@ -16,7 +17,7 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
   private static final int POLL_MS = 500;
   private static final int PROGRESS_EVERY_S = 5;
 
-  /** A canary is done once the cache has grown by less than a thousandth for this long. */
+  /** A canary is done once it has hardly compiled, and the cache hardly grown, for this long. */
   private static final int QUIET_S = 4;
 
   private interface Goal {
@@ -35,10 +36,7 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
   /** Runs until most of the instances have stopped compiling. */
   public List<Outcome> untilSteady(String name, List<Instance> instances)
       throws IOException, InterruptedException {
-    return until(
-        name,
-        instances,
-        seconds -> 2 * instances.stream().filter(Instance::isSteady).count() > instances.size());
+    return until(name, instances, seconds -> mostAreIdle(instances, Curve::steadyFromSeconds));
   }
 
   /** Runs canaries until their hot routines are compiled and saved. */
@@ -56,10 +54,19 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
               entries = now;
               sinceSeconds = seconds;
             }
-            return seconds - sinceSeconds >= QUIET_S;
+            return mostAreIdle(canaries, curve -> curve.lengthSeconds() - QUIET_S)
+                && seconds - sinceSeconds >= QUIET_S;
           }
         };
     return until("canary", canaries, quiet);
+  }
+
+  private static boolean mostAreIdle(List<Instance> instances, ToDoubleFunction<Curve> since) {
+    long idle =
+        instances.stream()
+            .filter(one -> one.hasNotCompiledSince(since.applyAsDouble(one.curve())))
+            .count();
+    return 2 * idle > instances.size();
   }
 
   private List<Outcome> until(String name, List<Instance> instances, Goal goal)

@@ -40,7 +40,8 @@ final class MixedFleetIT {
   @Test
   void fleet_oddInstancesPublishFirst_buildsStayApartAndOrdinaryInstancesWarm() throws Exception {
     try (Scratch scratch = new Scratch()) {
-      launcher = new Launcher(scratch, Cores.divide(null, 1));
+      // The host's slow compiler would take most of the time of so many short runs.
+      launcher = new Launcher(scratch, Cores.divide(null, 1), List.of("-XX:TieredStopAtLevel=1"));
       cache = Nodes.start(scratch, 3).cache();
       var sample =
           new Sample(Service.LANTERNPAY, Size.SMALL, new Workspace(scratch.folder(), scratch));
@@ -96,7 +97,9 @@ final class MixedFleetIT {
     while (!Loopback.isReady(address)) {
       Thread.sleep(50);
     }
+    long startMs = System.currentTimeMillis();
     for (double before = 0, now = 0; now == 0 || now > before; Thread.sleep(500)) {
+      assertThat(System.currentTimeMillis() - startMs).as("ms without a pack").isLessThan(30_000);
       before = now;
       now = metric(address, "entries_received");
     }

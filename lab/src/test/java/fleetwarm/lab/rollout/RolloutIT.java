@@ -3,19 +3,14 @@ package fleetwarm.lab.rollout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Launcher;
-import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.report.Life;
 import fleetwarm.lab.report.Life.Role;
 import fleetwarm.lab.report.Results;
-import fleetwarm.lab.support.Scratch;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,5 +56,4 @@ final class RolloutIT {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
   }
-
 }
