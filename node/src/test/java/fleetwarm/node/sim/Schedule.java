@@ -145,9 +145,12 @@ final class Schedule {
     writers.onAcknowledged = each -> strikeSoon(each, 0.03);
   }
 
+  /** Every node has every entry 1.5 s after the last message of a client. */
   private void converge() {
     writers.rough = false;
-    // Requests that were held up have arrived by now; this is for pulling what they brought.
+    while (writers.hasMessagesUnderWay()) {
+      world.runFor(10);
+    }
     world.runFor(1_500);
     Writers.BUILDS.forEach(promises::checkConvergence);
   }

@@ -32,6 +32,7 @@ final class Writers {
   private final List<SimNode> addresses;
   private final Map<Hash, Chunk> chunks = new HashMap<>();
   private final List<Entry> made = new ArrayList<>();
+  private long lastArrivalMs;
 
   Writers(World world, List<SimNode> nodes, Promises promises) {
     this.world = world;
@@ -132,10 +133,19 @@ final class Writers {
 
   private void carry(Runnable arrive) {
     if (!rough) {
-      world.after(world.skewed(10), arrive);
+      deliver(world.skewed(10), arrive);
     } else if (world.chance(0.85)) {
-      world.after(world.chance(0.2) ? world.random.nextInt(4_500) : world.skewed(50), arrive);
+      deliver(world.chance(0.2) ? world.random.nextInt(4_500) : world.skewed(50), arrive);
     }
+  }
+
+  private void deliver(long delayMs, Runnable arrive) {
+    lastArrivalMs = Math.max(lastArrivalMs, world.nowMs() + delayMs);
+    world.after(delayMs, arrive);
+  }
+
+  boolean hasMessagesUnderWay() {
+    return lastArrivalMs > world.nowMs();
   }
 
   private long nowNs() {
