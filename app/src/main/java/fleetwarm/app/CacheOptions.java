@@ -1,18 +1,23 @@
 package fleetwarm.app;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The options that say how to reach the cache, with their defaults from the environment. */
 final class CacheOptions {
+  private static final int TOOL_TIMEOUT_S = 5;
+
   private @Nullable String cache = System.getenv("FLEETWARM_CACHE");
   private @Nullable String keyFile;
   private List<Address> addresses = List.of();
@@ -43,20 +48,37 @@ final class CacheOptions {
     }
   }
 
-  /** Returns null if the instance is to run cache-free. */
-  CacheClient.@Nullable Config config(Supplier<Hash> fingerprint) {
+  String cohort() {
+    return cohort;
+  }
+
+  FleetKey key() throws IOException {
+    try {
+      return FleetKey.read(FleetKey.locate(keyFile));
+    } catch (IOException e) {
+      String advice = ". Name it with --key-file or FLEETWARM_KEY_FILE.";
+      throw new IOException("cannot read the fleet key: " + e.getMessage() + advice, e);
+    }
+  }
+
+  /** For an instance. Returns null if no cache was named. */
+  @Nullable Callable<CacheClient.Config> config(Supplier<Hash> fingerprint) {
     if (addresses.isEmpty()) {
       return null;
     }
-    try {
-      FleetKey key = FleetKey.read(FleetKey.locate(keyFile));
-      return new CacheClient.Config(addresses, key, fingerprint.get(), cohort);
-    } catch (IOException e) {
-      System.err.println(
-          "fleetwarm: running without the cache, for want of the fleet key: "
-              + e.getMessage()
-              + ". Name the key with --key-file or FLEETWARM_KEY_FILE.");
-      return null;
+    return new Callable<>() {
+      @Override
+      public CacheClient.Config call() throws IOException {
+        return new CacheClient.Config(addresses, key(), fingerprint.get(), cohort);
+      }
+    };
+  }
+
+  /** For a tool, which cannot do without the cache. */
+  CacheAdmin admin() throws UsageException, IOException {
+    if (addresses.isEmpty()) {
+      throw new UsageException("name the cache, with --cache or FLEETWARM_CACHE");
     }
+    return new CacheAdmin(addresses, key(), Duration.ofSeconds(TOOL_TIMEOUT_S));
   }
 }

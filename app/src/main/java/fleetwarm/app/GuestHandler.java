@@ -1,8 +1,11 @@
 package fleetwarm.app;
 
+import fleetwarm.app.explain.Exchange;
 import fleetwarm.app.requests.Handler;
 import fleetwarm.app.tiering.Tiering;
+import fleetwarm.protocol.SealException;
 import fleetwarm.runtime.Service;
+import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class GuestHandler implements Handler {
   private final Service service;
   private final @Nullable Tiering tiering;
+  private final CacheOptions cache;
+  private @Nullable Exchange exchange;
 
-  GuestHandler(Service service, @Nullable Tiering tiering) {
+  GuestHandler(Service service, @Nullable Tiering tiering, CacheOptions cache) {
+    this.cache = cache;
     this.service = service;
     this.tiering = tiering;
   }
@@ -33,6 +39,19 @@ final class GuestHandler implements Handler {
 
   @Override
   public byte[] explain(byte[] sealedQuestion) throws Refusal {
-    throw new Refusal("this instance has no fleet key");
+    try {
+      if (exchange == null) {
+        exchange = new Exchange(cache.key());
+      }
+      return exchange.answer(sealedQuestion, this::explanation);
+    } catch (IOException | SealException e) {
+      throw new Refusal("the question is not sealed with a key that this instance has");
+    }
+  }
+
+  private String explanation(String routine) {
+    return tiering == null
+        ? "This instance runs with --interpret-only, so every routine is interpreted.\n"
+        : tiering.explain(routine);
   }
 }

@@ -60,7 +60,7 @@ final class Help {
       %s
       Examples:
         fleetwarm run -cp classes com.example.Report 2026
-        fleetwarm run -cp report.jar --cache cache-0:7100,cache-1:7100,cache-2:7100 Report
+        fleetwarm run -cp report.jar --cache cache-0:7400,cache-1:7400,cache-2:7400 Report
       """;
 
   private static final String REPLAY =
@@ -75,7 +75,7 @@ final class Help {
       %s
       Examples:
         fleetwarm replay -cp pay.jar com.example.Pay < requests > responses
-        fleetwarm replay -cp pay.jar --cache 127.0.0.1:7100 --stats stats.json Pay < requests
+        fleetwarm replay -cp pay.jar --cache 127.0.0.1:7400 --stats stats.json Pay < requests
       """;
 
   private static final String SERVE =
@@ -89,8 +89,41 @@ final class Help {
         --listen HOST:PORT     The address to serve on. Port 0 picks a free one.
       %s
       Example:
-        fleetwarm serve -cp pay.jar --cache 127.0.0.1:7100 --listen 127.0.0.1:8080 Pay
+        fleetwarm serve -cp pay.jar --cache 127.0.0.1:7400 --listen 127.0.0.1:8080 Pay
         curl --data-binary 'a request' http://127.0.0.1:8080/handle
+      """;
+
+  private static final String EXPLAIN =
+      """
+      Usage: fleetwarm explain [OPTIONS] --instance HOST:PORT [ROUTINE]
+
+      Asks a running 'fleetwarm serve' why routines are not on cached code: which claim waits or
+      broke, what it expected, and what that process has. ROUTINE is any part of a name.
+      Without it, shows the claims that keep cached code from the most routines.
+
+      Options:
+        --instance HOST:PORT   The instance's --listen address.
+      %s
+      Examples:
+        fleetwarm explain --instance 127.0.0.1:8080
+        fleetwarm explain --instance 127.0.0.1:8080 Fees.of
+      """;
+
+  private static final String INSPECT =
+      """
+      Usage: fleetwarm inspect [OPTIONS] (-cp PATH | --build FINGERPRINT) (ROUTINE | ENTRY)
+
+      Prints the code and the claims of a routine's cached entries, or of the entry with that hash.
+      ROUTINE is a whole name, as 'fleetwarm explain' prints it.
+
+      Options:
+        -cp PATH               The build, by its classes, as run on this JDK.
+        --build FINGERPRINT    The build, as 'fleetwarm status --json' or --stats gives it.
+        --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE.
+        --cohort NAME          List this traffic mix's entries first.
+      %s
+      Example:
+        fleetwarm inspect --cache 127.0.0.1:7400 -cp pay.jar 'com/example/Fees.of(J)J'
       """;
 
   private static final String PREPARE =
@@ -112,6 +145,8 @@ final class Help {
       case "run" -> RUN.replace("%s", INSTANCE_OPTIONS);
       case "replay" -> REPLAY.replace("%s", INSTANCE_OPTIONS);
       case "serve" -> SERVE.replace("%s", INSTANCE_OPTIONS);
+      case "explain" -> EXPLAIN.replace("%s", KEY_OPTION);
+      case "inspect" -> INSPECT.replace("%s", KEY_OPTION);
       case "prepare" -> PREPARE;
       default -> OVERVIEW;
     };

@@ -67,7 +67,7 @@ final class Instance extends Thread {
       if (requests == null) {
         return guest.runMain(options.className, options.programArguments);
       }
-      Handler handler = new GuestHandler(guest.service(options.className), tiering);
+      Handler handler = new GuestHandler(guest.service(options.className), tiering, options.cache);
       requests.run(handler);
       return 0;
     } catch (GuestExit exit) {

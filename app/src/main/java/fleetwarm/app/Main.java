@@ -1,12 +1,16 @@
 package fleetwarm.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+
 /** The entry point of the instance commands. The launcher sends the cache's commands elsewhere. */
 public final class Main {
   private static final int USAGE_STATUS = 2;
 
   private Main() {}
 
-  public static void main(String[] words) {
+  public static void main(String[] words) throws InterruptedException {
     if (words.length == 0) {
       System.err.print(Help.of(""));
       System.exit(USAGE_STATUS);
@@ -20,13 +24,19 @@ public final class Main {
       System.err.println(
           "fleetwarm: " + e.getMessage() + ". See 'fleetwarm " + command + " --help'.");
       System.exit(USAGE_STATUS);
+    } catch (IOException e) {
+      System.err.println("fleetwarm: " + e.getMessage());
+      System.exit(1);
     }
   }
 
-  private static void dispatch(String command, Arguments arguments) throws UsageException {
+  private static void dispatch(String command, Arguments arguments)
+      throws UsageException, IOException, InterruptedException {
     switch (command) {
       case "run", "replay", "serve" ->
           new Instance(InstanceOptions.parse(command, arguments)).start();
+      case "explain" -> print(ExplainCommand.run(arguments));
+      case "inspect" -> print(InspectCommand.run(arguments));
       case "prepare" -> { // The launcher does this itself, and sends it here only with arguments.
         throw arguments.nextOption() == null
             ? new UsageException("prepare takes no arguments")
@@ -38,5 +48,16 @@ public final class Main {
         System.exit(USAGE_STATUS);
       }
     }
+  }
+
+  /** Escapes control characters, so that a guest's names and literals cannot act on a terminal. */
+  private static void print(String text) {
+    StringBuilder plain = new StringBuilder();
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      boolean control = Character.isISOControl(next) && next != '\n';
+      plain.append(control ? "\\x%02x".formatted((int) next) : next);
+    }
+    System.out.writeBytes(plain.toString().getBytes(UTF_8));
   }
 }

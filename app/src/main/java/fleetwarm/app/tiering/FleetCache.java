@@ -13,42 +13,91 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The real cache: connects tiering to the client, and tells the user when the cache comes or goes.
  */
 final class FleetCache implements Cache, Receiver {
-  private final CacheClient.Config config;
+  /** Far more than can be compiled while a build is hashed. Later ones are not published. */
+  private static final int MAX_EARLY_PUBLISHES = 1000;
+
+  // How long an exit waits for a client that does not exist yet: without and with publishes for it.
+  private static final long IDLE_EXIT_MS = 200;
+  private static final long PUBLISHING_EXIT_MS = 1000;
+
+  private static final Counters NO_CLIENT =
+      new Counters(false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  private record Publish(String name, long hotness, byte[] payload, List<List<byte[]>> parts) {}
+
+  private final Callable<CacheClient.Config> config;
   private final PrintStream log;
+  private final Thread starter = new Starter();
   private final IdentityHashMap<Catalog, ClaimSource> sources = new IdentityHashMap<>();
-  private @Nullable CacheClient client;
   private @Nullable Tiering tiering;
   private boolean away;
 
-  FleetCache(CacheClient.Config config, PrintStream log) {
+  // Guarded by this.
+  private final List<Publish> early = new ArrayList<>();
+  private @Nullable CacheClient client;
+
+  /** Calls {@code config}, which reads the key and hashes the build, off the guest thread. */
+  FleetCache(Callable<CacheClient.Config> config, PrintStream log) {
     this.config = config;
     this.log = log;
   }
 
   @Override
-  public synchronized void start(Tiering receiver) {
+  public void start(Tiering receiver) {
     tiering = receiver;
-    client = CacheClient.start(config, this);
+    starter.start();
   }
 
-  private synchronized CacheClient client() {
-    return Objects.requireNonNull(client);
+  private void startClient(CacheClient.Config settings) {
+    CacheClient started;
+    synchronized (this) {
+      started = CacheClient.start(settings, this);
+      client = started;
+    }
+    for (Publish publish : early) { // Nothing joins the list once there is a client.
+      started.publish(publish.name(), publish.hotness(), publish.payload(), publish.parts());
+    }
+    synchronized (this) {
+      early.clear();
+    }
+  }
+
+  private synchronized @Nullable CacheClient client() {
+    return client;
+  }
+
+  private Counters counters() {
+    CacheClient started = client();
+    return started == null ? NO_CLIENT : started.counters();
   }
 
   @Override
   public void publish(String name, long hotness, byte[] payload, List<List<byte[]>> parts) {
-    client().publish(name, hotness, payload, parts);
+    CacheClient started;
+    synchronized (this) {
+      started = client;
+      if (started == null && early.size() < MAX_EARLY_PUBLISHES) {
+        early.add(new Publish(name, hotness, payload, parts));
+      }
+    }
+    if (started != null) {
+      started.publish(name, hotness, payload, parts);
+    }
   }
 
   @Override
   public void requestVariants(String name) {
-    client().requestVariants(name);
+    CacheClient started = client();
+    if (started != null) {
+      started.requestVariants(name);
+    }
   }
 
   @Override
@@ -70,7 +119,7 @@ final class FleetCache implements Cache, Receiver {
     if (!reachable) {
       log.println(
           "fleetwarm: the cache is away, so code is compiled here for now: "
-              + client().counters().problem());
+              + counters().problem());
     } else if (away) {
       log.println("fleetwarm: the cache is back");
     }
@@ -79,7 +128,7 @@ final class FleetCache implements Cache, Receiver {
 
   @Override
   public void addStatistics(Map<String, Number> statistics) {
-    Counters counters = client().counters();
+    Counters counters = counters();
     statistics.put("published_saved", counters.saved());
     statistics.put("published_refused", counters.refused());
     statistics.put("publishes_queued", counters.queued());
@@ -93,7 +142,35 @@ final class FleetCache implements Cache, Receiver {
 
   @Override
   public void close() {
-    client().close();
+    try {
+      starter.join(hasEarlyPublishes() ? PUBLISHING_EXIT_MS : IDLE_EXIT_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    CacheClient started = client();
+    if (started != null) {
+      started.close();
+    }
+  }
+
+  private synchronized boolean hasEarlyPublishes() {
+    return !early.isEmpty();
+  }
+
+  private final class Starter extends Thread {
+    Starter() {
+      super("fleetwarm-fingerprint");
+      setDaemon(true);
+    }
+
+    @Override
+    public void run() {
+      try {
+        startClient(config.call());
+      } catch (Exception e) {
+        log.println("fleetwarm: running without the cache: " + e.getMessage());
+      }
+    }
   }
 
   private record Source(Catalog catalog) implements ClaimSource {
@@ -139,7 +216,7 @@ final class FleetCache implements Cache, Receiver {
 
     @Override
     public void report(boolean useful) {
-      client().report(entry, useful);
+      Objects.requireNonNull(client()).report(entry, useful);
     }
   }
 }

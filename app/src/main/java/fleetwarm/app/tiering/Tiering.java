@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +68,11 @@ public final class Tiering implements Tier {
   /**
    * Starts tiering for an instance.
    *
-   * @param cache null for a cache-free instance
+   * @param cache called once, on another thread; null for a cache-free instance
    * @param wake called on other threads when {@link #work} has something to do
    */
   public static Tiering start(
-      Guest guest, CacheClient.@Nullable Config cache, Runnable wake, PrintStream log) {
+      Guest guest, @Nullable Callable<CacheClient.Config> cache, Runnable wake, PrintStream log) {
     return start(
         guest,
         Policy.standard(),

@@ -19,7 +19,7 @@ public final class EchoHandler implements Handler {
 
   @Override
   public Map<String, Long> statistics() {
-    return Map.of("waiting", 3L);
+    return Map.of("waiting", 3L, "compile_cpu_ms", 1500L, "rejected_malformed", 2L);
   }
 
   @Override

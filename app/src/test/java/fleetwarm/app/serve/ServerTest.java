@@ -134,7 +134,9 @@ class ServerTest {
     exchange(post("a"));
     assertThat(exchange("GET /metrics HTTP/1.1\r\n\r\n"))
         .contains("\nfleetwarm_instance_request_seconds_count 1\n")
-        .contains("fleetwarm_instance_waiting 3\n");
+        .contains("gauge\nfleetwarm_instance_waiting 3\n")
+        .contains("counter\nfleetwarm_instance_compile_cpu_seconds_total 1.5\n")
+        .contains("\nfleetwarm_instance_refusals_total{reason=\"malformed\"} 2\n");
   }
 
   @Test
