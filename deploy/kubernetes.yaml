@@ -13,7 +13,7 @@ spec:
     app.kubernetes.io/name: fleetwarm
   ports:
     - name: cache
-      port: 7100
+      port: 7400
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -44,7 +44,7 @@ spec:
         app.kubernetes.io/name: fleetwarm
       annotations:
         prometheus.io/scrape: "true"
-        prometheus.io/port: "7100"
+        prometheus.io/port: "7400"
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -67,11 +67,11 @@ spec:
           args:
             - node
             - --listen
-            - 0.0.0.0:7100
+            - 0.0.0.0:7400
             - --advertise
-            - $(POD_NAME).fleetwarm:7100
+            - $(POD_NAME).fleetwarm:7400
             - --peers
-            - fleetwarm-0.fleetwarm:7100,fleetwarm-1.fleetwarm:7100,fleetwarm-2.fleetwarm:7100,fleetwarm-3.fleetwarm:7100,fleetwarm-4.fleetwarm:7100
+            - fleetwarm-0.fleetwarm:7400,fleetwarm-1.fleetwarm:7400,fleetwarm-2.fleetwarm:7400,fleetwarm-3.fleetwarm:7400,fleetwarm-4.fleetwarm:7400
             - --data
             - /var/lib/fleetwarm/node
             - --key-file
@@ -83,7 +83,7 @@ spec:
                   fieldPath: metadata.name
           ports:
             - name: cache
-              containerPort: 7100
+              containerPort: 7400
           startupProbe:
             httpGet: {path: /live, port: cache}
             periodSeconds: 2
@@ -121,4 +121,4 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests:
-            storage: 20Gi
+            storage: 40Gi # Twice the default --disk-quota, for compaction.

@@ -1,5 +1,6 @@
 package fleetwarm.lab;
 
+import fleetwarm.lab.badcache.BadCacheCommand;
 import fleetwarm.lab.bench.BenchCommand;
 import fleetwarm.lab.bench.DemoCommand;
 import fleetwarm.lab.bench.KernelsCommand;
@@ -23,7 +24,7 @@ public final class Main {
 
   private static final Command[] COMMANDS = {
     new Command("validation", "time the checking of claims", ValidationBenchmark::main),
-    // new Command("name", "what it does", Name::main),
+    new Command("bad-cache", "time starts against caches that fail", BadCacheCommand::main),
     new Command("demo", "show a cache-free and a warm start", DemoCommand::main),
     new Command("bench", "time cache-free and warm starts", BenchCommand::main),
     new Command("kernels", "time plain loops and calls in each tier", KernelsCommand::main),

@@ -1,0 +1,184 @@
+package fleetwarm.lab.badcache;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import fleetwarm.client.Address;
+import fleetwarm.lab.support.LabException;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Stands in front of a real node and fails in one way, until it is healed. */
+public final class BadCache implements AutoCloseable {
+  /** A way to fail. */
+  public enum Fault {
+    REFUSES,
+    STAYS_SILENT,
+    TRICKLES,
+    DIES_MID_PACK,
+    ANSWERS_GARBAGE,
+    NAME_UNKNOWN,
+    LOOKUP_HANGS
+  }
+
+  private static final String NAME = "cache.invalid";
+  private static final int TRICKLE_MS = 50;
+  private static final int END_OF_ANSWER_MS = 30;
+  private static final int GARBAGE_BYTES = 1 << 20;
+
+  private final Fault fault;
+  private final Address node;
+  private final Path hostsFile;
+  private final int port;
+  private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
+  private volatile boolean healed;
+
+  /** Keeps a file in {@code folder}, whose path must have no spaces. */
+  public BadCache(Fault fault, String nodeAddress, Path folder)
+      throws IOException, InterruptedException {
+    this.fault = fault;
+    node = Address.parseList(nodeAddress).get(0);
+    hostsFile = Files.createTempDirectory(folder, "names").resolve("hosts");
+    ServerSocket listener = listen(0);
+    port = listener.getLocalPort();
+    if (fault == Fault.REFUSES) {
+      listener.close();
+    }
+    if (fault != Fault.LOOKUP_HANGS) {
+      Files.createFile(hostsFile);
+    } else if (new ProcessBuilder("mkfifo", hostsFile.toString()).start().waitFor() != 0) {
+      throw new LabException("cannot make a named pipe in " + folder);
+    }
+  }
+
+  /** The value for {@code --cache}. */
+  public String address() {
+    boolean byName = fault == Fault.NAME_UNKNOWN || fault == Fault.LOOKUP_HANGS;
+    return (byName ? NAME : "127.0.0.1") + ":" + port;
+  }
+
+  /**
+   * Makes an instance look names up in our file, and in no name server. Where the file is a pipe
+   * that nobody writes to, a lookup never returns.
+   */
+  public Map<String, String> environment() {
+    return Map.of("FLEETWARM_JAVA_OPTS", "-Djdk.net.hosts.file=" + hostsFile);
+  }
+
+  /** From now on, new connections reach the node. A lookup that hangs cannot be healed. */
+  public void heal() throws IOException {
+    healed = true;
+    if (fault == Fault.REFUSES) {
+      listen(port);
+    } else if (fault == Fault.NAME_UNKNOWN) {
+      Files.writeString(hostsFile, "127.0.0.1 " + NAME + "\n");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Closeable socket = open.poll(); socket != null; socket = open.poll()) {
+      socket.close();
+    }
+  }
+
+  private ServerSocket listen(int wantedPort) throws IOException {
+    ServerSocket listener = new ServerSocket(wantedPort, 50, InetAddress.getLoopbackAddress());
+    open.add(listener);
+    inBackground(
+        listener,
+        () -> {
+          while (true) {
+            Socket client = listener.accept();
+            open.add(client);
+            inBackground(client, () -> serve(client));
+          }
+        });
+    return listener;
+  }
+
+  private void serve(Socket client) throws IOException, InterruptedException {
+    OutputStream out = client.getOutputStream();
+    if (healed) {
+      forward(client).getInputStream().transferTo(out);
+      return;
+    }
+    switch (fault) {
+      case TRICKLES -> trickle(forward(client).getInputStream(), out);
+      case DIES_MID_PACK -> cutShort(forward(client), out);
+      case ANSWERS_GARBAGE -> out.write(garbage());
+      default -> client.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  private Socket forward(Socket client) throws IOException {
+    Socket upstream = new Socket(node.host(), node.port());
+    open.add(upstream);
+    inBackground(upstream, () -> client.getInputStream().transferTo(upstream.getOutputStream()));
+    return upstream;
+  }
+
+  private static void trickle(InputStream in, OutputStream out)
+      throws IOException, InterruptedException {
+    for (int next = in.read(); next >= 0; next = in.read()) {
+      out.write(next);
+      Thread.sleep(TRICKLE_MS);
+    }
+  }
+
+  /** Passes on the first half of the node's answer. */
+  private static void cutShort(Socket upstream, OutputStream out) throws IOException {
+    var answer = new ByteArrayOutputStream();
+    answer.write(upstream.getInputStream().read());
+    upstream.setSoTimeout(END_OF_ANSWER_MS);
+    try {
+      upstream.getInputStream().transferTo(answer);
+    } catch (SocketTimeoutException wholeAnswerRead) {
+      out.write(answer.toByteArray(), 0, answer.size() / 2);
+    }
+  }
+
+  /** A proper head and a plausible frame length, so that the client reads as far as it can. */
+  private static byte[] garbage() throws IOException {
+    byte[] body = new byte[GARBAGE_BYTES];
+    new Random(1).nextBytes(body);
+    ByteBuffer.wrap(body).putInt(body.length);
+    var answer = new ByteArrayOutputStream();
+    String head = "HTTP/1.1 200 OK\r\nContent-Length: " + body.length + "\r\n\r\n";
+    answer.write(head.getBytes(ISO_8859_1));
+    answer.write(body);
+    return answer.toByteArray();
+  }
+
+  private interface SocketWork {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** Does the work on a new thread, and then closes its socket. */
+  private void inBackground(Closeable socket, SocketWork work) {
+    Runnable task =
+        () -> {
+          try (socket) {
+            work.run();
+          } catch (IOException | InterruptedException closedByEitherEnd) {
+            open.remove(socket);
+          }
+        };
+    Thread thread = new Thread(task, "bad cache");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}

@@ -1,0 +1,94 @@
+package fleetwarm.lab.badcache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.lab.services.Script;
+import fleetwarm.lab.services.Workload;
+import fleetwarm.lab.support.LabException;
+import fleetwarm.lab.support.Scratch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.Iterator;
+import java.util.regex.Pattern;
+
+/**
+ * The start of one {@code serve}, timed from outside from the launch of its process.
+ *
+ * @param firstCodeMs when its metrics first showed optimized code, compiled locally or installed
+ *     from the part of a pack that did arrive
+ */
+record TimedStart(double firstResponseMs, double firstCodeMs) {
+  private static final long LIMIT_NS = 60_000_000_000L;
+  private static final long METRICS_EVERY_NS = 10_000_000;
+  private static final Pattern HAS_CODE =
+      Pattern.compile("(?m)^fleetwarm_instance_(compiled_locally|installed_from_cache)\\w* [1-9]");
+
+  /** Sends the workload's requests one after the other, and checks every response. */
+  static TimedStart of(Scratch scratch, ProcessBuilder serve, String address, Workload workload)
+      throws IOException, InterruptedException {
+    Iterator<String> requests = lines(workload.requests());
+    Iterator<String> responses = lines(workload.responses());
+    long launchNs = System.nanoTime();
+    Process process = scratch.start(serve);
+    try {
+      String request = requests.next();
+      long firstResponseNs = 0;
+      long metricsNs = launchNs;
+      while (process.isAlive() && System.nanoTime() - launchNs < LIMIT_NS) {
+        try {
+          check(post(address, request), responses.next());
+        } catch (ConnectException notListeningYet) {
+          Thread.sleep(2);
+          continue;
+        }
+        request = requests.next();
+        long nowNs = System.nanoTime();
+        firstResponseNs = firstResponseNs == 0 ? nowNs - launchNs : firstResponseNs;
+        if (nowNs - metricsNs >= METRICS_EVERY_NS) {
+          metricsNs = nowNs;
+          if (HAS_CODE.matcher(read(connect(address, "/metrics"))).find()) {
+            return new TimedStart(firstResponseNs / 1e6, (System.nanoTime() - launchNs) / 1e6);
+          }
+        }
+      }
+      throw new LabException("the instance ended, or compiled nothing in a minute");
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  private static void check(String response, String expected) {
+    if (!response.equals(expected)) {
+      throw new LabException("wrong answer: '" + response + "', not '" + expected + "'");
+    }
+  }
+
+  private static Iterator<String> lines(Script script) {
+    String text = new String(script.opening(), UTF_8) + new String(script.cycle(), UTF_8);
+    return text.lines().toList().iterator();
+  }
+
+  private static String post(String address, String request) throws IOException {
+    URLConnection connection = connect(address, "/handle");
+    connection.setDoOutput(true);
+    connection.getOutputStream().write(request.getBytes(UTF_8));
+    return read(connection);
+  }
+
+  private static URLConnection connect(String address, String path) throws IOException {
+    URLConnection connection =
+        URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setReadTimeout((int) (LIMIT_NS / 1_000_000));
+    return connection;
+  }
+
+  private static String read(URLConnection connection) throws IOException {
+    try (InputStream in = connection.getInputStream()) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+}
