@@ -16,7 +16,12 @@ public final class ClaimKinds implements ClaimDecoder<Modules> {
 
   @Override
   public Claim<Modules> read(ByteReader in) {
-    int kind = in.u8();
+    Claim<Modules> claim = read(in.u8(), in);
+    in.expectEnd();
+    return claim;
+  }
+
+  private Claim<Modules> read(int kind, ByteReader in) {
     return switch (kind) {
       case Initialized.KIND -> new Initialized(module(in));
       case SoleTarget.KIND -> new SoleTarget(module(in), in.string(), in.string(), in.string());

@@ -170,10 +170,19 @@ public final class GuestModule {
     return name.equals(className) || (superclass != null && superclass.extendsNamed(className));
   }
 
-  /** Tells whether initializing this module might run any guest code. */
+  /** Tells whether initializing this module might run guest code, or intern a string constant. */
   public boolean mayRunInitializer() {
     for (GuestModule ancestor : ancestors) {
-      if (ancestor.initializer() != null) {
+      if (ancestor.initializer() != null || ancestor.hasStringConstant()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasStringConstant() {
+    for (Field field : fields) {
+      if (field.isStatic() && field.index != 0 && field.kind == Kinds.REFERENCE) {
         return true;
       }
     }

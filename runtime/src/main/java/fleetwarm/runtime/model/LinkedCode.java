@@ -2,6 +2,7 @@ package fleetwarm.runtime.model;
 
 import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.code.Symbol;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Optimized code whose symbols are bound to this process. Guest thread only. */
@@ -46,7 +47,12 @@ public final class LinkedCode {
     Symbol[] symbols = code.symbols();
     this.links = new Object[symbols.length];
     for (int i = 0; i < symbols.length; i++) {
-      links[i] = link(routine.module.modules, symbols[i]);
+      try {
+        links[i] = link(routine.module.modules, symbols[i]);
+      } catch (RuntimeException e) {
+        // A malformed name or descriptor can make any lookup fail in its own way.
+        throw new LinkException("cannot link " + symbols[i]);
+      }
     }
   }
 
@@ -54,11 +60,8 @@ public final class LinkedCode {
     if (symbol.kind() == Symbol.Kind.NULL) {
       return null;
     }
-    GuestModule module = modules.peek(symbol.module());
-    Object link = module == null ? null : member(module, symbol);
-    if (link == null) {
-      throw new LinkException("cannot link " + symbol);
-    }
+    GuestModule module = Objects.requireNonNull(modules.peek(symbol.module()));
+    Object link = Objects.requireNonNull(member(module, symbol));
     return symbol.kind() == Symbol.Kind.STATIC_VALUE ? ((Field) link).ref() : link;
   }
 
