@@ -5,6 +5,7 @@ import fleetwarm.lab.bench.BenchCommand;
 import fleetwarm.lab.bench.DemoCommand;
 import fleetwarm.lab.bench.KernelsCommand;
 import fleetwarm.lab.bench.LatencyCommand;
+import fleetwarm.lab.fuzz.FuzzCommand;
 import fleetwarm.lab.herd.HerdCommand;
 import fleetwarm.lab.report.MergeCommand;
 import fleetwarm.lab.rollout.RolloutCommand;
@@ -32,6 +33,7 @@ public final class Main {
     new Command("herd", "load the cache alone, beside nginx and etcd", HerdCommand::main),
     new Command("rollout", "start a fleet while nodes fail", RolloutCommand::main),
     new Command("merge", "join the shares of a rollout into one report", MergeCommand::main),
+    new Command("fuzz", "compare all tiers on generated programs", FuzzCommand::main),
     new Command("generate", "write a sample service and its requests", GenerateCommand::main),
   };
 

@@ -1,0 +1,62 @@
+package fleetwarm.lab.fuzz;
+
+import fleetwarm.lab.fuzz.generator.Generator;
+import fleetwarm.lab.fuzz.process.Fault;
+import fleetwarm.lab.fuzz.process.Outcome;
+import fleetwarm.lab.fuzz.process.Pack;
+import fleetwarm.lab.fuzz.process.Published;
+import fleetwarm.lab.fuzz.process.Stress;
+import fleetwarm.lab.fuzz.process.Stress.Compiles;
+import fleetwarm.lab.fuzz.program.Program;
+import fleetwarm.lab.fuzz.program.Scenario;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Checks one generated program in every tier. */
+final class Differential {
+  /**
+   * The generator writes nothing that the optimizer should give up on, or the gate find damaged.
+   */
+  private static final List<String> NEVER = List.of("compiles_failed", "rejected_malformed");
+
+  private final SplittableRandom random;
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final List<Published> cache = new ArrayList<>();
+
+  private Differential(long seed) {
+    random = new SplittableRandom(~seed);
+  }
+
+  /** Returns counts of what was exercised, or throws a {@link Fault}. */
+  static Map<String, Long> check(long seed) {
+    Scenario scenario = Generator.scenario(seed);
+    Program program = new Program(scenario.source());
+    Reference publisher = Reference.of(program, scenario.publisher());
+    Reference consumer = Reference.of(program, scenario.consumer());
+    Differential runs = new Differential(seed);
+    int publisherSteps = runs.run(publisher, Compiles.AT_ONCE, 0);
+    int consumerSteps = runs.run(consumer, Compiles.NEVER, publisherSteps);
+    runs.run(consumer, Compiles.LATE, consumerSteps);
+    runs.run(publisher, Compiles.AT_ONCE, publisherSteps);
+    runs.cache.clear();
+    runs.run(consumer, Compiles.CONCURRENTLY, 0);
+    return runs.counts;
+  }
+
+  /** Replays with all entries so far, adds those that it publishes, and returns its steps. */
+  private int run(Reference reference, Compiles compiles, int expectedSteps) {
+    Stress stress = Stress.random(random, compiles, expectedSteps);
+    Outcome outcome = reference.check(stress, Pack.offers(cache));
+    for (String name : NEVER) {
+      if (outcome.count(name) != 0) {
+        throw new Fault(name + " is " + outcome.count(name) + " with " + stress);
+      }
+    }
+    cache.addAll(outcome.published());
+    outcome.counts().forEach((name, count) -> counts.merge(name, count.longValue(), Long::sum));
+    return (int) outcome.count(Outcome.STEPS);
+  }
+}

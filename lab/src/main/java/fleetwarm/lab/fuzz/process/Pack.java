@@ -1,0 +1,93 @@
+package fleetwarm.lab.fuzz.process;
+
+import fleetwarm.app.tiering.Offer;
+import fleetwarm.claims.ClaimSource;
+import fleetwarm.codec.ByteReader;
+import fleetwarm.protocol.Catalog;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Part;
+import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.SegmentReader;
+import fleetwarm.protocol.SegmentWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Entries in the real format of a pack, so that they share claims and parts as in production. */
+public final class Pack {
+  /** For packs whose publisher and consumer are of one build. */
+  public static final Hash ONE_BUILD = Hash.of(new byte[0]);
+
+  private final List<Segment> segments;
+  private final Map<Hash, byte[]> chunks = new HashMap<>();
+
+  private record Claims(Catalog catalog) implements ClaimSource {
+    @Override
+    public int[] part(int index) {
+      return catalog.part(index);
+    }
+
+    @Override
+    public ByteReader claim(int index) {
+      return catalog.claim(index);
+    }
+  }
+
+  private record PackedOffer(Received entry, ClaimSource claims) implements Offer {
+    @Override
+    public String name() {
+      return entry.routine();
+    }
+
+    @Override
+    public ByteReader payload() {
+      return entry.code();
+    }
+
+    @Override
+    public int[] parts() {
+      return entry.parts();
+    }
+  }
+
+  public Pack(Hash fingerprint, List<Published> entries) {
+    SegmentWriter writer = new SegmentWriter(fingerprint);
+    for (Published entry : entries) {
+      Label label = new Label(fingerprint, entry.name(), "", 0, 0);
+      List<Hash> parts = entry.parts().stream().map(part -> store(Part.encode(part))).toList();
+      writer.add(
+          Entry.of(label, store(entry.payload()), parts),
+          hash -> Objects.requireNonNull(chunks.get(hash)));
+    }
+    segments = writer.flush();
+  }
+
+  /** Packs entries and reads them again. */
+  public static List<Offer> offers(List<Published> entries) {
+    return new Pack(ONE_BUILD, entries).read(ONE_BUILD);
+  }
+
+  /** Reads the pack as an instance with the given fingerprint does. */
+  public List<Offer> read(Hash fingerprint) {
+    SegmentReader reader = new SegmentReader(fingerprint);
+    List<Received> entries = new ArrayList<>();
+    segments.forEach(segment -> entries.addAll(reader.read(segment)));
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    ClaimSource claims = new Claims(entries.get(0).catalog());
+    return entries.stream().<Offer>map(entry -> new PackedOffer(entry, claims)).toList();
+  }
+
+  private Hash store(byte[] bytes) {
+    Chunk chunk = Chunk.of(bytes);
+    chunks.put(chunk.hash(), bytes);
+    return chunk.hash();
+  }
+}
