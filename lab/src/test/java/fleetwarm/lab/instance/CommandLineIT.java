@@ -61,6 +61,14 @@ class CommandLineIT {
   }
 
   @Test
+  void run_afterBuild_startsFromTheClassDataArchive() throws Exception {
+    var logging = Map.of("FLEETWARM_JAVA_OPTS", "-Xlog:class+load:stderr");
+    var command = List.of(Sandbox.LAUNCHER, "run", "-cp", "classes", "Echo");
+    assertThat(box.start(logging, command).endInput().err())
+        .contains("fleetwarm.runtime.Guest source: shared objects file");
+  }
+
+  @Test
   void run_guestEnds_statusIsAsUnderJava() throws Exception {
     assertThat(box.run("run -cp classes Echo exit")).isEqualTo(new Result(7, "bye", ""));
     Result thrown = box.run("run -cp classes Echo a throw");
