@@ -24,7 +24,9 @@ final class Threads {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  final EventLoopGroup serverLoops = loops("server", Math.min(CORES, 8));
+
+  /** Few, so that each has several requests to handle when it wakes. */
+  final EventLoopGroup serverLoops = loops("server", Math.max(2, Math.min(CORES / 4, 4)));
 
   /** Apart from the server's, so that a herd does not delay pulling. */
   final EventLoopGroup peerLoop = loops("peers", 1);

@@ -79,6 +79,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockCache(cache)
+                // Otherwise they take memory in proportion to the store.
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true)
                 .setBlockSize(16 << 10)
                 .setFilterPolicy(filter));
   }

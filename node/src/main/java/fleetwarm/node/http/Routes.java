@@ -11,6 +11,7 @@ import fleetwarm.node.replica.PeerMessage;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.serve.Call;
 import fleetwarm.node.serve.Service;
+import fleetwarm.node.serve.SharedSegment;
 import fleetwarm.node.serve.Workshop;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
@@ -29,7 +30,6 @@ final class Routes {
   private final Workshop shop;
   private final Metrics metrics;
   private final PeerFrames peerFrames;
-  private final SharedFrames sharedFrames = new SharedFrames();
 
   Routes(Service service, Workshop shop, Metrics metrics) {
     this.service = service;
@@ -95,18 +95,20 @@ final class Routes {
           }
 
           @Override
-          public void send(byte[] position, int reportOneIn, List<SealedSegment> segments) {
+          public void send(byte[] position, int reportOneIn, List<SharedSegment> segments) {
             timer.stop(null);
-            responder.frames(() -> share(incoming.answer(position, reportOneIn, segments)));
+            List<SealedSegment> sealed = segments.stream().map(SharedSegment::sealed).toList();
+            responder.frames(() -> share(incoming.answer(position, reportOneIn, sealed), segments));
           }
         });
   }
 
   /** The first frame is this client's own; the others are the same for all. */
-  private List<ByteBuf> share(List<byte[]> frames) {
-    List<ByteBuf> pieces = new ArrayList<>();
-    for (byte[] frame : frames) {
-      pieces.add(pieces.isEmpty() ? wrap(frame) : sharedFrames.wrap(frame));
+  private List<ByteBuf> share(List<byte[]> frames, List<SharedSegment> segments) {
+    List<ByteBuf> pieces = new ArrayList<>(List.of(wrap(frames.get(0))));
+    for (int i = 0; i < segments.size(); i++) {
+      byte[] frame = frames.get(i + 1);
+      pieces.add(Unpooled.wrappedBuffer(segments.get(i).copyOf(frame)));
       metrics.followBytes.add(frame.length);
     }
     return pieces;

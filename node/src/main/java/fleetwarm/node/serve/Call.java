@@ -1,7 +1,6 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Answer;
-import fleetwarm.protocol.SealedSegment;
 import java.util.List;
 
 /** The way back to a client. Answer once, from any thread. */
@@ -9,5 +8,5 @@ public interface Call {
   void answer(Answer answer);
 
   /** Answers a follower. */
-  void send(byte[] position, int reportOneIn, List<SealedSegment> segments);
+  void send(byte[] position, int reportOneIn, List<SharedSegment> segments);
 }

@@ -3,7 +3,6 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.Build;
 import fleetwarm.node.store.BuildId;
-import fleetwarm.protocol.SealedSegment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -180,7 +179,7 @@ final class Channel {
     return answer(poll, state.position(), edition.after(poll.chain(), state));
   }
 
-  private boolean answer(Poll poll, byte[] position, List<SealedSegment> segments) {
+  private boolean answer(Poll poll, byte[] position, List<SharedSegment> segments) {
     if (segments.isEmpty() && shop.nowMs() < poll.deadlineMs()) {
       return false;
     }

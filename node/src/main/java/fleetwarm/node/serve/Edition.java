@@ -29,7 +29,7 @@ final class Edition {
    * @param covered the last record of the log that it accounts for
    * @param position the bookmark of a follower that has read all of it
    */
-  record State(List<SealedSegment> segments, long covered, byte[] position, long extendedAtMs) {}
+  record State(List<SharedSegment> segments, long covered, byte[] position, long extendedAtMs) {}
 
   /** The record after which it starts; 0 if it starts with a pack. */
   final long from;
@@ -40,7 +40,7 @@ final class Edition {
   private final Workshop shop;
   private final BuildId build;
   private final SegmentWriter writer;
-  private final List<SealedSegment> segments = new ArrayList<>();
+  private final List<SharedSegment> segments = new ArrayList<>();
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>(Map.of(0L, 0));
   private long bytes;
   private volatile State state;
@@ -87,7 +87,7 @@ final class Edition {
     }
     for (Segment segment : writer.flush()) {
       SealedSegment sealed = new SealedSegment(shop.sealer(), segment);
-      segments.add(sealed);
+      segments.add(new SharedSegment(sealed));
       lengthAtChain.put(sealed.chain(), segments.size());
       bytes += sealed.bytes();
     }
@@ -110,7 +110,7 @@ final class Edition {
   }
 
   private void show(View view) {
-    List<SealedSegment> shown = state.segments();
+    List<SharedSegment> shown = state.segments();
     state =
         new State(
             shown.size() == segments.size() ? shown : List.copyOf(segments),
@@ -128,7 +128,7 @@ final class Edition {
   }
 
   /** What a follower with this chain has yet to read; all, if the chain is of another edition. */
-  List<SealedSegment> after(long chain, State at) {
+  List<SharedSegment> after(long chain, State at) {
     Integer read = lengthAtChain.get(chain);
     int size = at.segments().size();
     return at.segments().subList(read == null || read > size ? 0 : read, size);

@@ -15,6 +15,9 @@ final class Press {
   /** A build that gained nothing for so long has probably been seeded. */
   private static final long QUIET_MS = 300;
 
+  /** A larger build must be quiet for longer, since a pack built too early wastes more. */
+  private static final long ENTRIES_PER_QUIET_MS = 15;
+
   private static final long MAX_UNASKED_ENTRIES = 100_000;
   private static final int PAUSE_IF_MUCH_CHANGED = 4;
   private static final int PAUSE_IF_LITTLE_CHANGED = 30;
@@ -69,7 +72,8 @@ final class Press {
       entriesSeen = build.entries();
       grewAtMs = shop.nowMs();
     }
-    boolean isQuiet = shop.nowMs() - grewAtMs >= QUIET_MS && entriesSeen <= MAX_UNASKED_ENTRIES;
+    long quietMs = Math.max(QUIET_MS, entriesSeen / ENTRIES_PER_QUIET_MS);
+    boolean isQuiet = shop.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
     boolean isDue =
         editions.current() == null ? isQuiet : (isQuiet || bootedAtMs > last.atMs()) && isStale();
     if (isDue) {
