@@ -8,7 +8,6 @@ import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.LongRuns;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
-import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.services.Guest;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Sample;
@@ -37,6 +36,9 @@ import picocli.CommandLine.Option;
 public final class BenchCommand implements Callable<Integer> {
   private static final String CACHE_FREE = "cache-free";
   private static final String WARM = "warm";
+  private static final String INTERPRETER = "interpreter";
+  private static final String JDK = "JDK 25";
+  private static final String JDK_AOT = "JDK 25 AOT";
   private static final int NODES = 3;
 
   @Mixin ServiceOptions serviceOptions = new ServiceOptions();
@@ -62,7 +64,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--warm-starts", description = "Warm starts after each cache-free run.")
   int warmStarts = 3;
 
-  @Option(names = "--warm-seconds", description = "The length of a warm run.")
+  @Option(names = "--warm-seconds", description = "The least length of a warm run.")
   double warmSeconds = 10;
 
   @Mixin LongRuns longRuns = new LongRuns();
@@ -76,7 +78,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also time this JDK, without and with its AOT cache.")
   @Nullable Path jdk25;
 
-  private final Table table = new Table();
+  @Option(
+      names = "--launcher",
+      paramLabel = "SCRIPT",
+      description = "Time another version: the target/fleetwarm/fleetwarm of its built checkout.")
+  @Nullable Path otherLauncher;
+
+  private final Table table = new Table(CACHE_FREE, WARM, INTERPRETER, JDK, JDK_AOT);
   private int lastShard = Guest.FIRST_SHARD;
 
   public static void main(String[] arguments) {
@@ -87,6 +95,9 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (repeats < 1 || warmStarts < 1 || warmSeconds < 2) {
       throw new LabException("a benchmark needs a run of each kind, of 2 seconds or more");
+    }
+    if (otherLauncher != null) {
+      System.setProperty(Launcher.SCRIPT_PROPERTY, otherLauncher.toRealPath().toString());
     }
     try (Scratch scratch = new Scratch()) {
       Launcher launcher = new Launcher(scratch, Cores.divide(core, 1));
@@ -122,15 +133,16 @@ public final class BenchCommand implements Callable<Integer> {
         "canary: saved %s entries in %s s%n",
         format(canary.statistic("published_saved"), 0), format(canary.curve().lengthSeconds(), 0));
     for (int repeat = 0; repeat < repeats; repeat++) {
-      Timed cacheFree = longRun(CACHE_FREE, launcher.cacheFree(0, onNextShard(workload)));
+      Yardstick cacheFree = yardstick(CACHE_FREE, launcher.cacheFree(0, onNextShard(workload)));
       for (int start = 0; start < warmStarts; start++) {
         Instance warm = launcher.cached(0, onNextShard(workload), nodes.cache());
-        add(WARM, new Timed(shortRun(WARM, warm), cacheFree.fullSpeed()));
+        add(WARM, cacheFree.time(WARM, warm, longRuns.forSteadySpeed(warmSeconds)));
       }
       if (interpreter) {
-        Outcome slow = shortRun("interpreter", launcher.interpreting(0, workload));
-        add("interpreter", new Timed(slow, cacheFree.fullSpeed()));
+        Instance slow = launcher.interpreting(0, workload);
+        add(INTERPRETER, cacheFree.time(INTERPRETER, slow, longRuns.forSteadySpeed(warmSeconds)));
       }
+      add(CACHE_FREE, cacheFree.finish());
     }
     nodes.killAll();
   }
@@ -140,29 +152,19 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Path aotCache = launcher.scratch().folder().resolve("service.aot");
     List<String> train = List.of("-XX:AOTCacheOutput=" + aotCache);
-    longRuns
-        .forSteadySpeed()
-        .untilSteady("JDK 25 training", launcher.stock(0, training, home, train));
+    yardstick("JDK 25 training", launcher.stock(0, training, home, train)).finish();
     List<String> useCache = List.of("-XX:AOTMode=on", "-XX:AOTCache=" + aotCache);
     for (int repeat = 0; repeat < repeats; repeat++) {
-      Timed plain = longRun("JDK 25", launcher.stock(0, onNextShard(workload), home, List.of()));
+      Yardstick plain = yardstick(JDK, launcher.stock(0, onNextShard(workload), home, List.of()));
       Instance trained = launcher.stock(0, onNextShard(workload), home, useCache);
-      Outcome outcome =
-          Patience.exactly(plain.outcome().curve().lengthSeconds(), System.out)
-              .untilSteady("JDK 25 AOT", trained);
-      add("JDK 25 AOT", new Timed(outcome, plain.fullSpeed()));
+      add(JDK_AOT, plain.time(JDK_AOT, trained, longRuns.forSteadySpeed()));
+      add(JDK, plain.finish());
     }
   }
 
-  private Timed longRun(String name, Instance instance) throws IOException, InterruptedException {
-    Timed run = Timed.byItself(longRuns.forSteadySpeed().untilSteady(name, instance));
-    add(name, run);
-    return run;
-  }
-
-  private Outcome shortRun(String name, Instance instance)
+  private Yardstick yardstick(String name, Instance instance)
       throws IOException, InterruptedException {
-    return Patience.exactly(warmSeconds, System.out).untilSteady(name, instance);
+    return new Yardstick(name, instance, longRuns.forSteadySpeed());
   }
 
   private Workload onNextShard(Workload workload) {

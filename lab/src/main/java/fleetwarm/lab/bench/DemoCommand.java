@@ -3,6 +3,7 @@ package fleetwarm.lab.bench;
 import static fleetwarm.lab.measure.Figures.format;
 
 import fleetwarm.lab.measure.Cores;
+import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Option;
             + " node, and compares a cache-free start with a warm one.",
     footer = "%nExample: fleetwarm demo")
 public final class DemoCommand implements Callable<Integer> {
-  private static final int WARM_SECONDS = 10;
+  private static final int LEAST_SECONDS = 8;
 
   @Option(names = "--size", description = "The service's size: ${COMPLETION-CANDIDATES}.")
   Size size = Size.MEDIUM;
@@ -57,7 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
       Nodes nodes = Nodes.start(scratch, 3, FleetKey.locate(keyFile));
 
       System.out.println("3/6 Seeding them from one instance");
-      int most = size.choose(30, 50, 300);
+      int most = size.choose(30, 36, 300);
       Outcome canary = launcher.seed(nodes.cache(), training, new Patience(0, most, System.out));
       System.out.printf("  it saved %s entries%n", format(canary.statistic("published_saved"), 0));
 
@@ -65,16 +66,14 @@ public final class DemoCommand implements Callable<Integer> {
       nodes.kill(0);
 
       System.out.println("5/6 Starting an instance without the cache, on one core");
-      Timed cacheFree =
-          Timed.byItself(
-              new Patience(WARM_SECONDS, most, System.out)
-                  .untilSteady("cache-free", launcher.cacheFree(0, workload)));
+      Patience patience = new Patience(LEAST_SECONDS, most, System.out);
+      var cacheFree = new Yardstick("cache-free", launcher.cacheFree(0, workload), patience);
 
       System.out.println("6/6 Starting an instance with the cache, on the same core");
-      Outcome warm =
-          Patience.exactly(WARM_SECONDS, System.out)
-              .untilSteady("warm", launcher.cached(0, workload, nodes.cache()));
-      report(cacheFree, new Timed(warm, cacheFree.fullSpeed()));
+      Instance fresh = launcher.cached(0, workload, nodes.cache());
+      Timed warm =
+          cacheFree.time("warm", fresh, new Patience(LEAST_SECONDS, most / 3.0, System.out));
+      report(cacheFree.finish(), warm);
       return 0;
     }
   }

@@ -15,9 +15,14 @@ final class Table {
   private static final List<Row> ROWS =
       List.of(
           new Row("lost capacity (s)", 3, run -> run.start().lostSeconds()),
+          new Row(
+              "  by the earlier full speed",
+              3,
+              run -> run.outcome().curve().start(run.earlierFullSpeed()).lostSeconds()),
           new Row("time to full speed (s)", 2, run -> run.start().secondsToFullSpeed()),
           new Row("first answer (s)", 2, run -> run.outcome().curve().secondsToFirstAnswer()),
           new Row("steady speed (requests/s)", 0, run -> run.outcome().curve().steadySpeed()),
+          new Row("  side by side (% of full)", 1, run -> 100 * run.shareOfFullSpeed()),
           statistic("compiled locally", "compiled_locally"),
           statistic("compile CPU (ms)", "compile_cpu_ms"),
           statistic("entries received", "entries_received"),
@@ -34,6 +39,11 @@ final class Table {
 
   private final Map<String, List<Timed>> columns = new LinkedHashMap<>();
 
+  /** Takes the order of the columns. Those that get no runs are left out. */
+  Table(String... order) {
+    List.of(order).forEach(column -> columns.put(column, new ArrayList<>()));
+  }
+
   void add(String column, Timed run) {
     columns.computeIfAbsent(column, name -> new ArrayList<>()).add(run);
   }
@@ -43,12 +53,13 @@ final class Table {
   }
 
   void print(PrintStream out) {
-    out.printf("%n%-26s", "");
+    columns.values().removeIf(List::isEmpty);
+    out.printf("%n%-30s", "");
     columns.keySet().forEach(column -> out.printf("%14s", column));
-    out.printf("%n%-26s", "runs (medians below)");
+    out.printf("%n%-30s", "runs (medians below)");
     columns.values().forEach(runs -> out.printf("%14d", runs.size()));
     for (Row row : ROWS) {
-      out.printf("%n%-26s", row.name());
+      out.printf("%n%-30s", row.name());
       for (String column : columns.keySet()) {
         out.printf("%14s", Figures.format(median(column, row.figure()), row.decimals()));
       }

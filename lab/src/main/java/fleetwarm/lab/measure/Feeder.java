@@ -31,9 +31,9 @@ final class Feeder {
     return sent;
   }
 
-  /** From now on, sends only about a hundred requests a second. */
-  void ease() {
-    busy = false;
+  /** While it is not busy, it sends only about a hundred requests a second. */
+  void setBusy(boolean busy) {
+    this.busy = busy;
   }
 
   void stop() {

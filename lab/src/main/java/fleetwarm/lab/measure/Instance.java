@@ -79,7 +79,16 @@ public final class Instance {
   /** Ends the timing and frees the core. The instance lives on with a trickle of requests. */
   public void ease() {
     whileBusy = curve();
-    feeder.ease();
+    feeder.setBusy(false);
+  }
+
+  /** Keeps it busy again. Its curve has ended, but {@link #answers} goes on counting. */
+  public void resume() {
+    feeder.setBusy(true);
+  }
+
+  public long answers() {
+    return tally.total();
   }
 
   /** Ends its input, without waiting for it to finish. */

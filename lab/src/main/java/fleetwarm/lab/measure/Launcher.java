@@ -16,13 +16,15 @@ import java.util.List;
  * @param javaOptions for the host JVM of instances, in place of {@code FLEETWARM_JAVA_OPTS}
  */
 public record Launcher(Scratch scratch, Cores cores, List<String> javaOptions) {
+  public static final String SCRIPT_PROPERTY = "fleetwarm.launcher";
+
   public Launcher(Scratch scratch, Cores cores) {
     this(scratch, cores, List.of());
   }
 
   /** The {@code fleetwarm} script that started this command. */
   public static String script() {
-    return requireNonNull(System.getProperty("fleetwarm.launcher"), "start through ./fleetwarm");
+    return requireNonNull(System.getProperty(SCRIPT_PROPERTY), "start through ./fleetwarm");
   }
 
   /** A process that knows of no cache but the one that its command names. */

@@ -4,7 +4,9 @@ import picocli.CommandLine.Option;
 
 /** The options that bound the runs which last until an instance has stopped compiling. */
 public final class LongRuns {
-  @Option(names = "--least-seconds", description = "A cache-free run lasts at least this long.")
+  @Option(
+      names = {"--least-seconds", "--long-seconds"},
+      description = "A cache-free run lasts at least this long.")
   double leastSeconds = 10;
 
   @Option(
@@ -14,6 +16,10 @@ public final class LongRuns {
 
   public Patience forSteadySpeed() {
     return new Patience(leastSeconds, mostSeconds, System.out);
+  }
+
+  public Patience forSteadySpeed(double otherLeastSeconds) {
+    return new Patience(otherLeastSeconds, mostSeconds, System.out);
   }
 
   public Patience forCanaries() {

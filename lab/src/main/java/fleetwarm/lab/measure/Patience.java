@@ -24,19 +24,20 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
     boolean isMet(double seconds) throws IOException, InterruptedException;
   }
 
-  public static Patience exactly(double seconds, PrintStream progress) {
-    return new Patience(seconds, seconds, progress);
-  }
-
-  public Outcome untilSteady(String name, Instance instance)
-      throws IOException, InterruptedException {
-    return untilSteady(name, List.of(instance)).get(0);
+  /** Eases the instance once it has stopped compiling, and leaves it alive. */
+  public void awaitSteady(String name, Instance instance) throws IOException, InterruptedException {
+    await(name, List.of(instance), steady(List.of(instance)));
+    instance.ease();
+    if (instance.hasFailed()) {
+      instance.finish().orThrow();
+    }
   }
 
   /** Runs until most of the instances have stopped compiling. */
   public List<Outcome> untilSteady(String name, List<Instance> instances)
       throws IOException, InterruptedException {
-    return until(name, instances, seconds -> mostAreIdle(instances, Curve::steadyFromSeconds));
+    await(name, instances, steady(instances));
+    return finish(instances);
   }
 
   /** Runs canaries until their hot routines are compiled and saved. */
@@ -58,7 +59,12 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
                 && seconds - sinceSeconds >= QUIET_S;
           }
         };
-    return until("canary", canaries, quiet);
+    await("canary", canaries, quiet);
+    return finish(canaries);
+  }
+
+  private static Goal steady(List<Instance> instances) {
+    return seconds -> mostAreIdle(instances, Curve::steadyFromSeconds);
   }
 
   private static boolean mostAreIdle(List<Instance> instances, ToDoubleFunction<Curve> since) {
@@ -69,7 +75,7 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
     return 2 * idle > instances.size();
   }
 
-  private List<Outcome> until(String name, List<Instance> instances, Goal goal)
+  private void await(String name, List<Instance> instances, Goal goal)
       throws IOException, InterruptedException {
     int shown = 0;
     while (instances.stream().noneMatch(Instance::hasFailed)) {
@@ -79,9 +85,7 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
         break;
       }
       if (seconds >= mostSeconds) {
-        if (mostSeconds > leastSeconds) {
-          progress.println("  " + name + " was cut short while it was still compiling");
-        }
+        progress.println("  " + name + " was cut short while it was still compiling");
         break;
       }
       if (seconds >= shown + PROGRESS_EVERY_S) {
@@ -89,6 +93,10 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
         show(name, instances, shown);
       }
     }
+  }
+
+  private static List<Outcome> finish(List<Instance> instances)
+      throws IOException, InterruptedException {
     instances.forEach(Instance::stop);
     List<Outcome> outcomes = new ArrayList<>();
     for (Instance instance : instances) {
