@@ -171,6 +171,33 @@ class BadRequestTest {
         () -> Wire.post(node, Request.PATH, new byte[300_000]).startsWith("HTTP/1.1 401"));
   }
 
+  @Test
+  void fetches_largeAndNeverRead_makeTheNodeBusyRatherThanFillItsMemory() throws Exception {
+    try (TestInstance publisher = new TestInstance(cluster)) {
+      for (int i = 0; i < 7; i++) {
+        publisher.publish("large", 1, String.valueOf(i).repeat(1_100_000)).await(30_000);
+      }
+    }
+    Request fetch = new Request.FetchRoutine(BUILD, "large", "", 7);
+    byte[] frame = new Outgoing(new Sealer(cluster.key), 0, fetch).body();
+    List<Socket> hogs = new ArrayList<>();
+    try {
+      while (Wire.ask(node, cluster.key, fetch) instanceof Answer.Found) {
+        assertThat(hogs).hasSizeLessThan(12);
+        Socket hog = Wire.connect(node);
+        hogs.add(hog);
+        hog.getOutputStream().write(Wire.head(Request.PATH, frame.length).getBytes(ISO_8859_1));
+        hog.getOutputStream().write(frame);
+      }
+    } finally {
+      for (Socket hog : hogs) {
+        hog.close();
+      }
+    }
+    LocalCluster.await(
+        "a large fetch", () -> Wire.ask(node, cluster.key, fetch) instanceof Answer.Found);
+  }
+
   private void assertInvalid(Request request) throws IOException {
     assertThat(((Answer.Refused) Wire.ask(node, cluster.key, request)).reason())
         .isEqualTo(Answer.Reason.INVALID);

@@ -3,8 +3,9 @@ package fleetwarm.node.http;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the bytes of all requests that are arriving or unanswered. A body is charged as it
- * arrives, not as it is announced, and large ones leave room for polls and for peers.
+ * Bounds the bytes of all requests that are arriving or unanswered, and of fetched entries on their
+ * way out. A body is charged as it arrives, not as it is announced, and large ones leave room for
+ * polls and for peers.
  */
 final class BodyBudget {
   private static final long ALL_BYTES = 64 << 20;

@@ -47,6 +47,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private int announced;
   private int received;
   private int charged;
+  private volatile int reserved;
   private boolean answering;
   private boolean closing;
 
@@ -123,6 +124,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   @Override
+  public boolean reserve(int bytes) {
+    boolean taken = budget.tryTake(bytes, bytes);
+    reserved = taken ? bytes : 0;
+    return taken;
+  }
+
+  @Override
   public void text(HttpResponseStatus status, String text) {
     socket
         .eventLoop()
@@ -151,6 +159,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void onWritten() {
+    budget.giveBack(reserved);
+    reserved = 0;
     answering = false;
     if (closing) {
       deadline.linger();

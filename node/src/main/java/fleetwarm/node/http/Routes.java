@@ -26,6 +26,9 @@ import java.util.List;
 
 /** Opens each request, and takes it to the service or the replica. */
 final class Routes {
+  private static final Answer TOO_MUCH_TO_SEND =
+      new Answer.Refused(Answer.Reason.BUSY, "too many large answers are waiting to be read");
+
   private final Service service;
   private final Workshop shop;
   private final Metrics metrics;
@@ -89,7 +92,9 @@ final class Routes {
         incoming.request(),
         new Call() {
           @Override
-          public void answer(Answer answer) {
+          public void answer(Answer meant) {
+            boolean fits = !(meant instanceof Answer.Found found) || responder.reserve(size(found));
+            Answer answer = fits ? meant : TOO_MUCH_TO_SEND;
             timer.stop(answer instanceof Answer.Refused refused ? refused.reason() : null);
             responder.frames(() -> List.of(wrap(incoming.answer(answer))));
           }
@@ -101,6 +106,11 @@ final class Routes {
             responder.frames(() -> share(incoming.answer(position, reportOneIn, sealed), segments));
           }
         });
+  }
+
+  private static int size(Answer.Found found) {
+    return found.entries().stream().mapToInt(entry -> entry.encoded().length).sum()
+        + found.chunks().stream().mapToInt(chunk -> chunk.bytes().length).sum();
   }
 
   /** The first frame is this client's own; the others are the same for all. */
