@@ -33,7 +33,8 @@ and the sort. These did not help beyond the noise: updates of 64 or 512 bytes (I
 but the counter that matters is that of the 64-byte block), scaling `DigestBase::implCompressMultiBlock`, excluding
 `implCompress0` from compilation, and compiling in the foreground.
 
-A cache-free instance never computes the fingerprint, unless `--stats` asks for it at exit. Computing it anyway would slow the baseline.
+An instance with a cache hashes on a thread of its own, which then starts the client. The guest does not wait for it, though on one
+core they share the time. A cache-free instance never computes the fingerprint, unless `--stats` asks for it at exit. Computing it anyway would slow the baseline.
 
 ## Rejected: a memo
 

@@ -99,7 +99,8 @@ final class Help {
 
       Asks a running 'fleetwarm serve' why routines are not on cached code: which claim waits or
       broke, what it expected, and what that process has. ROUTINE is any part of a name.
-      Without it, shows the claims that keep cached code from the most routines.
+      Without it, shows the hottest routines that are interpreted. Either way it ends with the
+      claims that keep cached code from the most routines.
 
       Options:
         --instance HOST:PORT   The instance's --listen address.
@@ -123,7 +124,7 @@ final class Help {
         --cohort NAME          List this traffic mix's entries first.
       %s
       Example:
-        fleetwarm inspect --cache 127.0.0.1:7400 -cp pay.jar 'com/example/Fees.of(J)J'
+        fleetwarm inspect --cache 127.0.0.1:7400 -cp pay.jar 'com.example.Fees.of(J)J'
       """;
 
   private static final String PREPARE =

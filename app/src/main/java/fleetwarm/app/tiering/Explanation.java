@@ -29,6 +29,9 @@ final class Explanation {
             .sorted(
                 Comparator.<Unit>comparingInt(unit -> -unit.heat).thenComparing(unit -> unit.name))
             .toList();
+    if (filter.isEmpty()) {
+      explanation.sumUp(units);
+    }
     chosen.stream().limit(MAX_ROUTINES).forEach(explanation::describe);
     if (chosen.isEmpty()) {
       explanation.line(
@@ -42,6 +45,19 @@ final class Explanation {
     }
     explanation.listBlockers(units);
     return explanation.text.toString();
+  }
+
+  private void sumUp(Collection<Unit> units) {
+    long run = units.stream().filter(unit -> unit.routine != null).count();
+    long optimized = units.stream().filter(unit -> unit.installed != null).count();
+    long cached =
+        units.stream()
+            .filter(unit -> unit.installed != null && unit.installed.offer != null)
+            .count();
+    line(
+        "Of %d routines and loops that have run, %d are on cached code, %d on code compiled here,"
+            .formatted(run, cached, optimized - cached));
+    line("and " + (run - optimized) + " interpreted. The hottest of those come first.\n");
   }
 
   private void describe(Unit unit) {
@@ -114,7 +130,7 @@ final class Explanation {
                 line(
                     "  "
                         + entry.getValue()
-                        + "  "
+                        + (entry.getValue() == 1 ? " expects that " : " expect that ")
                         + entry.getKey().describe()
                         + "; here, "
                         + entry.getKey().observed(modules)));

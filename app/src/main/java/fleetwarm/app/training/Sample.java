@@ -24,12 +24,12 @@ public final class Sample {
     } catch (NumberFormatException e) {
       return "bad request: " + e.getMessage();
     }
-    LongUnaryOperator withFee = amount -> amount + FEE;
+    LongUnaryOperator withFee = amount -> amount + FEE + words.length;
     long sum = 0;
     for (long amount : amounts) {
-      sum = Math.max(sum, withFee.applyAsLong(amount));
+      sum = StrictMath.max(sum, withFee.applyAsLong(amount));
     }
     Order order = new Order(sum > 100 ? Kind.LARGE : Kind.SMALL, sum);
-    return order + " " + sum / 2.0;
+    return order + " " + Math.abs(order.hashCode() / 2.0);
   }
 }
