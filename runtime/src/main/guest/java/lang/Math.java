@@ -1,6 +1,6 @@
 package java.lang;
 
-/** These are exact, so the optimizer may fold them. The other members are bridged. */
+/** The members that are not declared here are bridged. */
 public final class Math {
   public static native int min(int a, int b);
 
@@ -53,4 +53,18 @@ public final class Math {
   public static native double rint(double value);
 
   public static native double sqrt(double value);
+
+  public static native double sin(double value);
+
+  public static native double cos(double value);
+
+  public static native double tan(double value);
+
+  public static native double exp(double value);
+
+  public static native double log(double value);
+
+  public static native double log10(double value);
+
+  public static native double pow(double base, double exponent);
 }

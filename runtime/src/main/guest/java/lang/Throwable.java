@@ -11,9 +11,12 @@ public class Throwable implements Serializable {
   private boolean dropsSuppressed;
   private Throwable[] suppressed;
 
-  public Throwable() {}
+  public Throwable() {
+    fillInStackTrace();
+  }
 
   public Throwable(String message) {
+    this();
     this.message = message;
   }
 
@@ -22,14 +25,22 @@ public class Throwable implements Serializable {
   }
 
   public Throwable(String message, Throwable cause) {
-    this.message = message;
-    this.cause = cause;
-    this.causeGiven = true;
+    this(message, cause, true, true);
   }
 
   protected Throwable(String message, Throwable cause, boolean suppresses, boolean traces) {
-    this(message, cause);
+    if (traces) {
+      fillInStackTrace();
+    }
+    this.message = message;
+    this.cause = cause;
+    this.causeGiven = true;
     this.dropsSuppressed = !suppresses;
+  }
+
+  /** There are no stack traces, but a subclass can override this and notice the call. */
+  public Throwable fillInStackTrace() {
+    return this;
   }
 
   public String getMessage() {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Each file at the top of the corpus is a program that must behave as on the stock JVM. */
+/** Each program of the corpus must behave as on the stock JVM. */
 class CorpusTest {
   private static final Path SOURCES = Path.of("src/test/resources/corpus");
 
@@ -24,10 +24,9 @@ class CorpusTest {
   }
 
   static List<String> names() throws IOException {
-    try (Stream<Path> files = Files.list(SOURCES)) {
+    try (Stream<Path> files = Files.list(SOURCES.resolve("programs"))) {
       return files
-          .filter(Files::isRegularFile)
-          .map(file -> file.getFileName().toString().replace(".java", ""))
+          .map(file -> "programs." + file.getFileName().toString().replace(".java", ""))
           .sorted()
           .toList();
     }

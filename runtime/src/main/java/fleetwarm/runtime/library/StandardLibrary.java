@@ -83,6 +83,8 @@ public final class StandardLibrary implements Library {
           new SystemNative(key(routine), machine(), host, hashes);
       case "java/lang/Class" -> new ClassNative(key(routine), machine(), loader());
       case "java/util/Arrays" -> new ArrayNative(key(routine), machine());
+      case "java/lang/Math" ->
+          InexactMath.has(routine.name) ? new InexactMath(routine.name) : bindValue(routine);
       default -> bindValue(routine);
     };
   }

@@ -1,3 +1,5 @@
+package programs;
+
 import static support.Check.*;
 
 import java.util.*;

@@ -1,3 +1,5 @@
+package programs;
+
 import static support.Check.*;
 
 import java.util.*;
@@ -60,12 +62,13 @@ public class Initializers {
 
   record FailedRecord(int n) {
     static {
-      survivor = new FailedRecord(2);
+      survivingRecord = new FailedRecord(2);
       if (true) throw new IllegalStateException();
     }
   }
 
-  static Object survivor;
+  static Fails survivor;
+  static Object survivingRecord;
 
   static void twice(Value use) {
     for (int i = 0; i < 2; i++) {
@@ -89,9 +92,9 @@ public class Initializers {
     say(Egg.value, Hen.value);
     twice(() -> Fails.value);
     twice(Heir::new);
-    say(((Fails) survivor).describe(1));
+    say(survivor.describe(1));
     twice(FailsWithError::new);
     twice(() -> new FailedRecord(1));
-    say(survivor, survivor.hashCode());
+    say(survivingRecord, survivingRecord.hashCode());
   }
 }

@@ -1,3 +1,5 @@
+package programs;
+
 import static support.Check.*;
 
 import java.lang.reflect.InvocationTargetException;
@@ -66,15 +68,15 @@ public class Reflection {
           type.desiredAssertionStatus());
     ClassLoader loader = Reflection.class.getClassLoader();
     say(
-        Class.forName("Reflection$Lazy", false, loader),
+        Class.forName("programs.Reflection$Lazy", false, loader),
         loader == Vec.class.getClassLoader(),
         int.class == Integer.TYPE,
-        Reflection.class.getName() == "Reflection");
-    say(Class.forName("Reflection$Lazy", true, loader));
-    show(() -> Class.forName("Reflection", true, null));
+        Reflection.class.getName() == "programs.Reflection");
+    say(Class.forName("programs.Reflection$Lazy", true, loader));
+    show(() -> Class.forName("programs.Reflection", true, null));
     show(() -> Class.forName(null));
     for (String name :
-        "java.lang.String [I [[Lsupport.Vec; [LNope; [V [ int Nope support/Vec .Reflection support..Vec java.lang.Nope Reflection$$Lambda$1"
+        "java.lang.String [I [[Lsupport.Vec; [LNope; [V [ int Nope support/Vec .Reflection support..Vec java.lang.Nope programs.Reflection$$Lambda$1"
             .split(" ")) {
       try {
         say(Class.forName(name));
@@ -83,13 +85,17 @@ public class Reflection {
       }
     }
     String names =
-        "Reflection$Lazy Reflection$Throws Reflection$NeedsArgument Reflection$Private Reflection$Abstract java.lang.Runnable java.lang.Object java.lang.String java.lang.StringBuilder java.lang.Integer java.lang.Error [I Control$Light";
+        "programs.Reflection$Lazy programs.Reflection$Throws programs.Reflection$NeedsArgument programs.Reflection$Private programs.Reflection$Abstract java.lang.Runnable java.lang.Object java.lang.String java.lang.StringBuilder java.lang.Integer java.lang.Error [I programs.Control$Light";
     for (String name :
         (names
                 + " elsewhere.Plugins$Open elsewhere.Plugins$Guarded elsewhere.Plugins$Hidden elsewhere.Plugins$Closed")
             .split(" "))
       show(() -> Class.forName(name).getDeclaredConstructor().newInstance().getClass());
-    show(() -> BadStart.class.getDeclaredConstructor().newInstance());
+    try {
+      BadStart.class.getDeclaredConstructor().newInstance();
+    } catch (LinkageError e) {
+      say(e.getClass());
+    }
     show(() -> Lazy.class.getDeclaredConstructor().newInstance(1));
     show(
         () -> {

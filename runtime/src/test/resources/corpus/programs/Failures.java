@@ -1,3 +1,5 @@
+package programs;
+
 import static support.Check.*;
 
 import java.util.*;
@@ -20,6 +22,7 @@ public class Failures {
   static class Cheap extends Exception {
     @Override
     public synchronized Throwable fillInStackTrace() {
+      say("no trace");
       return this;
     }
 

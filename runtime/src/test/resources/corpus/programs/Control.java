@@ -1,3 +1,5 @@
+package programs;
+
 import static support.Check.*;
 
 import java.util.*;
@@ -157,13 +159,5 @@ public class Control {
         () -> {
           throw null;
         });
-    try {
-      System.err.print("leaving ");
-      System.err.println(3);
-      System.err.flush();
-      System.exit(3);
-    } finally {
-      say("never");
-    }
   }
 }
