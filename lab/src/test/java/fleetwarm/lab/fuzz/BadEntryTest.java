@@ -26,7 +26,7 @@ class BadEntryTest {
           """);
   private final Reference consumer = trap.reference("hot*3");
   private final Published good =
-      trap.publish("hot*40").published().stream()
+      trap.publish("hot*20").published().stream()
           .filter(entry -> entry.name().contains(".hot("))
           .findFirst()
           .orElseThrow();

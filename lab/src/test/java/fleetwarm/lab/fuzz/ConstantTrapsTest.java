@@ -12,10 +12,10 @@ class ConstantTrapsTest {
             static final long FEE = Long.parseLong(System.getProperty("fee"));
             static Object hot() { return 1 / ZERO + " " + FEE; }
             """)
-        .publisher("zero=0.0 fee=1 hot*40")
-        .consumer("zero=0.0 fee=1 hot*40")
-        .consumer("zero=-0.0 fee=1 hot*40")
-        .consumer("zero=0.0 fee=4294967297 hot*40")
+        .publisher("zero=0.0 fee=1 hot*20")
+        .consumer("zero=0.0 fee=1 hot*20")
+        .consumer("zero=-0.0 fee=1 hot*20")
+        .consumer("zero=0.0 fee=4294967297 hot*20")
         .assertExact("-Infinity 1", "Infinity 4294967297");
   }
 
@@ -30,8 +30,8 @@ class ConstantTrapsTest {
             static Object hot() { return BOX.value + CELLS[0] + 100 * TEXT.length(); }
             static Object change() { BOX.value++; CELLS[0] += 10; TEXT.append('x'); return hot(); }
             """)
-        .consumer("hot*40 change hot*40")
-        .consumer("change hot*40")
+        .consumer("hot*20 change hot*20")
+        .consumer("change hot*20")
         .assertExact("122");
   }
 
@@ -45,10 +45,10 @@ class ConstantTrapsTest {
             static final Fee FEE = ALL[Integer.parseInt(System.getProperty("fee"))];
             static Object hot() { return FEE.cents(); }
             """)
-        .publisher("fee=0 hot*40")
-        .consumer("fee=0 hot*40")
-        .consumer("fee=1 hot*40")
-        .consumer("fee=2 hot*40")
+        .publisher("fee=0 hot*20")
+        .consumer("fee=0 hot*20")
+        .consumer("fee=1 hot*20")
+        .consumer("fee=2 hot*20")
         .assertExact("2", "! java.lang.NullPointerException");
   }
 
@@ -62,8 +62,8 @@ class ConstantTrapsTest {
             static Object rate() { return rate = 2; }
             static Object name() { return name = "blue"; }
             """)
-        .consumer("hot*40 rate hot*40 name hot*40")
-        .consumer("name hot*40 rate hot")
+        .consumer("hot*20 rate hot*20 name hot*20")
+        .consumer("name hot*20 rate hot")
         .assertExact("2red", "1blue");
   }
 
@@ -79,7 +79,7 @@ class ConstantTrapsTest {
             static Object statics() { return FIRST == SECOND ? "one object" : "two objects"; }
             static Object literals() { return (NAME == "red") + " " + (Other.literal() == "red"); }
             """)
-        .publisher("same=1 statics*40 literals*40")
+        .publisher("same=1 statics*20 literals*20")
         .consumer("statics*5 literals*5")
         .consumer("same=1 statics*5 literals*5")
         .assertExact("one object", "two objects", "true true", "false true");
@@ -100,9 +100,23 @@ class ConstantTrapsTest {
               return "interned";
             }
             """)
-        .publisher("rare*20 hot*40")
-        .consumer("other*3 hot*40 intern rare hot")
+        .publisher("rare*20 hot*20")
+        .consumer("other*3 hot*20 intern rare hot")
         .assertExact("interned");
+  }
+
+  @Test
+  void identity_unusedLiteralIsStillInterned() {
+    new Trap(
+            """
+            static Object hot() { String unused = "unheard of"; return 1; }
+            static Object intern() {
+              String made = new StringBuilder("unheard").append(" of").toString();
+              return made.intern() == made;
+            }
+            """)
+        .consumer("hot*20 intern")
+        .assertExact("false");
   }
 
   /** Initializing a class interns its string constants, even if it has no initializer to run. */
@@ -118,7 +132,7 @@ class ConstantTrapsTest {
               return "interned";
             }
             """)
-        .publisher("hot*40")
+        .publisher("hot*20")
         .consumer("hot*3 intern")
         .assertExact("interned");
   }

@@ -34,14 +34,14 @@ class FrameTrapsTest {
 
   @Test
   void suspendedFrames_noticeOnNormalReturn() {
-    new Trap(SUSPENDED).consumer("hot*40 returns hot").assertExact("changed 884");
+    new Trap(SUSPENDED).consumer("hot*20 returns hot").assertExact("changed 884");
   }
 
   @Test
   void suspendedFrames_noticeOnExceptionalReturn() {
     new Trap(SUSPENDED)
-        .consumer("hot*40 throwsNear hot")
-        .consumer("hot*40 throwsFar hot")
+        .consumer("hot*20 throwsNear hot")
+        .consumer("hot*20 throwsFar hot")
         .assertExact("changed 2884", "changed 661");
   }
 
@@ -65,8 +65,28 @@ class FrameTrapsTest {
             static Object zero() { try { return step(0, flag); } catch (ArithmeticException e) { return all(); } }
             static Object flip() { step(1, 2); return all(); }
             """)
-        .consumer("hot*40 zero flip hot*40")
-        .assertExact("82,41,82", "84,42,84");
+        .consumer("hot*20 zero flip hot*20")
+        .assertExact("42,21,42", "44,22,44");
+  }
+
+  /** Optimized code has no further use for {@code saved}, but the interpreter does. */
+  @Test
+  void resumePoint_valueThatOnlyAPrunedPathReadsSurvivesTheCall() {
+    new Trap(
+            """
+            static int flag = 1;
+            static int turn;
+            static final java.util.function.IntSupplier[] hooks = {() -> 1, () -> 2, () -> 3};
+            static int work(int x) {
+              int saved = x * 1000;
+              int result = hooks[turn++ % 3].getAsInt();
+              return flag == 1 ? result : saved;
+            }
+            static Object hot() { return work(turn); }
+            static Object flip() { hooks[turn % 3] = () -> flag = 2; return hot(); }
+            """)
+        .consumer("hot*20 flip")
+        .assertExact("20000");
   }
 
   /** Guests cannot read stack traces, which leaves handlers and the depth of overflow. */
@@ -84,7 +104,7 @@ class FrameTrapsTest {
               try { return dive(-1); } catch (StackOverflowError e) { System.err.println(depth[0]); return "deep"; }
             }
             """)
-        .consumer("hot*40 overflow zero")
+        .consumer("hot*20 overflow zero")
         .assertExact("deep", "-1");
   }
 
@@ -98,9 +118,9 @@ class FrameTrapsTest {
             static Object second() { return 10 * through() + Rates.get(); }
             static Object flip() { return Rates.rate = 2; }
             """)
-        .publisher("first*40 second*40")
-        .consumer("first*40 second*40 flip first second")
-        .consumer("flip second*40 first*40")
+        .publisher("first*20 second*20")
+        .consumer("first*20 second*20 flip first second")
+        .consumer("flip second*20 first*20")
         .assertExact("4", "22");
   }
 
@@ -114,9 +134,9 @@ class FrameTrapsTest {
             static Object second() { return 10 * rate; }
             static Object flip() { return rate = 2; }
             """)
-        .publisher("first*40 second*40")
-        .consumer("first*40 flip second*40")
-        .consumer("first*40 second*40 flip second")
+        .publisher("first*20 second*20")
+        .consumer("first*20 flip second*20")
+        .consumer("first*20 second*20 flip second")
         .assertExact("20");
   }
 
@@ -135,7 +155,7 @@ class FrameTrapsTest {
             static Object hot() { return work(next++ & 2); }
             static Object others() { return work(7) + " " + work(101) + " " + work(1); }
             """)
-        .consumer("hot*40 others hot*40")
+        .consumer("hot*20 others hot*20")
         .assertExact("70 -1 2");
   }
 }

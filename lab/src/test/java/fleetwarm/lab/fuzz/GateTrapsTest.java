@@ -87,7 +87,7 @@ class GateTrapsTest {
             static class Rates { static final int RATE = Integer.parseInt(System.getProperty("rate")); }
             static Object hot() { return Rates.RATE; }
             """);
-    List<Offer> offers = Pack.offers(trap.publish("rate=3 hot*40").published());
+    List<Offer> offers = Pack.offers(trap.publish("rate=3 hot*20").published());
 
     Outcome outcome = trap.reference("rate=x hot*5").check(Stress.calm(Compiles.NEVER), offers);
 
@@ -105,8 +105,8 @@ class GateTrapsTest {
             static Object first() { return RATE; }
             static Object second() { return -RATE; }
             """);
-    List<Offer> offers = new ArrayList<>(only("first", trap.publish("rate=1 first*40")));
-    offers.addAll(only("second", trap.publish("rate=2 second*40")));
+    List<Offer> offers = new ArrayList<>(only("first", trap.publish("rate=1 first*20")));
+    offers.addAll(only("second", trap.publish("rate=2 second*20")));
 
     Outcome outcome =
         trap.reference("rate=1 first*3 second*3").check(Stress.calm(Compiles.NEVER), offers);
@@ -119,7 +119,7 @@ class GateTrapsTest {
   @Test
   void pack_ofABuildThatDiffersInOneDigitIsRefused() {
     Trap old = new Trap("static Object hot() { return 1; }");
-    Pack pack = new Pack(Hash.of(new byte[] {1}), old.publish("hot*40").published());
+    Pack pack = new Pack(Hash.of(new byte[] {1}), old.publish("hot*20").published());
     Reference consumer = new Trap("static Object hot() { return 2; }").reference("hot*5");
 
     assertThatThrownBy(

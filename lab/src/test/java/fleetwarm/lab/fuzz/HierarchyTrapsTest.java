@@ -16,8 +16,8 @@ class HierarchyTrapsTest {
             static Object hot() { return fees[0].cents(); }
             static Object gold() { fees[0] = new Gold(); return hot(); }
             """)
-        .consumer("hot*40 gold hot*40")
-        .consumer("gold hot*40")
+        .consumer("hot*20 gold hot*20")
+        .consumer("gold hot*20")
         .assertExact("2");
   }
 
@@ -34,8 +34,8 @@ class HierarchyTrapsTest {
             static Object hot() { return fees[0].cents(); }
             static Object stale() { fees[0] = (Fee) new Stale(); return hot(); }
             """)
-        .consumer("hot*40 stale hot*40")
-        .consumer("stale hot*40")
+        .consumer("hot*20 stale hot*20")
+        .consumer("stale hot*20")
         .assertExact("! java.lang.AbstractMethodError");
   }
 
@@ -54,8 +54,8 @@ class HierarchyTrapsTest {
             }
             static Object torn() { fees[0] = new Torn(); return hot(); }
             """)
-        .consumer("hot*40 torn hot*40")
-        .consumer("torn hot*40")
+        .consumer("hot*20 torn hot*20")
+        .consumer("torn hot*20")
         .assertExact("torn");
   }
 
@@ -85,9 +85,9 @@ class HierarchyTrapsTest {
               static int shared() { return 200; }
             }
             """)
-        .publisher("far hot*40")
-        .consumer("far hot*40 near hot*40")
-        .consumer("near hot*40 far hot*40")
+        .publisher("far hot*20")
+        .consumer("far hot*20 near hot*20")
+        .consumer("near hot*20 far hot*20")
         .assertExact("111", "113");
   }
 
@@ -101,7 +101,7 @@ class HierarchyTrapsTest {
             static Object hot() { return fees[0].cents(); }
             static Object clear() { fees[0] = null; return hot(); }
             """)
-        .consumer("hot*40 clear hot*40")
+        .consumer("hot*20 clear hot*20")
         .assertExact("! java.lang.NullPointerException");
   }
 
@@ -119,8 +119,8 @@ class HierarchyTrapsTest {
             static Object hot() { return box.fee.cents(); }
             static Object former() { box.fee = new Former__old(); return hot(); }
             """)
-        .consumer("hot*40 former hot*40")
-        .consumer("former hot*40")
+        .consumer("hot*20 former hot*20")
+        .consumer("former hot*20")
         .assertExact("! java.lang.IncompatibleClassChangeError");
   }
 
@@ -136,9 +136,9 @@ class HierarchyTrapsTest {
             static Object old() { fees[0] = new Old(); return hot(); }
             static Object young() { fees[0] = new Young(); return hot(); }
             """)
-        .publisher("hot*3 old hot*40")
-        .consumer("hot*40 young hot*40")
-        .consumer("hot*40 old hot*40 young hot")
+        .publisher("hot*3 old hot*20")
+        .consumer("hot*20 young hot*20")
+        .consumer("hot*20 old hot*20 young hot")
         .assertExact("0", "2");
   }
 
@@ -155,10 +155,10 @@ class HierarchyTrapsTest {
               return (fees[0] = (Fee) Class.forName("a.Main$Plugin").getDeclaredConstructor().newInstance()) != null;
             }
             """)
-        .publisher("@one load hot*40")
-        .consumer("@one hot*3 load hot*40")
-        .consumer("@two load hot*40")
-        .consumer("@none load hot*40")
+        .publisher("@one load hot*20")
+        .consumer("@one hot*3 load hot*20")
+        .consumer("@two load hot*20")
+        .consumer("@none load hot*20")
         .assertExact("2", "! java.lang.ClassNotFoundException");
   }
 
@@ -175,7 +175,7 @@ class HierarchyTrapsTest {
             static Object hot() { return fees[0].cents(); }
             static Object late() { new Late(); return hot(); }
             """)
-        .consumer("hot*40 late hot*40")
+        .consumer("hot*20 late hot*20")
         .assertExact("early 2");
   }
 
@@ -193,7 +193,7 @@ class HierarchyTrapsTest {
             static Object hot() { return fees[0].cents(); }
             static Object late() { new Late(); return hot(); }
             """)
-        .consumer("hot*40 late hot*40")
+        .consumer("hot*20 late hot*20")
         .assertExact("early 2");
   }
 }

@@ -9,13 +9,13 @@ class InitializationTrapsTest {
     new Trap(
             """
             static class Rates {
-              static { for (int i = 0; i < 60; i++) System.out.println("during " + rate()); }
+              static { for (int i = 0; i < 25; i++) System.out.println("during " + rate()); }
               static final int RATE = Integer.parseInt("7");
             }
             static int rate() { return Rates.RATE; }
             static Object hot() { return rate(); }
             """)
-        .consumer("hot*40")
+        .consumer("hot*20")
         .assertExact("during 0", "7");
   }
 
@@ -26,7 +26,7 @@ class InitializationTrapsTest {
             static class Loud { static { System.out.println("initialized"); } static int one() { return 1; } }
             static Object hot() { return Loud.one(); }
             """)
-        .consumer("hot*40")
+        .consumer("hot*20")
         .assertExact("initialized");
   }
 
@@ -39,7 +39,7 @@ class InitializationTrapsTest {
               static int count;
               static {
                 escaped = new Doomed();
-                for (int i = 0; i < 60; i++) { escaped.touch(); escaped.copy(); }
+                for (int i = 0; i < 25; i++) { escaped.touch(); escaped.copy(); }
                 if (System.getProperty("fail") != null) throw new IllegalStateException();
               }
               int touch() { return ++count; }
@@ -49,9 +49,9 @@ class InitializationTrapsTest {
             static Object hot() { return escaped.touch(); }
             static Object copy() { return escaped.copy() != null; }
             """)
-        .publisher("start hot*40 copy*40")
-        .consumer("fail=1 start hot*40 copy*40 start")
-        .consumer("start hot*40")
+        .publisher("start hot*20 copy*20")
+        .consumer("fail=1 start hot*20 copy*20 start")
+        .consumer("start hot*20")
         .assertExact("! java.lang.ExceptionInInitializerError", "! java.lang.NoClassDefFoundError");
   }
 
@@ -60,7 +60,7 @@ class InitializationTrapsTest {
     new Trap(
             """
             static class Upper {
-              static { for (int i = 0; i < 60; i++) System.out.println("during " + Lower.sum()); }
+              static { for (int i = 0; i < 25; i++) System.out.println("during " + Lower.sum()); }
               static final int FIRST = Integer.parseInt("5");
             }
             static class Lower extends Upper {
@@ -70,7 +70,7 @@ class InitializationTrapsTest {
             static Object upper() { return Upper.FIRST; }
             static Object hot() { return Lower.sum(); }
             """)
-        .consumer("upper hot*40")
+        .consumer("upper hot*20")
         .assertExact("during 2", "7");
   }
 
@@ -101,8 +101,8 @@ class InitializationTrapsTest {
             static Object c() { return work(3); }
             """)
         .publisher("a b c hot*20 a*20 b*20 c*20")
-        .consumer("hot*40 a hot*40 b hot*40 c hot*40")
-        .consumer("c b a hot*40")
+        .consumer("hot*20 a hot*20 b hot*20 c hot*20")
+        .consumer("c b a hot*20")
         .assertExact("3114");
   }
 
@@ -117,9 +117,9 @@ class InitializationTrapsTest {
             static Object all() { return work(true); }
             static Object loud() { return Loud.value; }
             """)
-        .publisher("@one all*40 hot*40")
-        .consumer("@none hot*80 loud")
-        .consumer("@one hot*40 all*40")
+        .publisher("@one all*20 hot*20")
+        .consumer("@none hot*30 loud")
+        .consumer("@one hot*20 all*20")
         .assertExact("initialized");
   }
 }

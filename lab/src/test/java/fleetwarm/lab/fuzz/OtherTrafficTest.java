@@ -26,7 +26,7 @@ class OtherTrafficTest {
 
   @Test
   void entry_thatKeepsExiting_isReplacedByLocalCode() {
-    List<Offer> offers = GateTrapsTest.only("hot", trap.publish("hot*40"));
+    List<Offer> offers = GateTrapsTest.only("hot", trap.publish("hot*20"));
 
     Outcome brief = trap.reference("next hot*500").check(CALM, offers);
     Outcome lengthy = trap.reference("next hot*5000").check(CALM, offers);

@@ -31,7 +31,7 @@ class SecretTest {
   void entries_decoded_nameTheStaticButNotItsText() {
     String secret = "correct-horse";
 
-    String decoded = decode(trap.publish("secret=" + secret + " hot*40").published());
+    String decoded = decode(trap.publish("secret=" + secret + " hot*20").published());
 
     assertThat(decoded)
         .contains("a.Main.TOKEN", "a.Main.header")
@@ -42,8 +42,8 @@ class SecretTest {
   /** Stricter than a search: not even its length or a character of it can have been folded. */
   @Test
   void entries_ofInstancesWithDifferentSecrets_areEqual() {
-    assertThat(decode(trap.publish("secret=correct-horse hot*40").published()))
-        .isEqualTo(decode(trap.publish("secret=battery hot*40").published()));
+    assertThat(decode(trap.publish("secret=correct-horse hot*20").published()))
+        .isEqualTo(decode(trap.publish("secret=battery hot*20").published()));
   }
 
   private static String decode(List<Published> entries) {

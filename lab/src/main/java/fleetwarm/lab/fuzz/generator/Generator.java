@@ -75,8 +75,19 @@ public final class Generator {
   }
 
   private String staticMethod(Method method, int statements, int nesting) {
+    Scope scope = Scope.of(method);
+    StringBuilder locals = new StringBuilder("{ ");
+    for (int i = dice.below(statements + 1); i > 0; i--) {
+      String value = expressions.of(Type.INT, scope, 1);
+      locals.append("int " + scope.declare(Type.INT, true) + " = " + value + "; ");
+    }
     String body =
-        expressions.statements.body(Scope.of(method), method.result(), statements, nesting);
+        locals
+            + expressions.statements.body(scope, method.result(), statements, nesting).substring(1);
+    if (method.rank() < Scope.TOP_RANK && dice.percent(12)) {
+      String itself = method.name() + method.parameterNames();
+      body = "{ if (World.again()) World.note(" + itself + ");" + body.substring(1);
+    }
     return "public static "
         + (dice.percent(5) ? "synchronized " : "")
         + method.signature()

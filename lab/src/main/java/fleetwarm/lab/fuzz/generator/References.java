@@ -42,7 +42,10 @@ final class References {
               ? "((Base) " + expressions.of(Type.SHAPE, scope, depth) + ")"
               : "((Base) new %s()).with(%s)"
                   .formatted(className(scope), expressions.of(Type.INT, scope, depth));
-      case OPERATOR -> "World.adding(" + expressions.of(Type.INT, scope, depth) + ")";
+      case OPERATOR ->
+          dice.percent(70)
+              ? "World.adding(" + expressions.of(Type.INT, scope, depth) + ")"
+              : "((IntUnaryOperator) " + expressions.of(Type.STRING, scope, depth) + "::indexOf)";
       case INTS -> array(surprise, scope, depth);
       case STRING -> string(scope, depth);
       default -> object(scope, depth);
@@ -71,7 +74,8 @@ final class References {
     Dice dice = expressions.dice;
     String number =
         expressions.of(dice.percent(80) ? Type.number(dice) : Type.BOOLEAN, scope, depth);
-    return switch (dice.below(3)) {
+    return switch (dice.below(4)) {
+      case 3 -> "World.brief(" + number + " + \"=\" + " + expressions.leaf(Type.BASE, scope) + ")";
       case 0 ->
           "World.brief(" + expressions.of(Type.STRING, scope, depth) + " + \":\" + " + number + ")";
       case 1 -> "new StringBuilder(\"r\").append(" + number + ").toString()";

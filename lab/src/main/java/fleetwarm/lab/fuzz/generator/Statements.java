@@ -9,8 +9,10 @@ final class Statements {
     DECLARE(14),
     ASSIGN(18),
     CALL(10),
-    SHUFFLE(3),
+    SHUFFLE(6),
     READ_TWICE(6),
+    CROWD(1),
+    MATCH(2),
     LEAVE(6),
     PRINT(1),
     // These hold other statements.
@@ -48,6 +50,7 @@ final class Statements {
   String body(Scope scope, Type result, int statements, int nesting) {
     return "{\n"
         + several(scope, statements, nesting)
+        + noteLocals(scope, statements > 0 ? 50 : 0)
         + "return "
         + value(result, scope)
         + ";\n}\n";
@@ -83,8 +86,10 @@ final class Statements {
       case DECLARE -> declare(type, scope);
       case ASSIGN -> expressions.places.statement(type, scope, DEPTH);
       case CALL -> call(scope);
-      case SHUFFLE -> shuffle(type, scope);
+      case SHUFFLE -> shuffle(scope);
       case READ_TWICE -> readTwice(type, scope);
+      case CROWD -> crowd(scope);
+      case MATCH -> match(scope);
       case LEAVE -> leave(scope);
       case PRINT -> print(scope);
       case IF ->
@@ -108,6 +113,15 @@ final class Statements {
     return expressions.of(type, scope, expressions.dice.between(1, DEPTH + 1));
   }
 
+  /** A wrong value in a local shows only if something reads it, above all in a handler. */
+  private String noteLocals(Scope scope, int percent) {
+    StringBuilder text = new StringBuilder();
+    for (Variable local : scope.variables) {
+      text.append(expressions.dice.percent(percent) ? note(local.name()) : "");
+    }
+    return text.toString();
+  }
+
   private static String note(String value) {
     return "World.note(" + value + ");";
   }
@@ -125,17 +139,19 @@ final class Statements {
   }
 
   /** Swapping locals in a loop or a branch makes the moves that register allocators get wrong. */
-  private String shuffle(Type type, Scope scope) {
-    List<Variable> locals =
-        Expressions.ofType(scope.variables, type).stream().filter(Variable::assignable).toList();
-    if (locals.size() < 2) {
-      return declare(type, scope);
+  private String shuffle(Scope scope) {
+    Dice dice = expressions.dice;
+    List<Variable> locals = scope.variables.stream().filter(Variable::assignable).toList();
+    if (locals.isEmpty()) {
+      return declare(Type.INT, scope);
     }
-    String first = expressions.dice.pick(locals).name();
-    String second = expressions.dice.pick(locals).name();
+    Variable first = dice.pick(locals);
+    Type type = first.type();
+    String second = dice.pick(Expressions.ofType(locals, type)).name();
+    String last = dice.percent(70) ? second : value(type, scope);
     String saved = scope.declare(type, true);
     return "%s %s = %s; %s = %s; %s = %s;"
-        .formatted(type.java, saved, first, first, second, second, saved);
+        .formatted(type.java, saved, first.name(), first.name(), last, second, saved);
   }
 
   /** The second read may reuse the first only if what stands between cannot have changed it. */
@@ -160,6 +176,28 @@ final class Statements {
         + between
         + " "
         + note(read);
+  }
+
+  /** Many values at once, so that registers, slots and bit sets outgrow their first sizes. */
+  private String crowd(Scope scope) {
+    StringBuilder text = new StringBuilder();
+    for (int i = expressions.dice.between(4, 24); i > 0; i--) {
+      Type type = Type.number(expressions.dice);
+      String value = expressions.leaf(type, scope) + " + " + i;
+      text.append(type.java + " " + scope.declare(type, true) + " = " + value + "; ");
+    }
+    return text.toString();
+  }
+
+  /** It tests a plain value, because javac 17 crashes on a pattern after a boxed condition. */
+  private String match(Scope scope) {
+    String name = scope.freshName("match");
+    String tested =
+        expressions.leaf(expressions.dice.percent(50) ? Type.SHAPE : Type.OBJECT, scope);
+    Scope inner = scope.nested();
+    inner.variables.add(new Variable("((Base) " + name + ")", Type.BASE, false));
+    String type = expressions.dice.pick(expressions.outline.classes);
+    return "if (%s instanceof %s %s) %s".formatted(tested, type, name, block(inner, 0));
   }
 
   private String leave(Scope scope) {
@@ -198,7 +236,13 @@ final class Statements {
     String counter = inner.declare(Type.INT, false);
     String start = "int " + counter + " = 0; ";
     String body = block(inner, nesting);
-    return switch (dice.below(5)) {
+    if (dice.percent(30)) {
+      body = "{ " + shuffle(inner.nested()) + body + " }";
+    }
+    return switch (dice.below(6)) {
+      case 3 ->
+          "{ %s%s: while (true) { if (%s++ >= %s) break; %s } }"
+              .formatted(start, label, counter, bound, body);
       case 0 -> "{ %s%s: while (%s++ < %s) %s }".formatted(start, label, counter, bound, body);
       case 1 -> "{ %s%s: do %s while (++%s < %s); }".formatted(start, label, body, counter, bound);
       case 2 ->
@@ -231,6 +275,16 @@ final class Statements {
         .toString();
   }
 
+  private String overwrite(Scope scope) {
+    StringBuilder text = new StringBuilder();
+    for (Variable local : scope.variables) {
+      if (local.assignable() && expressions.dice.percent(50)) {
+        text.append(local.name() + " = " + expressions.constant(local.type(), scope) + "; ");
+      }
+    }
+    return text.toString();
+  }
+
   private String tryStatement(Scope scope, int nesting) {
     Dice dice = expressions.dice;
     String resource =
@@ -238,13 +292,18 @@ final class Statements {
             ? "(Door %s = new Door(%s)) ".formatted(scope.freshName("door"), value(Type.INT, scope))
             : "";
     Scope risky = dice.percent(50) ? scope.rarely() : scope;
-    StringBuilder text = new StringBuilder("try " + resource + block(risky, nesting));
+    String body = block(risky, nesting);
+    if (dice.percent(40)) {
+      // Only the handler reads the old values of what this overwrites.
+      body = "{ " + call(scope.rarely()) + leave(scope) + overwrite(scope) + body + " }";
+    }
+    StringBuilder text = new StringBuilder("try " + resource + body);
     boolean caught = dice.percent(80);
     if (caught) {
       String name = scope.freshName("thrown");
       text.append(
-          " catch (%s %s) { World.caught(%s); %s }"
-              .formatted(dice.word(CAUGHT), name, name, block(scope, 0)));
+          " catch (%s %s) { World.caught(%s); %s%s }"
+              .formatted(dice.word(CAUGHT), name, name, noteLocals(scope, 60), block(scope, 0)));
     }
     if (!caught || dice.percent(25)) {
       text.append(" finally ").append(block(scope, 0));

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
  */
 public record Stress(Policy policy, Compiles compiles, Exits exits, int deliveryStep, long seed) {
   /** Compiles within a short history, and late enough to trust some profiles. */
-  public static final Policy QUICK = new Policy(18, 18, 4, 64);
+  public static final Policy QUICK = new Policy(17, 17, 4, 64);
 
   /** When the optimizer runs. */
   public enum Compiles {
