@@ -148,11 +148,7 @@ public final class Ledger<W> {
     while (!newlyBroken.isEmpty() || !newlyHolding.isEmpty()) {
       announcing = true;
       try {
-        if (newlyBroken.isEmpty()) {
-          newlyHolding.remove().announce(Verdict.HOLDS);
-        } else {
-          newlyBroken.remove().announce(Verdict.BROKEN);
-        }
+        (newlyBroken.isEmpty() ? newlyHolding : newlyBroken).remove().announce();
       } catch (RuntimeException e) {
         failure = failure == null ? e : failure;
       } finally {

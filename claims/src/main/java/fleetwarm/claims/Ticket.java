@@ -112,13 +112,13 @@ public final class Ticket<W> {
     }
   }
 
-  /** Tells the listener of a verdict, unless that is out of date. */
-  void announce(Verdict news) {
+  /** Tells the listener of the verdict. Once it has heard of a break, older news goes unheard. */
+  void announce() {
     Listener owner = listener;
-    if (owner == null || news != verdict) {
+    if (owner == null) {
       return;
     }
-    if (news == Verdict.HOLDS) {
+    if (verdict == Verdict.HOLDS) {
       owner.holds();
     } else {
       listener = null;
