@@ -37,10 +37,10 @@ claims) spent 78, 82, 83, 88, 104, 110 and 112 ms of the guest thread's CPU in t
 compile its 6,109 entries, 185 times the median. Neither figure has the host JVM's compiler threads in it.
 
 **Made-up claims**, as wall time, which does include them. The current table is in `docs/embedding.md`. It misses
-150 ms: narrowly when all claims hold (83 to 124 ms while the machine was quiet, 153 to 201 under load), and clearly
-when all must wait (170 to 290 ms quiet).
+150 ms: narrowly when all claims hold (83 to 114 ms while the machine was quiet, but 153 to 201 under load), and clearly
+when all must wait (263 to 286 ms even when quiet).
 
-| 3,000 x 4,000, quiet machine, five runs each | All hold, ms | All wait first, ms |
+| 3,000 x 4,000 at commit d5ede79, quiet machine, five runs each | All hold, ms | All wait first, ms |
 | --- | --- | --- |
 | Default JVM | 109 to 199 | 201 to 299 |
 | `-XX:TieredStopAtLevel=1` | 40 to 43 | 94 to 110 |
