@@ -6,6 +6,7 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Part;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class CacheClient implements AutoCloseable {
   private final Follower follower;
   private final Publisher publisher;
   private final VariantFetcher variants;
-  private final PartChunks partChunks = new PartChunks();
+  private final ChunkPool pool = new ChunkPool();
 
   private CacheClient(Config config, Receiver receiver, Resolver resolver) {
     Network network = new Network(config.addresses(), config.key(), resolver);
@@ -79,7 +80,7 @@ public final class CacheClient implements AutoCloseable {
     try {
       List<Hash> partHashes = new ArrayList<>(parts.size());
       for (List<byte[]> claims : parts) {
-        Chunk part = partChunks.of(claims);
+        Chunk part = pool.intern(Chunk.of(Part.encode(claims)));
         chunks.add(part);
         partHashes.add(part.hash());
       }

@@ -17,8 +17,8 @@ import java.util.Map;
  * lock guards it.
  */
 final class Outbox {
-  private static final int MAX_PUBLISHES = 16_384;
-  private static final int MAX_BYTES = 48 << 20;
+  private static final int MAX_PUBLISHES = 65_536;
+  private static final int MAX_BYTES = 64 << 20;
 
   /** A batch stops growing here, so that it is done well within one attempt. */
   private static final int BATCH_BYTES = 1 << 20;

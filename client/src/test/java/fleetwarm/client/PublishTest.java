@@ -122,8 +122,22 @@ class PublishTest extends Fixture {
       Arrays.fill(code, (byte) i);
       client.publish("r" + i, 1, code, PARTS);
     }
-    assertThat(client.counters().queued()).isBetween(1L, 50L);
+    assertThat(client.counters().queued()).isBetween(1L, 65L);
     assertThat(client.counters().refused()).isEqualTo(100 - client.counters().queued());
+  }
+
+  @Test
+  void publish_cacheAway_partsThatManyShareCountOnce() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    nodes.get(0).fault = Fault.NOT_READY;
+    CacheClient client = client(nodes);
+
+    for (int i = 0; i < 100; i++) {
+      byte[] claim = new byte[1 << 20];
+      claim[0] = (byte) (i % 20);
+      client.publish("r" + i, 1, bytes("code"), List.of(List.of(claim)));
+    }
+    assertThat(client.counters().queued()).isEqualTo(100);
   }
 
   @Test

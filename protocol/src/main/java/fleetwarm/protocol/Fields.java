@@ -9,14 +9,6 @@ import java.util.List;
 final class Fields {
   private Fields() {}
 
-  static long longAt(byte[] bytes, int offset) {
-    long value = 0;
-    for (int i = 0; i < Long.BYTES; i++) {
-      value = value << 8 | (bytes[offset + i] & 0xFF);
-    }
-    return value;
-  }
-
   static boolean readFlag(ByteReader in) {
     return in.below(2) == 1;
   }

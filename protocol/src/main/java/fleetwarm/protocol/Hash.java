@@ -2,6 +2,7 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -12,10 +13,18 @@ import org.jspecify.annotations.Nullable;
 public final class Hash implements Comparable<Hash> {
   public static final int BYTES = 32;
 
-  private final byte[] digest;
+  // Not an array: a node looks up every part of every entry, and that would be a cache miss more.
+  private final long word0;
+  private final long word1;
+  private final long word2;
+  private final long word3;
 
   private Hash(byte[] digest) {
-    this.digest = digest;
+    ByteBuffer words = ByteBuffer.wrap(digest);
+    word0 = words.getLong();
+    word1 = words.getLong();
+    word2 = words.getLong();
+    word3 = words.getLong();
   }
 
   /** Hashes {@code content}. */
@@ -32,7 +41,7 @@ public final class Hash implements Comparable<Hash> {
     if (digest.length != BYTES) {
       throw new IllegalArgumentException("a hash has 32 bytes (64 hex digits)");
     }
-    return new Hash(digest.clone());
+    return new Hash(digest);
   }
 
   /** Reads what {@link #toString} gives, or throws {@link IllegalArgumentException}. */
@@ -45,35 +54,46 @@ public final class Hash implements Comparable<Hash> {
   }
 
   public void write(ByteWriter out) {
-    out.raw(digest);
+    out.raw(bytes());
   }
 
   public byte[] bytes() {
-    return digest.clone();
+    return ByteBuffer.allocate(BYTES)
+        .putLong(word0)
+        .putLong(word1)
+        .putLong(word2)
+        .putLong(word3)
+        .array();
   }
 
   /** The first eight bytes, for where a short name will do. */
   public long prefix() {
-    return Fields.longAt(digest, 0);
+    return word0;
   }
 
   @Override
   public int compareTo(Hash other) {
-    return Arrays.compareUnsigned(digest, other.digest);
+    return word0 != other.word0
+        ? Long.compareUnsigned(word0, other.word0)
+        : Arrays.compareUnsigned(bytes(), other.bytes());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Hash hash && Arrays.equals(digest, hash.digest);
+    return other instanceof Hash hash
+        && word0 == hash.word0
+        && word1 == hash.word1
+        && word2 == hash.word2
+        && word3 == hash.word3;
   }
 
   @Override
   public int hashCode() {
-    return (int) prefix();
+    return (int) word0;
   }
 
   @Override
   public String toString() {
-    return HexFormat.of().formatHex(digest);
+    return HexFormat.of().formatHex(bytes());
   }
 }

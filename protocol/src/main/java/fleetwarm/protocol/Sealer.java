@@ -1,5 +1,6 @@
 package fleetwarm.protocol;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -55,11 +56,12 @@ public final class Sealer {
   public byte[] seal(int key, byte[] context, byte[] plain) {
     byte[] frame =
         new byte[Limits.check("a frame's size", plain.length + OVERHEAD, Limits.FRAME_BYTES)];
-    put(frame, 0, LENGTH_BYTES, frame.length);
-    frame[VERSION_AT] = Limits.FORMAT_VERSION;
-    put(frame, KEY_ID_AT, Integer.BYTES, keyIds[key]);
-    System.arraycopy(salt, 0, frame, NONCE_AT, salt.length);
-    put(frame, NONCE_AT + salt.length, Long.BYTES, sealed.incrementAndGet());
+    ByteBuffer.wrap(frame)
+        .putInt(frame.length)
+        .put((byte) Limits.FORMAT_VERSION)
+        .putInt(keyIds[key])
+        .put(salt)
+        .putLong(sealed.incrementAndGet());
     try {
       cipher(Cipher.ENCRYPT_MODE, key, frame, context)
           .doFinal(plain, 0, plain.length, frame, HEADER_BYTES);
@@ -90,7 +92,7 @@ public final class Sealer {
       throw new SealException(
           "the frame has format version " + frame[VERSION_AT] + ", not " + Limits.FORMAT_VERSION);
     }
-    int id = intAt(frame, KEY_ID_AT);
+    int id = ByteBuffer.wrap(frame).getInt(KEY_ID_AT);
     for (int key = 0; key < keyIds.length; key++) {
       if (keyIds[key] == id) {
         return key;
@@ -101,7 +103,7 @@ public final class Sealer {
 
   /** The length of the frame that starts with these four bytes, or a {@link SealException}. */
   public static int frameLength(byte[] start) {
-    int length = intAt(start, 0);
+    int length = ByteBuffer.wrap(start).getInt();
     if (length < OVERHEAD || length > Limits.FRAME_BYTES) {
       throw new SealException("a frame cannot be " + length + " bytes long");
     }
@@ -119,20 +121,6 @@ public final class Sealer {
     cipher.updateAAD(frame, 0, NONCE_AT);
     cipher.updateAAD(context);
     return cipher;
-  }
-
-  private static void put(byte[] bytes, int offset, int width, long value) {
-    for (int i = 0; i < width; i++) {
-      bytes[offset + i] = (byte) (value >>> (8 * (width - 1 - i)));
-    }
-  }
-
-  private static int intAt(byte[] bytes, int offset) {
-    int value = 0;
-    for (int i = 0; i < Integer.BYTES; i++) {
-      value = value << 8 | (bytes[offset + i] & 0xFF);
-    }
-    return value;
   }
 
   private static IllegalStateException unavailable(GeneralSecurityException cause) {

@@ -1,5 +1,6 @@
 package fleetwarm.protocol;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import javax.crypto.Cipher;
@@ -36,7 +37,7 @@ final class Xaes {
   int id() throws GeneralSecurityException {
     byte[] block = new byte[BLOCK];
     Arrays.fill(block, (byte) 'I');
-    return (int) Fields.longAt(encryptBlocks(block), 0);
+    return ByteBuffer.wrap(encryptBlocks(block)).getInt(Integer.BYTES);
   }
 
   /** This thread's cipher, set up for the nonce that stands at {@code offset}. */
