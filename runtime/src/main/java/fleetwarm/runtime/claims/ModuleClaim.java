@@ -16,11 +16,6 @@ public abstract class ModuleClaim extends Claim<Modules> {
     this.module = module;
   }
 
-  @Override
-  protected final String group() {
-    return module;
-  }
-
   /** Says how a module's initialization stands, and waits for its end if that is still to come. */
   static Verdict initialization(
       Modules world, @Nullable GuestModule found, String name, Watch watch) {

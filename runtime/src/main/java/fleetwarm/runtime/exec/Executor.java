@@ -74,6 +74,7 @@ final class Executor {
         case Op.MOVE -> p[a] = p[b];
         case Op.MOVE_REF -> r[a] = r[b];
         case Op.LOAD_OBJECT -> r[a] = links[b];
+        case Op.LOAD_LITERAL -> r[a] = ((Literal) links[b]).value();
         case Op.GET_FIELD -> p[a] = ((GuestObject) r[b]).prims[c];
         case Op.GET_FIELD_REF -> r[a] = ((GuestObject) r[b]).refs[c];
         case Op.PUT_FIELD -> ((GuestObject) r[b]).prims[c] = p[a];
@@ -105,6 +106,11 @@ final class Executor {
         case IALOAD -> p[a] = ((int[]) r[b])[(int) p[c]];
         case LALOAD -> p[a] = ((long[]) r[b])[(int) p[c]];
         case AALOAD -> r[a] = ((GuestArray) r[b]).elements[(int) p[c]];
+        case FALOAD, DALOAD, BALOAD, CALOAD, SALOAD ->
+            p[a] = Heap.loadUnchecked(Op.opcode(word), r[b], (int) p[c]);
+        case FASTORE, DASTORE, BASTORE, CASTORE, SASTORE ->
+            Heap.storeUnchecked(Op.opcode(word), r[b], (int) p[c], p[a]);
+        case Op.ARRAY_LENGTH -> p[a] = heap.length(r[b]);
         case IASTORE -> ((int[]) r[b])[(int) p[c]] = (int) p[a];
         case LASTORE -> ((long[]) r[b])[(int) p[c]] = p[a];
         case IF_ICMPEQ -> pc = p[a] == p[b] ? Op.d(word) : pc;
@@ -200,7 +206,6 @@ final class Executor {
     int b = Op.b(word);
     int c = Op.c(word);
     switch (opcode) {
-      case Op.LOAD_LITERAL -> r[a] = ((Literal) links[b]).value();
       case Op.GET_STATIC_REF -> r[a] = ((Field) links[b]).ref();
       case Op.PUT_STATIC -> {
         return ((Field) links[b]).setQuietly(p[a], null);
@@ -210,7 +215,6 @@ final class Executor {
       }
       case Op.NEW_OBJECT -> r[a] = new GuestObject((GuestModule) links[b]);
       case Op.NEW_ARRAY -> r[a] = heap.newArray((GuestModule) links[b], (int) p[c]);
-      case Op.ARRAY_LENGTH -> p[a] = heap.length(r[b]);
       case Op.INSTANCE_OF -> p[a] = heap.isInstance(r[b], (GuestModule) links[c]) ? 1 : 0;
       case Op.CHECK_CAST -> {
         return r[a] == null || heap.isInstance(r[a], (GuestModule) links[b]);
@@ -223,9 +227,6 @@ final class Executor {
         machine.initialize((GuestModule) links[b], frame.depth + c);
         return linked.valid;
       }
-      case FALOAD, DALOAD, BALOAD, CALOAD, SALOAD -> p[a] = heap.load(opcode, r[b], (int) p[c]);
-      case FASTORE, DASTORE, BASTORE, CASTORE, SASTORE ->
-          heap.store(opcode, r[b], (int) p[c], p[a]);
       case AASTORE -> heap.storeRef(r[b], (int) p[c], r[a]);
       case Op.EXIT, Op.HAND_OVER -> {
         return false;

@@ -64,52 +64,61 @@ public final class Heap {
   }
 
   public int length(@Nullable Object array) {
-    return array instanceof GuestArray references
-        ? references.elements.length
-        : Array.getLength(throwables.nonNull(array));
+    if (array instanceof GuestArray references) {
+      return references.elements.length;
+    }
+    return array instanceof int[] ints ? ints.length : Array.getLength(throwables.nonNull(array));
   }
 
   /** Loads from a primitive array. */
   long load(int opcode, @Nullable Object array, int index) {
-    Object checked = checked(array, index);
+    return loadUnchecked(opcode, throwables.nonNull(array), checked(index, length(array)));
+  }
+
+  /** Loads from a primitive array, and leaves the checks to the host. */
+  static long loadUnchecked(int opcode, Object array, int index) {
     return switch (opcode) {
-      case IALOAD -> ((int[]) checked)[index];
-      case LALOAD -> ((long[]) checked)[index];
-      case FALOAD -> Arithmetic.bits(((float[]) checked)[index]);
-      case DALOAD -> Arithmetic.bits(((double[]) checked)[index]);
-      case CALOAD -> ((char[]) checked)[index];
-      case SALOAD -> ((short[]) checked)[index];
-      default ->
-          checked instanceof byte[] bytes ? bytes[index] : ((boolean[]) checked)[index] ? 1 : 0;
+      case IALOAD -> ((int[]) array)[index];
+      case LALOAD -> ((long[]) array)[index];
+      case FALOAD -> Arithmetic.bits(((float[]) array)[index]);
+      case DALOAD -> Arithmetic.bits(((double[]) array)[index]);
+      case CALOAD -> ((char[]) array)[index];
+      case SALOAD -> ((short[]) array)[index];
+      default -> array instanceof byte[] bytes ? bytes[index] : ((boolean[]) array)[index] ? 1 : 0;
     };
   }
 
   /** Stores into a primitive array. */
   void store(int opcode, @Nullable Object array, int index, long value) {
-    Object checked = checked(array, index);
+    storeUnchecked(opcode, throwables.nonNull(array), checked(index, length(array)), value);
+  }
+
+  static void storeUnchecked(int opcode, Object array, int index, long value) {
     switch (opcode) {
-      case IASTORE -> ((int[]) checked)[index] = (int) value;
-      case LASTORE -> ((long[]) checked)[index] = value;
-      case FASTORE -> ((float[]) checked)[index] = Arithmetic.asFloat(value);
-      case DASTORE -> ((double[]) checked)[index] = Arithmetic.asDouble(value);
-      case CASTORE -> ((char[]) checked)[index] = (char) value;
-      case SASTORE -> ((short[]) checked)[index] = (short) value;
+      case IASTORE -> ((int[]) array)[index] = (int) value;
+      case LASTORE -> ((long[]) array)[index] = value;
+      case FASTORE -> ((float[]) array)[index] = Arithmetic.asFloat(value);
+      case DASTORE -> ((double[]) array)[index] = Arithmetic.asDouble(value);
+      case CASTORE -> ((char[]) array)[index] = (char) value;
+      case SASTORE -> ((short[]) array)[index] = (short) value;
       default -> {
-        if (checked instanceof byte[] bytes) {
+        if (array instanceof byte[] bytes) {
           bytes[index] = (byte) value;
         } else {
-          ((boolean[]) checked)[index] = (value & 1) != 0;
+          ((boolean[]) array)[index] = (value & 1) != 0;
         }
       }
     }
   }
 
   @Nullable Object loadRef(@Nullable Object array, int index) {
-    return ((GuestArray) checked(array, index)).elements[index];
+    @Nullable Object[] elements = ((GuestArray) throwables.nonNull(array)).elements;
+    return elements[checked(index, elements.length)];
   }
 
   public void storeRef(@Nullable Object array, int index, @Nullable Object value) {
-    GuestArray references = (GuestArray) checked(array, index);
+    GuestArray references = (GuestArray) throwables.nonNull(array);
+    checked(index, references.elements.length);
     if (value != null && !isInstance(value, Objects.requireNonNull(references.module.element()))) {
       throw throwables.make("ArrayStoreException", modules.typeOf(value).toString());
     }
@@ -132,13 +141,11 @@ public final class Heap {
         "class " + modules.typeOf(value) + " cannot be cast to class " + type);
   }
 
-  private Object checked(@Nullable Object array, int index) {
-    Object present = throwables.nonNull(array);
-    int length = length(present);
+  private int checked(int index, int length) {
     if (index < 0 || index >= length) {
       throw badIndex(index, length);
     }
-    return present;
+    return index;
   }
 
   private Thrown badIndex(int index, int length) {

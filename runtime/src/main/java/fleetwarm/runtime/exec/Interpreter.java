@@ -154,10 +154,9 @@ final class Interpreter {
           sp--;
           p[sp - 1] = Arithmetic.iadd(p[sp - 1], p[sp]);
         }
-        case ISUB, IMUL, ISHL, ISHR, IUSHR, IAND, IOR, IXOR, FADD, FSUB, FMUL, FDIV, FREM, LSHL -> {
+        case ISUB, IMUL, ISHL, ISHR, IUSHR, IAND, IOR, IXOR -> {
           sp--;
-          int left = opcode == LSHL ? sp - 2 : sp - 1;
-          p[left] = Arithmetic.apply(opcode, p[left], p[sp]);
+          p[sp - 1] = Arithmetic.apply(opcode, p[sp - 1], p[sp]);
         }
         case LADD -> {
           sp -= 2;
