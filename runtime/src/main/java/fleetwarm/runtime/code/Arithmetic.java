@@ -9,6 +9,9 @@ import static org.objectweb.asm.Opcodes.*;
  * exception.
  */
 public final class Arithmetic {
+  /** For the conditions LE, GT, GE, LT, NE and EQ, whether each holds for more, equal and less. */
+  private static final int OUTCOMES = 0b011_100_110_001_101_010;
+
   private Arithmetic() {}
 
   public static boolean isArithmetic(int opcode) {
@@ -109,14 +112,7 @@ public final class Arithmetic {
 
   /** Evaluates one of the six {@code IF_ICMP} conditions, on ints or longs. */
   public static boolean test(int opcode, long a, long b) {
-    return switch (opcode) {
-      case IF_ICMPEQ -> a == b;
-      case IF_ICMPNE -> a != b;
-      case IF_ICMPLT -> a < b;
-      case IF_ICMPGE -> a >= b;
-      case IF_ICMPGT -> a > b;
-      default -> a <= b;
-    };
+    return (OUTCOMES >> (3 * (opcode - IF_ICMPEQ) + (a < b ? 0 : a == b ? 1 : 2)) & 1) != 0;
   }
 
   private static long compare(double a, double b, int unordered) {

@@ -7,7 +7,6 @@ import fleetwarm.runtime.code.JumpTable;
 import fleetwarm.runtime.code.Op;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.Frame;
-import fleetwarm.runtime.model.GuestArray;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Kinds;
@@ -16,16 +15,14 @@ import fleetwarm.runtime.model.Literal;
 import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs optimized code, local and cached alike.
  *
- * <p>The loop makes no checks of its own. A null, a bad index or a zero divisor makes the host
- * throw before anything has changed, and the {@link Deoptimizer} lets the interpreter do that
- * instruction again. The loop is kept small, because every start pays for the host's compiling it.
+ * <p>{@link RegisterLoop} runs the plain instructions, and this class the rest. Whatever fails
+ * leaves through the {@link Deoptimizer}.
  */
-@SuppressWarnings("NullAway") // As above: the host's null checks are the guest's.
+@SuppressWarnings("NullAway") // The host's null checks are the guest's.
 final class Executor {
   private final Machine machine;
   private final Heap heap;
@@ -44,6 +41,7 @@ final class Executor {
     linked.entries++;
     frame.reserve(linked.registers);
     System.arraycopy(linked.constants, 0, frame.prims, linked.firstConstant, linked.preloaded);
+    frame.pc = 0;
     frame.sp = -1;
     RuntimeException problem = null;
     try {
@@ -61,84 +59,27 @@ final class Executor {
   private long loop(LinkedCode linked, Frame frame) {
     long[] words = linked.words;
     Object[] links = linked.links;
-    long[] p = frame.prims;
-    Object[] r = frame.refs;
-    int pc = 0;
     while (true) {
-      frame.pc = pc;
+      RegisterLoop.run(words, links, frame);
+      int pc = frame.pc;
       long word = words[pc++];
-      int a = Op.a(word);
-      int b = Op.b(word);
-      int c = Op.c(word);
       switch (Op.opcode(word)) {
-        case Op.MOVE -> p[a] = p[b];
-        case Op.MOVE_REF -> r[a] = r[b];
-        case Op.LOAD_OBJECT -> r[a] = links[b];
-        case Op.LOAD_LITERAL -> r[a] = ((Literal) links[b]).value();
-        case Op.GET_FIELD -> p[a] = ((GuestObject) r[b]).prims[c];
-        case Op.GET_FIELD_REF -> r[a] = ((GuestObject) r[b]).refs[c];
-        case Op.PUT_FIELD -> ((GuestObject) r[b]).prims[c] = p[a];
-        case Op.PUT_FIELD_REF -> ((GuestObject) r[b]).refs[c] = r[a];
-        case Op.GET_STATIC -> p[a] = ((Field) links[b]).prim();
-        case IADD -> p[a] = Arithmetic.iadd(p[b], p[c]);
-        case ISUB -> p[a] = Arithmetic.isub(p[b], p[c]);
-        case IMUL -> p[a] = Arithmetic.imul(p[b], p[c]);
-        case IDIV -> p[a] = Arithmetic.idiv(p[b], p[c]);
-        case IREM -> p[a] = Arithmetic.irem(p[b], p[c]);
-        case ISHL -> p[a] = Arithmetic.ishl(p[b], p[c]);
-        case ISHR -> p[a] = Arithmetic.ishr(p[b], p[c]);
-        case IUSHR -> p[a] = Arithmetic.iushr(p[b], p[c]);
-        case LADD -> p[a] = Arithmetic.ladd(p[b], p[c]);
-        case LSUB -> p[a] = Arithmetic.lsub(p[b], p[c]);
-        case LMUL -> p[a] = Arithmetic.lmul(p[b], p[c]);
-        case LDIV -> p[a] = Arithmetic.ldiv(p[b], p[c]);
-        case LREM -> p[a] = Arithmetic.lrem(p[b], p[c]);
-        case LSHL -> p[a] = Arithmetic.lshl(p[b], p[c]);
-        case LSHR -> p[a] = Arithmetic.lshr(p[b], p[c]);
-        case LUSHR -> p[a] = Arithmetic.lushr(p[b], p[c]);
-        case LAND -> p[a] = Arithmetic.and(p[b], p[c]);
-        case LOR -> p[a] = Arithmetic.or(p[b], p[c]);
-        case LXOR -> p[a] = Arithmetic.xor(p[b], p[c]);
-        case L2I -> p[a] = Arithmetic.l2i(p[b]);
-        case DADD -> p[a] = Arithmetic.dadd(p[b], p[c]);
-        case DSUB -> p[a] = Arithmetic.dsub(p[b], p[c]);
-        case DMUL -> p[a] = Arithmetic.dmul(p[b], p[c]);
-        case IALOAD -> p[a] = ((int[]) r[b])[(int) p[c]];
-        case LALOAD -> p[a] = ((long[]) r[b])[(int) p[c]];
-        case AALOAD -> r[a] = ((GuestArray) r[b]).elements[(int) p[c]];
-        case FALOAD, DALOAD, BALOAD, CALOAD, SALOAD ->
-            p[a] = Heap.loadUnchecked(Op.opcode(word), r[b], (int) p[c]);
-        case FASTORE, DASTORE, BASTORE, CASTORE, SASTORE ->
-            Heap.storeUnchecked(Op.opcode(word), r[b], (int) p[c], p[a]);
-        case Op.ARRAY_LENGTH -> p[a] = heap.length(r[b]);
-        case IASTORE -> ((int[]) r[b])[(int) p[c]] = (int) p[a];
-        case LASTORE -> ((long[]) r[b])[(int) p[c]] = p[a];
-        case IF_ICMPEQ -> pc = p[a] == p[b] ? Op.d(word) : pc;
-        case IF_ICMPNE -> pc = p[a] != p[b] ? Op.d(word) : pc;
-        case IF_ICMPLT -> pc = p[a] < p[b] ? Op.d(word) : pc;
-        case IF_ICMPGE -> pc = p[a] >= p[b] ? Op.d(word) : pc;
-        case IF_ACMPEQ -> pc = r[a] == r[b] ? Op.d(word) : pc;
-        case IF_ACMPNE -> pc = r[a] != r[b] ? Op.d(word) : pc;
-        case IFNULL -> pc = r[a] == null ? Op.d(word) : pc;
-        case IFNONNULL -> pc = r[a] != null ? Op.d(word) : pc;
-        case Op.JUMP -> pc = Op.d(word);
-        case Op.SWITCH -> {
-          JumpTable table = linked.code.tables()[b];
-          pc = table.targets()[table.indexOf((int) p[a])];
+        case Op.RETURN_PRIM -> {
+          return frame.prims[Op.a(word)];
         }
-        case Op.APPLY -> p[a] = ((Native.Function) nativeAt(words[pc++], links)).apply(p[b], p[c]);
-        case Op.ASK -> p[a] = ask((Native.Query) nativeAt(words[pc++], links), r[b], r[c], p[c]);
+        case Op.RETURN_REF -> {
+          return frame.answer(frame.refs[Op.a(word)]);
+        }
         case Op.CALL, Op.CALL_VIRTUAL -> {
-          pc = call(words, pc, (Routine) links[b], frame);
+          pc = call(words, pc, (Routine) links[Op.b(word)], frame);
           if (!linked.valid) {
             return exit(frame);
           }
         }
-        case Op.RETURN_PRIM -> {
-          return p[a];
-        }
-        case Op.RETURN_REF -> {
-          return frame.answer(r[a]);
+        case Op.APPLY, Op.ASK -> applyNative(word, (Routine) links[Op.b(words[pc++])], frame);
+        case Op.SWITCH -> {
+          JumpTable table = linked.code.tables()[Op.b(word)];
+          pc = table.targets()[table.indexOf((int) frame.prims[Op.a(word)])];
         }
         default -> {
           if (!other(word, linked, frame)) {
@@ -146,6 +87,7 @@ final class Executor {
           }
         }
       }
+      frame.pc = pc;
     }
   }
 
@@ -154,13 +96,15 @@ final class Executor {
     return 0;
   }
 
-  private static Native nativeAt(long word, Object[] links) {
-    return ((Routine) links[Op.b(word)]).nativeCode();
-  }
-
-  private static long ask(
-      Native.Query query, Object receiver, @Nullable Object other, long number) {
-    return query.ask(Objects.requireNonNull(receiver), other, number);
+  private static void applyNative(long word, Routine routine, Frame frame) {
+    long[] p = frame.prims;
+    Object[] r = frame.refs;
+    int b = Op.b(word);
+    int c = Op.c(word);
+    p[Op.a(word)] =
+        routine.nativeCode() instanceof Native.Query query
+            ? query.ask(Objects.requireNonNull(r[b]), r[c], p[c])
+            : ((Native.Function) routine.nativeCode()).apply(p[b], p[c]);
   }
 
   /** Makes the call whose arguments start at {@code first}, and returns where they end. */
@@ -206,7 +150,7 @@ final class Executor {
     int b = Op.b(word);
     int c = Op.c(word);
     switch (opcode) {
-      case Op.GET_STATIC_REF -> r[a] = ((Field) links[b]).ref();
+      case Op.LOAD_LITERAL -> r[a] = ((Literal) links[b]).value();
       case Op.PUT_STATIC -> {
         return ((Field) links[b]).setQuietly(p[a], null);
       }
@@ -219,16 +163,14 @@ final class Executor {
       case Op.CHECK_CAST -> {
         return r[a] == null || heap.isInstance(r[a], (GuestModule) links[b]);
       }
-      case Op.CHECK_NULL -> {
-        return r[a] != null;
-      }
+      case Op.ARRAY_LENGTH -> p[a] = heap.length(r[b]);
       case Op.TYPE_OF -> r[a] = machine.modules.typeOf(machine.throwables.nonNull(r[b]));
       case Op.INITIALIZE -> {
         machine.initialize((GuestModule) links[b], frame.depth + c);
         return linked.valid;
       }
       case AASTORE -> heap.storeRef(r[b], (int) p[c], r[a]);
-      case Op.EXIT, Op.HAND_OVER -> {
+      case Op.EXIT, Op.HAND_OVER, Op.CHECK_NULL -> {
         return false;
       }
       default -> p[a] = Arithmetic.apply(opcode, p[b], p[c]);

@@ -70,13 +70,13 @@ public final class Heap {
     return array instanceof int[] ints ? ints.length : Array.getLength(throwables.nonNull(array));
   }
 
-  /** Loads from a primitive array. */
-  long load(int opcode, @Nullable Object array, int index) {
-    return loadUnchecked(opcode, throwables.nonNull(array), checked(index, length(array)));
+  /** Returns the slots that the operands of an array load or store take. */
+  static int operandSlots(int opcode) {
+    return opcode < IASTORE ? 2 : opcode == LASTORE || opcode == DASTORE ? 4 : 3;
   }
 
   /** Loads from a primitive array, and leaves the checks to the host. */
-  static long loadUnchecked(int opcode, Object array, int index) {
+  static long load(int opcode, Object array, int index) {
     return switch (opcode) {
       case IALOAD -> ((int[]) array)[index];
       case LALOAD -> ((long[]) array)[index];
@@ -88,12 +88,8 @@ public final class Heap {
     };
   }
 
-  /** Stores into a primitive array. */
-  void store(int opcode, @Nullable Object array, int index, long value) {
-    storeUnchecked(opcode, throwables.nonNull(array), checked(index, length(array)), value);
-  }
-
-  static void storeUnchecked(int opcode, Object array, int index, long value) {
+  /** Stores into a primitive array, and leaves the checks to the host. */
+  static void store(int opcode, Object array, int index, long value) {
     switch (opcode) {
       case IASTORE -> ((int[]) array)[index] = (int) value;
       case LASTORE -> ((long[]) array)[index] = value;
@@ -111,14 +107,11 @@ public final class Heap {
     }
   }
 
-  @Nullable Object loadRef(@Nullable Object array, int index) {
-    @Nullable Object[] elements = ((GuestArray) throwables.nonNull(array)).elements;
-    return elements[checked(index, elements.length)];
-  }
-
   public void storeRef(@Nullable Object array, int index, @Nullable Object value) {
     GuestArray references = (GuestArray) throwables.nonNull(array);
-    checked(index, references.elements.length);
+    if (index < 0 || index >= references.elements.length) {
+      throw badIndex(array, index);
+    }
     if (value != null && !isInstance(value, Objects.requireNonNull(references.module.element()))) {
       throw throwables.make("ArrayStoreException", modules.typeOf(value).toString());
     }
@@ -141,15 +134,9 @@ public final class Heap {
         "class " + modules.typeOf(value) + " cannot be cast to class " + type);
   }
 
-  private int checked(int index, int length) {
-    if (index < 0 || index >= length) {
-      throw badIndex(index, length);
-    }
-    return index;
-  }
-
-  private Thrown badIndex(int index, int length) {
+  Thrown badIndex(@Nullable Object array, int index) {
     return throwables.make(
-        "ArrayIndexOutOfBoundsException", "Index " + index + " out of bounds for length " + length);
+        "ArrayIndexOutOfBoundsException",
+        "Index " + index + " out of bounds for length " + length(array));
   }
 }

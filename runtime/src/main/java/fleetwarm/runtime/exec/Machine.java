@@ -128,7 +128,7 @@ public final class Machine {
 
   /** Initializes a module, unless that is done or under way, for a caller at the given depth. */
   public void initialize(GuestModule module, int callerDepth) {
-    if (!module.isInitialized()) {
+    if (!module.isUsable()) {
       initializer.initialize(module, callerDepth + 1);
     }
   }

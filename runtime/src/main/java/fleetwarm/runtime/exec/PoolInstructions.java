@@ -14,8 +14,8 @@ import fleetwarm.runtime.model.Routine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The interpreter's instructions that name a constant, field, routine or type. Each method takes
- * the first free slot and returns the new one.
+ * The interpreter's instructions that name a constant, field, routine or type. A method that takes
+ * the first free slot returns the new one.
  */
 final class PoolInstructions {
   private final Machine machine;
@@ -33,42 +33,21 @@ final class PoolInstructions {
     return sp + 1;
   }
 
-  int staticField(int opcode, Object entry, Frame frame, int sp) {
+  /** Resolves and checks a field, which {@link StackLoop} can then access, and writes a static. */
+  void field(int opcode, Object entry, Frame frame) {
     Field field = (Field) entry;
-    if (!field.isStatic()) {
+    if (field.isStatic() != (opcode <= PUTSTATIC)) {
       throw incompatible(field);
     }
-    machine.initialize(field.module, frame.depth);
-    if (opcode == GETSTATIC) {
-      return push(field.kind, field.prim(), field.ref(), frame, sp);
-    }
-    int value = sp - Kinds.slots(field.kind);
-    if (field.kind == Kinds.REFERENCE) {
-      field.set(0, frame.refs[value]);
-    } else {
-      field.set(frame.prims[value], null);
-    }
-    return value;
-  }
-
-  int field(int opcode, Object entry, Frame frame, int sp) {
-    Field field = (Field) entry;
     if (field.isStatic()) {
-      throw incompatible(field);
+      machine.initialize(field.module, frame.depth);
     }
-    int at = sp - 1 - (opcode == GETFIELD ? 0 : Kinds.slots(field.kind));
-    GuestObject object = (GuestObject) machine.throwables.nonNull(frame.refs[at]);
-    if (opcode == GETFIELD) {
-      return field.kind == Kinds.REFERENCE
-          ? push(field.kind, 0, object.refs[field.index], frame, at)
-          : push(field.kind, object.prims[field.index], null, frame, at);
+    if (opcode == PUTSTATIC) {
+      frame.sp -= Kinds.slots(field.kind);
+      boolean reference = field.kind == Kinds.REFERENCE;
+      field.set(reference ? 0 : frame.prims[frame.sp], reference ? frame.refs[frame.sp] : null);
+      frame.pc++;
     }
-    if (field.kind == Kinds.REFERENCE) {
-      object.refs[field.index] = frame.refs[at + 1];
-    } else {
-      object.prims[field.index] = frame.prims[at + 1];
-    }
-    return at;
   }
 
   int invoke(int opcode, Routine resolved, Body caller, Frame frame, int sp) {
@@ -95,16 +74,13 @@ final class PoolInstructions {
 
   /** Pushes what {@code callee} returned, once its arguments are gone from the operands. */
   static int pushResult(Routine callee, long prim, @Nullable Object ref, Frame frame, int sp) {
-    return push(callee.resultKind, prim, ref, frame, callee.isFactory() ? sp - 1 : sp);
-  }
-
-  private static int push(char kind, long prim, @Nullable Object ref, Frame frame, int sp) {
-    if (kind == Kinds.REFERENCE) {
-      frame.refs[sp] = ref;
+    int at = callee.isFactory() ? sp - 1 : sp;
+    if (callee.resultKind == Kinds.REFERENCE) {
+      frame.refs[at] = ref;
     } else {
-      frame.prims[sp] = prim;
+      frame.prims[at] = prim;
     }
-    return sp + Kinds.slots(kind);
+    return at + Kinds.slots(callee.resultKind);
   }
 
   int typed(int opcode, ConstantPool pool, int operand, Frame frame, int sp) {

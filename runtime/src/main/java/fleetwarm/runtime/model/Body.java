@@ -80,11 +80,14 @@ public final class Body {
     return -1;
   }
 
-  public void countBranch(int pc, boolean taken) {
+  /** Counts a conditional jump, and returns {@code taken}. */
+  public boolean countBranch(int pc, boolean taken) {
     int index = 2 * pc + (taken ? 1 : 0);
-    if (++branchCounts[index] == Character.MAX_VALUE) {
-      halve(branchCounts, 2 * pc, 2 * pc + 2);
-    }
+    // Halves both counts at the limit, with no branch for the host's compiler to bet against.
+    int full = (branchCounts[index] + 1) >> Character.SIZE;
+    branchCounts[index] = (char) ((branchCounts[index] + 1) >> full);
+    branchCounts[index ^ 1] = (char) ((branchCounts[index ^ 1] + full) >> full);
+    return taken;
   }
 
   public int branchCount(int pc, boolean taken) {
@@ -94,19 +97,14 @@ public final class Body {
   public void countCase(int table, int index) {
     char[] counts = caseCounts[table];
     if (++counts[index] == Character.MAX_VALUE) {
-      halve(counts, 0, counts.length);
+      for (int i = 0; i < counts.length; i++) {
+        counts[i] = (char) ((counts[i] + 1) / 2); // "Seen" stays "seen".
+      }
     }
   }
 
   public int caseCount(int table, int index) {
     return caseCounts[table][index];
-  }
-
-  /** Keeps the counts' ratio, and never turns "seen" into "never seen". */
-  private static void halve(char[] counts, int from, int to) {
-    for (int i = from; i < to; i++) {
-      counts[i] = (char) ((counts[i] + 1) / 2);
-    }
   }
 
   public void countReceiver(int pc, GuestModule type) {

@@ -54,6 +54,11 @@ public final class ConstantPool {
     return entry != null ? entry : resolve(index);
   }
 
+  /** Returns an entry only if it has been resolved. */
+  public @Nullable Object resolved(int index) {
+    return resolved[index];
+  }
+
   /** Does what {@link #get} does, or returns null where that would fail or load a plugin. */
   public @Nullable Object peek(int index) {
     Object entry = resolved[index];

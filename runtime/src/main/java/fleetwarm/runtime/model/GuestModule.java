@@ -156,6 +156,11 @@ public final class GuestModule {
     return state == State.INITIALIZED;
   }
 
+  /** Tells whether the guest thread may use the module without starting or failing anything. */
+  public boolean isUsable() {
+    return state == State.INITIALIZED || state == State.INITIALIZING;
+  }
+
   public boolean isSubtypeOf(GuestModule other) {
     for (GuestModule ancestor : ancestors) {
       if (ancestor == other) {

@@ -16,6 +16,10 @@ public final class Literal {
     this.text = text;
   }
 
+  public @Nullable String valueIfEvaluated() {
+    return interned;
+  }
+
   /** Evaluates the literal. Guest thread only. */
   public String value() {
     String value = interned;

@@ -1,0 +1,169 @@
+package fleetwarm.runtime.exec;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.model.Body;
+import fleetwarm.runtime.model.ConstantPool;
+import fleetwarm.runtime.model.Field;
+import fleetwarm.runtime.model.Frame;
+import fleetwarm.runtime.model.GuestArray;
+import fleetwarm.runtime.model.GuestObject;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Routine;
+
+/**
+ * The {@link Interpreter}'s inner loop: the instructions that need no call in the host, for the
+ * reason given in {@link RegisterLoop}. A null or a bad index makes the host throw, and the
+ * interpreter turns that into the guest's exception.
+ */
+@SuppressWarnings("NullAway") // As above: the host's null checks are the guest's.
+final class StackLoop {
+  private StackLoop() {}
+
+  /**
+   * Runs from the frame's {@code pc} and {@code sp}, and stops with those at an instruction which
+   * it leaves undone. Returns true instead if it stops at a loop's head because tiering wants to
+   * know.
+   */
+  static boolean run(Routine routine, Body body, ConstantPool pool, Frame frame) {
+    int[] code = body.instructions;
+    long[] p = frame.prims;
+    Object[] r = frame.refs;
+    int pc = frame.pc;
+    int sp = frame.sp;
+    while (true) {
+      frame.pc = pc;
+      frame.sp = sp;
+      int opcode = Body.opcode(code[pc]);
+      int operand = Body.operand(code[pc++]);
+      switch (opcode) {
+        case ACONST_NULL -> r[sp++] = null;
+        case SIPUSH -> p[sp++] = operand;
+        case LCONST_0 -> {
+          p[sp] = operand;
+          sp += 2;
+        }
+        case ILOAD -> p[sp++] = p[operand];
+        case LLOAD -> {
+          p[sp] = p[operand];
+          sp += 2;
+        }
+        case ALOAD -> r[sp++] = r[operand];
+        case ISTORE -> p[operand] = p[--sp];
+        case LSTORE -> {
+          sp -= 2;
+          p[operand] = p[sp];
+        }
+        case ASTORE -> r[operand] = r[--sp];
+        case IINC -> p[operand] = Arithmetic.iadd(p[operand], Body.operand(code[pc++]));
+        case POP -> sp--;
+        case POP2 -> sp -= 2;
+        case DUP -> {
+          p[sp] = p[sp - 1];
+          r[sp] = r[sp - 1];
+          sp++;
+        }
+        case IALOAD, FALOAD, BALOAD, CALOAD, SALOAD ->
+            p[--sp - 1] = Heap.load(opcode, r[sp - 1], (int) p[sp]);
+        case LALOAD, DALOAD -> p[sp - 2] = Heap.load(opcode, r[sp - 2], (int) p[sp - 1]);
+        case AALOAD -> r[--sp - 1] = ((GuestArray) r[sp - 1]).elements[(int) p[sp]];
+        case IASTORE, LASTORE, FASTORE, DASTORE, BASTORE, CASTORE, SASTORE -> {
+          sp -= Heap.operandSlots(opcode);
+          Heap.store(opcode, r[sp], (int) p[sp + 1], p[sp + 2]);
+        }
+        case IADD -> p[--sp - 1] = Arithmetic.iadd(p[sp - 1], p[sp]);
+        case ISUB -> p[--sp - 1] = Arithmetic.isub(p[sp - 1], p[sp]);
+        case IMUL -> p[--sp - 1] = Arithmetic.imul(p[sp - 1], p[sp]);
+        case IAND -> p[--sp - 1] = Arithmetic.and(p[sp - 1], p[sp]);
+        case IXOR -> p[--sp - 1] = Arithmetic.xor(p[sp - 1], p[sp]);
+        case LADD -> {
+          sp -= 2;
+          p[sp - 2] = Arithmetic.ladd(p[sp - 2], p[sp]);
+        }
+        case LSUB -> {
+          sp -= 2;
+          p[sp - 2] = Arithmetic.lsub(p[sp - 2], p[sp]);
+        }
+        case LMUL -> {
+          sp -= 2;
+          p[sp - 2] = Arithmetic.lmul(p[sp - 2], p[sp]);
+        }
+        case DADD -> {
+          sp -= 2;
+          p[sp - 2] = Arithmetic.dadd(p[sp - 2], p[sp]);
+        }
+        case DMUL -> {
+          sp -= 2;
+          p[sp - 2] = Arithmetic.dmul(p[sp - 2], p[sp]);
+        }
+        case I2L -> sp++;
+        case GETSTATIC -> {
+          if (!(pool.resolved(operand) instanceof Field field
+              && field.isStatic()
+              && field.module.isUsable())) {
+            return false;
+          }
+          p[sp] = field.prim();
+          r[sp] = field.ref();
+          sp += Kinds.slots(field.kind);
+        }
+        case GETFIELD, PUTFIELD -> {
+          if (!(pool.resolved(operand) instanceof Field field) || field.isStatic()) {
+            return false;
+          }
+          sp =
+              opcode == GETFIELD
+                  ? getField(field, p, r, sp - 1)
+                  : putField(field, p, r, sp - 1 - Kinds.slots(field.kind));
+        }
+        case IFEQ, IFNE, IFLT, IFGE, IFGT, IFLE -> {
+          boolean taken = Arithmetic.test(opcode - IFEQ + IF_ICMPEQ, p[--sp], 0);
+          pc = body.countBranch(pc - 1, taken) ? operand : pc;
+        }
+        case IF_ICMPEQ, IF_ICMPNE, IF_ICMPLT, IF_ICMPGE, IF_ICMPGT, IF_ICMPLE -> {
+          sp -= 2;
+          pc = body.countBranch(pc - 1, Arithmetic.test(opcode, p[sp], p[sp + 1])) ? operand : pc;
+        }
+        case IF_ACMPEQ, IF_ACMPNE -> {
+          sp -= 2;
+          pc =
+              body.countBranch(pc - 1, (r[sp] == r[sp + 1]) == (opcode == IF_ACMPEQ))
+                  ? operand
+                  : pc;
+        }
+        case IFNULL, IFNONNULL ->
+            pc = body.countBranch(pc - 1, (r[--sp] == null) == (opcode == IFNULL)) ? operand : pc;
+        case GOTO -> pc = operand;
+        default -> {
+          return false;
+        }
+      }
+      if (pc <= frame.pc && --routine.jumpsUntilAttention < 0 && sp == body.locals) {
+        frame.pc = pc;
+        frame.sp = sp;
+        return true;
+      }
+    }
+  }
+
+  private static int getField(Field field, long[] p, Object[] r, int at) {
+    GuestObject object = (GuestObject) r[at];
+    if (field.kind == Kinds.REFERENCE) {
+      r[at] = object.refs[field.index];
+    } else {
+      p[at] = object.prims[field.index];
+    }
+    return at + Kinds.slots(field.kind);
+  }
+
+  private static int putField(Field field, long[] p, Object[] r, int at) {
+    GuestObject object = (GuestObject) r[at];
+    if (field.kind == Kinds.REFERENCE) {
+      object.refs[field.index] = r[at + 1];
+    } else {
+      object.prims[field.index] = p[at + 1];
+    }
+    return at;
+  }
+}
