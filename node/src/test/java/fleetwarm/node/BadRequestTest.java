@@ -150,16 +150,14 @@ class BadRequestTest {
   void requests_manyLargeOnesUnfinished_areRefusedWhileSmallOnesAreServed() throws Exception {
     List<Socket> hogs = new ArrayList<>();
     try {
-      for (int i = 0; i < 6; i++) {
+      while (!Wire.post(node, Request.PATH, new byte[300_000]).startsWith("HTTP/1.1 503")) {
+        assertThat(hogs).hasSizeLessThan(10);
         Socket hog = Wire.connect(node);
         hogs.add(hog);
         hog.getOutputStream()
             .write(Wire.head(Request.PATH, Limits.FRAME_BYTES).getBytes(ISO_8859_1));
-        hog.getOutputStream().write(new byte[i < 3 ? Limits.FRAME_BYTES - 1 : 1]);
-        Thread.sleep(100);
+        hog.getOutputStream().write(new byte[Limits.FRAME_BYTES - 1]);
       }
-      assertThat(new String(hogs.get(5).getInputStream().readNBytes(12), ISO_8859_1))
-          .isEqualTo("HTTP/1.1 503");
       assertThat(Wire.ask(node, cluster.key, PUBLISH)).isInstanceOf(Answer.Published.class);
     } finally {
       for (Socket hog : hogs) {

@@ -97,7 +97,11 @@ class RecoveryTest {
     LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
     cluster.start(0);
     cluster.awaitReady(0);
-    Thread.sleep(600);
+    // With node 1 away, a fetch at node 2 makes it read node 0's log.
+    cluster.stop(1);
+    assertHolds(2, seed(cluster, "seen", 1));
+    cluster.start(1);
+    cluster.awaitReady(1);
     cluster.stop(2);
     List<Entry> saved = seed(cluster, "r", 5);
     cluster.wipe(0);

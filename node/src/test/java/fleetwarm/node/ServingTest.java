@@ -74,7 +74,9 @@ class ServingTest {
       LocalCluster.await("all entries", () -> follower.received.size() == 2_000);
       TestInstance.seed(cluster, "tail", 1);
       follower.awaitRoutine("tail0");
-      Thread.sleep(1_200);
+      long polls = follower.client.counters().requests();
+      LocalCluster.await(
+          "a fresh bookmark", () -> follower.client.counters().requests() > polls + 2);
       long bytes = follower.client.counters().feedBytes();
       cluster.stop(nodeWithFollower(admin));
       TestInstance.seed(cluster, "late", 1);

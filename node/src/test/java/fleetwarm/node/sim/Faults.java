@@ -105,6 +105,12 @@ final class Faults {
     }
   }
 
+  /** Cuts the links among these nodes, and no others. */
+  void separate(List<SimNode> some) {
+    world.trace("some nodes lose the links among them");
+    some.forEach(from -> some.forEach(to -> network.cut(from.index, to.index)));
+  }
+
   private void degradeNetwork() {
     world.trace("the network loses and delays messages");
     network.lossRate = world.random.nextDouble(0.3);

@@ -124,14 +124,40 @@ final class Schedule {
     // Calls and commits that the faults held up come to their end.
     world.runFor(4_500);
     load(world.skewed(500));
+    List<SimNode> others = new ArrayList<>(nodes);
+    others.remove(node);
+    if (hasMovedOn && world.chance(0.3)) {
+      restoreAmongThoseWhoMissedOut(node, old, others);
+    } else if (hasMovedOn && world.chance(0.5)) {
+      restore(node, old);
+      storm(5_000, 400);
+    } else {
+      if (world.chance(0.7)) {
+        faults.separate(others);
+      }
+      restore(node, old);
+      load(4_500);
+    }
+  }
+
+  /**
+   * The node and the peers that are up make a majority, in which only its lost disk had entries.
+   */
+  private void restoreAmongThoseWhoMissedOut(
+      SimNode node, NavigableMap<byte[], byte[]> old, List<SimNode> others) {
+    List<SimNode> absent = others.subList(0, others.size() / 2);
+    absent.forEach(SimNode::losePower);
+    load(600);
+    restore(node, old);
+    others.subList(absent.size(), others.size()).forEach(SimNode::pause);
+    absent.forEach(SimNode::start);
+    load(5_000);
+  }
+
+  private void restore(SimNode node, NavigableMap<byte[], byte[]> old) {
     runUntilItAcknowledges(node);
     node.trace("gets an old disk");
     faults.replaceDisk(node, old);
-    if (hasMovedOn && world.chance(0.7)) {
-      storm(5_000, 400);
-    } else {
-      load(3_000);
-    }
   }
 
   /** Stops where the node may hold an entry that no peer has seen. */
