@@ -37,26 +37,31 @@ final class Differential {
     Reference publisher = Reference.of(program, scenario.publisher());
     Reference consumer = Reference.of(program, scenario.consumer());
     Differential runs = new Differential(seed);
-    int publisherSteps = runs.run(publisher, Compiles.AT_ONCE, 0);
-    int consumerSteps = runs.run(consumer, Compiles.NEVER, publisherSteps);
-    runs.run(consumer, Compiles.LATE, consumerSteps);
-    runs.run(publisher, Compiles.AT_ONCE, publisherSteps);
+    Outcome first = runs.run(publisher, Compiles.AT_ONCE, 0);
+    int steps = (int) first.count(Outcome.STEPS);
+    // A twin comes to every state that the publisher was in, so an entry still waiting was not
+    // woken.
+    requireNone("waiting", runs.run(publisher, Compiles.AT_ONCE, steps));
+    runs.run(consumer, Compiles.NEVER, steps);
+    runs.run(consumer, Compiles.LATE, steps);
     runs.cache.clear();
     runs.run(consumer, Compiles.CONCURRENTLY, 0);
     return runs.counts;
   }
 
-  /** Replays with all entries so far, adds those that it publishes, and returns its steps. */
-  private int run(Reference reference, Compiles compiles, int expectedSteps) {
+  /** Replays with all entries so far, and adds those that it publishes. */
+  private Outcome run(Reference reference, Compiles compiles, int expectedSteps) {
     Stress stress = Stress.random(random, compiles, expectedSteps);
     Outcome outcome = reference.check(stress, Pack.offers(cache));
-    for (String name : NEVER) {
-      if (outcome.count(name) != 0) {
-        throw new Fault(name + " is " + outcome.count(name) + " with " + stress);
-      }
-    }
+    NEVER.forEach(name -> requireNone(name, outcome));
     cache.addAll(outcome.published());
     outcome.counts().forEach((name, count) -> counts.merge(name, count.longValue(), Long::sum));
-    return (int) outcome.count(Outcome.STEPS);
+    return outcome;
+  }
+
+  private static void requireNone(String name, Outcome outcome) {
+    if (outcome.count(name) != 0) {
+      throw new Fault(name + " is " + outcome.count(name));
+    }
   }
 }

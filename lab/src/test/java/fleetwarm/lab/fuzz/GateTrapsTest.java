@@ -95,6 +95,18 @@ class GateTrapsTest {
     assertThat(outcome.count("waiting")).isZero();
   }
 
+  /** Such a class counts as initialized from its loading on, so no event would end the wait. */
+  @Test
+  void gate_doesNotWaitForALibraryClassWithoutInitializer() {
+    Trap trap =
+        new Trap("static Object hot() { System.out.println(1); return Boolean.TRUE.hashCode(); }");
+    List<Offer> offers = only("hot", trap.publish("hot*20"));
+
+    Outcome outcome = trap.reference("hot*3").check(Stress.calm(Compiles.NEVER), offers);
+
+    assertThat(outcome.count("installed_from_cache")).isOne();
+  }
+
   /** After a failover, another node numbers the same claims differently. */
   @Test
   void gate_sameIndexesMeanOtherClaimsInAnotherPack() {

@@ -52,9 +52,13 @@ public final class Modules {
     return module.name + SITE_MARK + index;
   }
 
-  /** Returns a module only if it is loaded already. */
+  /**
+   * Returns a module only if it is loaded already, or is the library's: loading can complete the
+   * initialization of those, and no event tells of it.
+   */
   public @Nullable GuestModule find(String name) {
-    return loaded.get(name);
+    GuestModule module = loaded.get(name);
+    return module == null && name.startsWith("java/") ? peek(name) : module;
   }
 
   /** Loads a module for the guest's own use, or returns null if there is none of that name. */
