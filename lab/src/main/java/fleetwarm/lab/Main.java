@@ -5,6 +5,7 @@ import fleetwarm.lab.bench.BenchCommand;
 import fleetwarm.lab.bench.DemoCommand;
 import fleetwarm.lab.bench.KernelsCommand;
 import fleetwarm.lab.bench.LatencyCommand;
+import fleetwarm.lab.faults.FaultsCommand;
 import fleetwarm.lab.fuzz.FuzzCommand;
 import fleetwarm.lab.herd.HerdCommand;
 import fleetwarm.lab.report.MergeCommand;
@@ -31,6 +32,7 @@ public final class Main {
     new Command("kernels", "time plain loops and calls in each tier", KernelsCommand::main),
     new Command("latency", "time requests to 'serve' at a fixed rate", LatencyCommand::main),
     new Command("herd", "load the cache alone, beside nginx and etcd", HerdCommand::main),
+    new Command("faults", "check the promises while nodes fail", FaultsCommand::main),
     new Command("rollout", "start a fleet while nodes fail", RolloutCommand::main),
     new Command("merge", "join the shares of a rollout into one report", MergeCommand::main),
     new Command("fuzz", "compare all tiers on generated programs", FuzzCommand::main),

@@ -1,0 +1,134 @@
+package fleetwarm.lab.faults;
+
+import fleetwarm.lab.support.LabException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A record, and what follows from it: which entries had to be there, and when a majority was. */
+final class History {
+  static final long NEVER = Long.MAX_VALUE / 2;
+
+  /** A fault may take so long to show in the answers to {@code /ready}. */
+  private static final long PROBE_US = 1_200_000;
+
+  record Span(long startUs, long endUs) {
+    long overlapUs(long fromUs, long toUs) {
+      return Math.max(0, Math.min(endUs, toUs) - Math.max(startUs, fromUs));
+    }
+  }
+
+  private record Change(long atUs, int node, int faults) {}
+
+  private final List<Event> events;
+  private final Map<Integer, Event.Publish> publishes = new HashMap<>();
+  private final List<Event.Retire> retires;
+  private final int nodes;
+  private final List<Span> outages;
+
+  History(List<Event> events) {
+    this.events = events;
+    if (all(Event.Begin.class).size() != 1) {
+      throw new LabException("the files must hold the record of exactly one run");
+    }
+    nodes = all(Event.Begin.class).get(0).nodes();
+    all(Event.Publish.class).forEach(publish -> publishes.put(publish.entry(), publish));
+    retires = all(Event.Retire.class);
+    outages = findOutages();
+  }
+
+  <E extends Event> List<E> all(Class<E> kind) {
+    return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  int nodes() {
+    return nodes;
+  }
+
+  Optional<Event.Publish> publish(int entry) {
+    return Optional.ofNullable(publishes.get(entry));
+  }
+
+  /** Whether the entry was saved by {@code fromUs}, and no retire could drop it by {@code toUs}. */
+  boolean isOwed(Event.Publish publish, long fromUs, long toUs) {
+    long highest = 0;
+    for (Event.Retire retire : retires) {
+      if (retire.build() == Entries.build(publish.entry()) && retire.startUs() <= toUs) {
+        // One that failed may still have raised the epoch by one.
+        highest = retire.epoch() == 0 ? highest + 1 : Math.max(highest, retire.epoch());
+      }
+    }
+    return publish.saved() && publish.endUs() <= fromUs && highest <= publish.epoch();
+  }
+
+  /** Whether the entry was saved, and then surely retired by {@code atUs}. */
+  boolean isRetired(Event.Publish publish, long atUs) {
+    return publish.saved()
+        && retires.stream()
+            .anyMatch(
+                retire ->
+                    retire.build() == Entries.build(publish.entry())
+                        && retire.epoch() > publish.epoch()
+                        && retire.startUs() > publish.endUs()
+                        && retire.endUs() <= atUs);
+  }
+
+  /** The times without a majority, in order. */
+  List<Span> outages() {
+    return outages;
+  }
+
+  boolean hasMajority(long fromUs, long toUs) {
+    return outages.stream().allMatch(outage -> outage.overlapUs(fromUs, toUs) == 0);
+  }
+
+  /** When the node was first seen ready once the repair had begun, or {@link #NEVER}. */
+  long recoveredUs(Event.Fault fault, int node) {
+    boolean down = false;
+    for (Event.Readiness probe : all(Event.Readiness.class)) {
+      if (probe.node() != node) {
+        continue;
+      }
+      if (probe.ready() && probe.atUs() > fault.endUs()) {
+        return probe.atUs();
+      }
+      if (probe.atUs() > fault.endUs() + PROBE_US) {
+        break;
+      }
+      down = !probe.ready();
+    }
+    return down ? NEVER : fault.endUs();
+  }
+
+  /**
+   * A node is out from the start of a fault that hit it until it has recovered. One that says "not
+   * ready" with no fault to blame counts as reachable, so nodes cannot excuse themselves.
+   */
+  private List<Span> findOutages() {
+    List<Change> changes = new ArrayList<>();
+    for (Event.Fault fault : all(Event.Fault.class)) {
+      for (int node : fault.nodes()) {
+        changes.add(new Change(fault.startUs(), node, 1));
+        changes.add(new Change(recoveredUs(fault, node), node, -1));
+      }
+    }
+    changes.sort(Comparator.comparingLong(Change::atUs));
+    List<Span> found = new ArrayList<>();
+    Map<Integer, Integer> faultsByNode = new HashMap<>();
+    long sinceUs = -1;
+    for (Change change : changes) {
+      faultsByNode.merge(change.node(), change.faults(), Integer::sum);
+      boolean outage = 2 * faultsByNode.values().stream().filter(n -> n > 0).count() >= nodes;
+      if (outage && sinceUs < 0) {
+        sinceUs = change.atUs();
+      } else if (!outage && sinceUs >= 0) {
+        found.add(new Span(sinceUs, change.atUs()));
+        sinceUs = -1;
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,206 @@
+package fleetwarm.lab.faults;
+
+import fleetwarm.lab.measure.Loopback;
+import fleetwarm.lab.measure.Nodes;
+import fleetwarm.lab.support.Folders;
+import fleetwarm.lab.support.LabException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+
+/**
+ * Makes local nodes fail, one step after another, and waits until all are ready in between. The
+ * seed fixes the order, the victims, the damage and the pauses.
+ */
+final class Schedule {
+  /** Unless it says otherwise, a step hits the largest minority. */
+  enum Step {
+    KILL,
+    PAUSE,
+    EMPTY_DISK,
+    OLD_DISK,
+    DAMAGED_DISK,
+    WIPE_EACH,
+    KILL_MAJORITY,
+    /** Lasts until a new instance has served its requests and ended. */
+    KILL_ALL,
+    /** Lasts until a new instance has served its requests and ended. */
+    PAUSE_ALL,
+    /** See {@link #ambush}. */
+    AMBUSH_EMPTY,
+    AMBUSH_DAMAGED,
+    /** Outside the promises, as no node can tell: it shows that the check finds a real loss. */
+    AMBUSH_OLD;
+
+    static Step[] promised() {
+      return EnumSet.complementOf(EnumSet.of(AMBUSH_OLD)).toArray(Step[]::new);
+    }
+  }
+
+  private interface Action {
+    void apply(int node) throws IOException, InterruptedException;
+  }
+
+  private static final int READY_TIMEOUT_S = 90;
+  private static final int POLL_MS = 50;
+
+  /** Longer than a node needs to start and become ready, if it wrongly thinks that it may. */
+  private static final int AMBUSH_MS = 8_000;
+
+  private final Nodes nodes;
+  private final Path folder;
+  private final Recorder recorder;
+  private final Replays replays;
+  private final Random random;
+  private final int minority;
+
+  /** {@code folder} holds the nodes' data folders. */
+  Schedule(Nodes nodes, Path folder, Recorder recorder, Replays replays, long seed) {
+    this.nodes = nodes;
+    this.folder = folder;
+    this.recorder = recorder;
+    this.replays = replays;
+    random = new Random(seed);
+    minority = nodes.count() / 2;
+  }
+
+  void run(List<Step> steps) throws Exception {
+    List<Step> order = new ArrayList<>(steps);
+    Collections.shuffle(order, random);
+    for (Step step : order) {
+      linger();
+      List<Integer> all = new ArrayList<>(IntStream.range(0, nodes.count()).boxed().toList());
+      Collections.shuffle(all, random);
+      System.out.println("  " + step);
+      run(step, all);
+      awaitReady();
+    }
+    linger();
+  }
+
+  private void run(Step step, List<Integer> all) throws Exception {
+    List<Integer> few = all.subList(0, minority);
+    Crew.Job instance = () -> replays.runOne(nodes.cache(), recorder);
+    switch (step) {
+      case KILL -> crash(step, few, nodes::kill, this::linger);
+      case PAUSE -> pause(step, few, this::linger);
+      case EMPTY_DISK -> crash(step, few, nodes::wipe, this::linger);
+      case OLD_DISK -> {
+        Action restore = backUp(few);
+        linger();
+        crash(step, few, restore, this::linger);
+      }
+      case DAMAGED_DISK -> crash(step, few, this::damage, this::linger);
+      case WIPE_EACH -> {
+        for (int node : all) {
+          crash(step, List.of(node), nodes::wipe, () -> {});
+          awaitReady();
+        }
+      }
+      case KILL_MAJORITY -> crash(step, all.subList(0, minority + 1), nodes::kill, this::linger);
+      case KILL_ALL -> crash(step, all, nodes::kill, instance);
+      case PAUSE_ALL -> pause(step, all, instance);
+      case AMBUSH_EMPTY -> ambush(step, all, () -> nodes::wipe);
+      case AMBUSH_DAMAGED -> ambush(step, all, () -> this::damage);
+      case AMBUSH_OLD -> ambush(step, all, () -> backUp(all.subList(minority, minority + 1)));
+    }
+  }
+
+  /** Copies the victims' disks, and returns the action that puts a copy back. */
+  private Action backUp(List<Integer> victims) throws Exception {
+    Map<Integer, Map<String, byte[]>> copies = new HashMap<>();
+    Crew.Job copy = () -> apply(victims, node -> copies.put(node, Folders.read(data(node))));
+    pause(Step.PAUSE, victims, copy);
+    return node -> {
+      nodes.kill(node);
+      Disks.restore(data(node), copies.getOrDefault(node, Map.of()));
+    };
+  }
+
+  /**
+   * Entries are saved on a bare majority while the others are down. Then one of that majority loses
+   * its disk and the rest of it pauses. The nodes that run are a majority, and none of them has
+   * those entries: they must not say "absent".
+   */
+  private void ambush(Step step, List<Integer> all, Callable<Action> prepare) throws Exception {
+    List<Integer> stale = all.subList(0, minority);
+    List<Integer> loser = all.subList(minority, minority + 1);
+    List<Integer> witnesses = all.subList(minority + 1, all.size());
+    long startUs = recorder.nowUs();
+    apply(stale, nodes::kill);
+    long struckUs = recorder.nowUs();
+    Action loseDisk = prepare.call();
+    linger();
+    pause(
+        step,
+        witnesses,
+        () -> {
+          crash(step, loser, loseDisk, () -> {});
+          recorder.add(new Event.Fault(startUs, struckUs, recorder.nowUs(), step.name(), stale));
+          apply(stale, nodes::startIfDead);
+          Thread.sleep(AMBUSH_MS);
+        });
+  }
+
+  private void crash(Step step, List<Integer> victims, Action strike, Crew.Job meanwhile)
+      throws Exception {
+    fault(step, victims, strike, meanwhile);
+    apply(victims, nodes::startIfDead);
+  }
+
+  private void pause(Step step, List<Integer> victims, Crew.Job meanwhile) throws Exception {
+    fault(step, victims, node -> nodes.signal(node, "STOP"), meanwhile);
+    apply(victims, node -> nodes.signal(node, "CONT"));
+  }
+
+  private void fault(Step step, List<Integer> victims, Action strike, Crew.Job meanwhile)
+      throws Exception {
+    long startUs = recorder.nowUs();
+    apply(victims, strike);
+    long struckUs = recorder.nowUs();
+    meanwhile.run();
+    recorder.add(new Event.Fault(startUs, struckUs, recorder.nowUs(), step.name(), victims));
+  }
+
+  private void damage(int node) throws IOException, InterruptedException {
+    nodes.kill(node);
+    System.out.println("    node " + node + ": " + Disks.damage(data(node), random));
+  }
+
+  private void awaitReady() throws InterruptedException {
+    long deadlineUs = recorder.nowUs() + READY_TIMEOUT_S * 1_000_000L;
+    String[] addresses = nodes.cache().addresses().split(",");
+    for (int node = 0; node < addresses.length; node++) {
+      while (!Loopback.isReady(addresses[node])) {
+        if (!nodes.isRunning(node) || recorder.nowUs() > deadlineUs) {
+          throw new LabException("node " + node + " did not come back");
+        }
+        Thread.sleep(POLL_MS);
+      }
+    }
+  }
+
+  /** Sometimes shorter than the product's timeouts, and sometimes longer. */
+  private void linger() throws InterruptedException {
+    Thread.sleep(1_000 + random.nextInt(3_000));
+  }
+
+  private Path data(int node) {
+    return folder.resolve("node-" + node);
+  }
+
+  private static void apply(List<Integer> victims, Action action)
+      throws IOException, InterruptedException {
+    for (int node : victims) {
+      action.apply(node);
+    }
+  }
+}
