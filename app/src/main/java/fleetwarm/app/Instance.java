@@ -93,7 +93,9 @@ final class Instance extends Thread {
       Guest guest =
           new Guest(source, new Host(options.properties, System.getenv(), output.out, output.err));
       if (!options.interpretOnly) {
-        tiering = Tiering.start(guest, options.cache.config(source), new Waker(), System.err);
+        boolean timed = options.statsFile != null || options.listen != null;
+        tiering =
+            Tiering.start(guest, options.cache.config(source), new Waker(), System.err, timed);
       }
       return guest;
     }

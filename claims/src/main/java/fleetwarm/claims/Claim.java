@@ -28,11 +28,6 @@ public abstract class Claim<W> {
   /** What this process has in the claim's place, in words. */
   public abstract String observed(W world);
 
-  /** A key common to claims that tend to be made together, such as the name of their module. */
-  protected String group() {
-    return "";
-  }
-
   /** The claim's bytes. The caller must not change them. */
   public final byte[] encoded() {
     byte[] bytes = encoded;

@@ -94,7 +94,7 @@ public class Reflection {
     try {
       BadStart.class.getDeclaredConstructor().newInstance();
     } catch (LinkageError e) {
-      say(e.getClass());
+      say(e.getClass() + " " + e.getCause().getClass());
     }
     show(() -> Lazy.class.getDeclaredConstructor().newInstance(1));
     show(

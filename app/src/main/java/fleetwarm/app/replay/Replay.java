@@ -1,5 +1,7 @@
 package fleetwarm.app.replay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.app.requests.Handler;
 import fleetwarm.app.requests.RequestLoop;
 import java.io.IOException;
@@ -39,7 +41,10 @@ public final class Replay implements RequestLoop {
       String request = lines.next();
       if (request != null) {
         handler.work();
-        out.println(handler.handle(request));
+        // Not println, whose writer and encoder are a tenth of a short request.
+        byte[] response = handler.handle(request).getBytes(UTF_8);
+        out.write(response, 0, response.length);
+        out.write('\n');
       } else if (out.checkError()) { // Which also flushes.
         throw new IOException("cannot write to standard output: it is closed, or its disk is full");
       } else if (lines.ended()) {

@@ -35,9 +35,9 @@ final class Gate {
 
   private final Tally tally;
 
-  Gate(Modules modules, Optimizer optimizer, Tally tally) {
+  Gate(Modules modules, Optimizer optimizer, Tally tally, CpuClock clock) {
     this.modules = modules;
-    this.ledger = new Ledger<>(modules, new ClaimKinds());
+    this.ledger = new Ledger<>(modules, new ClaimKinds(), clock);
     this.optimizer = optimizer;
     this.tally = tally;
   }

@@ -55,13 +55,18 @@ public final class Tiering implements Tier {
       String name, LinkedCode code, boolean fromCache, Ticket<Modules> ticket) {}
 
   private Tiering(
-      Machine machine, Policy policy, Executor compiles, @Nullable Cache cache, Runnable wake) {
+      Machine machine,
+      Policy policy,
+      Executor compiles,
+      @Nullable Cache cache,
+      Runnable wake,
+      boolean timed) {
     Optimizer optimizer = new Optimizer(machine.modules);
     this.machine = machine;
     this.policy = policy;
     this.cache = cache;
     this.wake = wake;
-    this.gate = new Gate(machine.modules, optimizer, tally);
+    this.gate = new Gate(machine.modules, optimizer, tally, new CpuClock(timed));
     this.compiler = new Compiler(this, optimizer, compiles, cache);
   }
 
@@ -70,15 +75,17 @@ public final class Tiering implements Tier {
    *
    * @param cache called once, on another thread; null for a cache-free instance
    * @param wake called on other threads when {@link #work} has something to do
+   * @param timed whether anybody can read the statistics, so that validation is worth timing
    */
   public static Tiering start(
-      Guest guest, @Nullable Callable<CacheClient.Config> cache, Runnable wake, PrintStream log) {
-    return start(
-        guest,
-        Policy.standard(),
-        new CompileThread(),
-        cache == null ? null : new FleetCache(cache, log),
-        wake);
+      Guest guest,
+      @Nullable Callable<CacheClient.Config> cache,
+      Runnable wake,
+      PrintStream log,
+      boolean timed) {
+    Cache fleet = cache == null ? null : new FleetCache(cache, log);
+    return new Tiering(guest.machine(), Policy.standard(), new CompileThread(), fleet, wake, timed)
+        .attach();
   }
 
   /**
@@ -86,12 +93,15 @@ public final class Tiering implements Tier {
    */
   public static Tiering start(
       Guest guest, Policy policy, Executor compiles, @Nullable Cache cache, Runnable wake) {
-    Tiering tiering = new Tiering(guest.machine(), policy, compiles, cache, wake);
-    guest.machine().setTier(tiering);
+    return new Tiering(guest.machine(), policy, compiles, cache, wake, /* timed= */ false).attach();
+  }
+
+  private Tiering attach() {
+    machine.setTier(this);
     if (cache != null) {
-      cache.start(tiering);
+      cache.start(this);
     }
-    return tiering;
+    return this;
   }
 
   /** Hands over entries from the cache. Any thread may call this. */

@@ -14,7 +14,10 @@ final class Initializer {
   /** Runs the initializers that are due in a frame at {@code depth}. */
   void initialize(GuestModule module, int depth) {
     if (module.state() == GuestModule.State.FAILED) {
-      throw machine.throwables.make("NoClassDefFoundError", "Could not initialize class " + module);
+      throw machine.throwables.make(
+          machine.modules.require("java/lang/NoClassDefFoundError"),
+          "Could not initialize class " + module,
+          machine.throwables.make("ExceptionInInitializerError", null).throwable);
     }
     if (module.state() != GuestModule.State.LOADED) {
       return;

@@ -52,6 +52,7 @@ final class BodyDecoder {
       }
       out = new int[length];
       int[] indexAt = new int[length + 1];
+      Arrays.fill(indexAt, -1);
       for (at = start; at < start + length; ) {
         indexAt[at - start] = size;
         instruction(at - start, u8());
@@ -162,23 +163,30 @@ final class BodyDecoder {
     for (int i = 0; i < size; i++) {
       int opcode = Body.opcode(out[i]);
       if (isJump(opcode)) {
-        out[i] = opcode | indexAt[Body.operand(out[i])] << 8;
+        out[i] = opcode | target(indexAt, Body.operand(out[i])) << 8;
       }
     }
     for (JumpTable table : tables) {
       int[] targets = table.targets();
       for (int i = 0; i < targets.length; i++) {
-        targets[i] = indexAt[targets[i]];
+        targets[i] = target(indexAt, targets[i]);
       }
     }
+  }
+
+  private int target(int[] indexAt, int offset) {
+    if (indexAt[offset] < 0) {
+      throw damaged();
+    }
+    return indexAt[offset];
   }
 
   private Body.Handler[] handlers(int[] indexAt) {
     Body.Handler[] handlers = new Body.Handler[u16()];
     for (int i = 0; i < handlers.length; i++) {
-      int from = indexAt[u16()];
-      int to = indexAt[u16()];
-      int target = indexAt[u16()];
+      int from = target(indexAt, u16());
+      int to = target(indexAt, u16());
+      int target = target(indexAt, u16());
       int type = u16();
       String name = type == 0 ? null : routine.module.pool().className(type);
       handlers[i] = new Body.Handler(from, to, target, name);
