@@ -19,11 +19,6 @@ public final class PluginPath {
     this.entries = path == null ? List.of() : SearchPath.entries(path);
   }
 
-  /** The folders and jars, which need not exist yet. */
-  public List<File> entries() {
-    return entries;
-  }
-
   public byte @Nullable [] classBytes(String internalName) throws IOException {
     // No class has a dot in its internal name, and ".." would lead out of a folder.
     if (internalName.indexOf('.') >= 0) {

@@ -69,7 +69,12 @@ final class Lines {
     if (end == buffer.length) {
       buffer = Arrays.copyOf(buffer, Math.min(2 * end, MAX_LINE_BYTES + 1));
     }
-    int length = in.read(buffer, end, buffer.length - end);
+    int length;
+    try {
+      length = in.read(buffer, end, buffer.length - end);
+    } catch (IOException e) {
+      throw new IOException("cannot read the input: " + e.getMessage(), e);
+    }
     ended = length < 0;
     end += Math.max(length, 0);
   }

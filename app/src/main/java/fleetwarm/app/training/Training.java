@@ -18,7 +18,8 @@ import java.util.zip.ZipFile;
  * instance's own, and those of the JDK that a cold start and then a warm start use.
  */
 public final class Training {
-  private static final long LIMIT_NS = 30_000_000_000L;
+  private static final long LIMIT_NS = 60_000_000_000L;
+  private static final long PAUSE_MS = 20;
   private static final int REQUESTS_A_ROUND = 20;
 
   private final long startNs = System.nanoTime();
@@ -49,9 +50,14 @@ public final class Training {
       sendRequests(cold);
     }
     int warm = serve(nodePort);
-    while (!ask(warm, "GET /metrics").matches("(?s).*installed_from_cache_total [1-9].*")) {
-      sendRequests(warm);
+    while (!hasCounted(warm, "entries_received")) {
+      pause(); // With requests, it might compile everything itself before the pack is there.
     }
+    sendRequests(warm);
+  }
+
+  private static boolean hasCounted(int port, String statistic) {
+    return ask(port, "GET /metrics").matches("(?s).*" + statistic + "_total [1-9].*");
   }
 
   private void loadEveryClass() throws IOException, ClassNotFoundException {
@@ -87,13 +93,17 @@ public final class Training {
   }
 
   private void sendRequests(int port) throws IOException, InterruptedException {
-    if (System.nanoTime() - startNs > LIMIT_NS) {
-      throw new IOException("no code went from one instance to the other in 30 s");
-    }
     for (int i = 0; i < REQUESTS_A_ROUND; i++) {
       ask(port, "POST /handle");
     }
-    Thread.sleep(REQUESTS_A_ROUND);
+    pause();
+  }
+
+  private void pause() throws IOException, InterruptedException {
+    if (System.nanoTime() - startNs > LIMIT_NS) {
+      throw new IOException("no code went from one instance to the other in 60 s");
+    }
+    Thread.sleep(PAUSE_MS);
   }
 
   /** Returns the whole response, or nothing while the instance is not yet listening. */

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import fleetwarm.client.Address;
+import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.support.Folders;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -106,10 +106,8 @@ final class Sandbox implements AutoCloseable {
     }
   }
 
-  static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+  static int freePort() {
+    return Address.parseList(Loopback.freeAddresses(1).get(0)).get(0).port();
   }
 
   /** Requests for {@link #PRICES}, enough to make it hot. */
