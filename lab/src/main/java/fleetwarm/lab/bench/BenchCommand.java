@@ -18,6 +18,7 @@ import fleetwarm.lab.support.Commands;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -95,6 +96,9 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (repeats < 1 || warmStarts < 1 || warmSeconds < 2) {
       throw new LabException("a benchmark needs a run of each kind, of 2 seconds or more");
+    }
+    if (jdk25 != null && !Files.isExecutable(jdk25.resolve("bin/java"))) {
+      throw new LabException("--jdk25: there is no bin/java in " + jdk25);
     }
     if (otherLauncher != null) {
       System.setProperty(Launcher.SCRIPT_PROPERTY, otherLauncher.toRealPath().toString());

@@ -1,5 +1,6 @@
 package fleetwarm.lab.rollout;
 
+import fleetwarm.client.Address;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.FleetKey;
@@ -30,6 +31,9 @@ final class CacheOptions {
   @Nullable String keyFile;
 
   List<Fault> faults() {
+    if (!List.of(3, 5, 7).contains(nodes)) {
+      throw new LabException("--nodes must be 3, 5 or 7");
+    }
     if (addresses != null && !faultTexts.isEmpty()) {
       throw new LabException("--fault acts on the rollout's own nodes, so not with --cache");
     }
@@ -39,6 +43,11 @@ final class CacheOptions {
   @Nullable Cache given() throws IOException {
     if (addresses == null) {
       return null;
+    }
+    try {
+      Address.parseList(addresses);
+    } catch (IllegalArgumentException e) {
+      throw new LabException(String.valueOf(e.getMessage()));
     }
     Path key = FleetKey.locate(keyFile);
     // Without a key every instance would quietly run cache-free.

@@ -115,7 +115,9 @@ final class Plan {
 
   /** The most of this share's new instances that are busy at one time. */
   int busyAtOnce() {
-    return (int) fresh().stream().filter(member -> member.launchSeconds() <= busySeconds).count();
+    List<Member> fresh = fresh();
+    double endOfFirst = fresh.get(0).launchSeconds() + busySeconds;
+    return (int) fresh.stream().filter(member -> member.launchSeconds() <= endOfFirst).count();
   }
 
   /** The same on every share. */

@@ -25,6 +25,7 @@ public final class Commands {
         .usageMessage()
         .showDefaultValues(true)
         .sortOptions(false)
+        .abbreviateSynopsis(true)
         .width(100);
     line.setExecutionExceptionHandler(
         (failure, failed, parsed) -> {

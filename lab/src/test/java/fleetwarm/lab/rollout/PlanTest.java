@@ -56,6 +56,8 @@ final class PlanTest {
   @Test
   void busyAtOnce_overAPeriod_countsOverlappingTurns() {
     assertThat(plan(FLEET).busyAtOnce()).isEqualTo(27);
+    assertThat(plan("--instances 6 --over 12 --seconds 5 --shares 2 --share 1").busyAtOnce())
+        .isEqualTo(2);
     assertThat(plan("--instances 9").busyAtOnce()).isEqualTo(9);
   }
 
