@@ -75,18 +75,18 @@ class FrameTrapsTest {
     new Trap(
             """
             static int flag = 1;
+            static int calls;
             static int turn;
             static final java.util.function.IntSupplier[] hooks = {() -> 1, () -> 2, () -> 3};
-            static int work(int x) {
-              int saved = x * 1000;
+            static Object hot() {
+              int saved = ++calls * 1000;
               int result = hooks[turn++ % 3].getAsInt();
               return flag == 1 ? result : saved;
             }
-            static Object hot() { return work(turn); }
             static Object flip() { hooks[turn % 3] = () -> flag = 2; return hot(); }
             """)
         .consumer("hot*20 flip")
-        .assertExact("20000");
+        .assertExact("21000");
   }
 
   /** Guests cannot read stack traces, which leaves handlers and the depth of overflow. */

@@ -94,15 +94,18 @@ class InitializationTrapsTest {
               if (way == 3) before += ByCall.zero();
               return 1000 * before + flag + first.field + fees[0].cents();
             }
-            static int zero;
-            static Object hot() { return work(zero); }
-            static Object a() { return work(1); }
-            static Object b() { return work(2); }
-            static Object c() { return work(3); }
+            static final int[] next = {0, 0};
+            // Too few runs of work for its untaken branches to be pruned, so they get barriers.
+            static Object hot() { return (next[0] ^= 1) == 0 ? work(next[1]) : 0; }
+            static Object take(int way) { next[0] = 1; next[1] = way; return hot(); }
+            static Object byNew() { return take(1); }
+            static Object byRead() { return take(2); }
+            static Object byCall() { return take(3); }
             """)
-        .publisher("a b c hot*20 a*20 b*20 c*20")
-        .consumer("hot*20 a hot*20 b hot*20 c hot*20")
-        .consumer("c b a hot*20")
+        .publisher("hot*20")
+        .consumer("hot*20 byNew")
+        .consumer("hot*20 byRead")
+        .consumer("hot*20 byCall")
         .assertExact("3114");
   }
 
