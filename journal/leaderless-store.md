@@ -70,6 +70,12 @@ availability (an earlier schedule, at f3b257a).
 - **"RocksDB recovers a prefix of the commits."** Its release notes for 6.14.6 say that gaps remain
   possible, and its options that track log files are off by default. With a record cut from the front of
   a log it opened without complaint. Each commit now replaces a mark, and two marks mean a gap.
+- **"One mark is enough, and peers expose a missing end."** The black-box fault command, `lab faults`,
+  broke both halves. With its manifest cut short, RocksDB opened with no tables and only the newest log,
+  which held one mark and all the node's positions: the node was ready and called 6,600 saved entries
+  absent for good. And a log damaged in the middle passed for a whole disk beside a stale peer. Our own
+  test had damaged each file at one place, with all peers up to refill it. There is now a first mark that
+  stays and a file with the last commit's number, and a test cuts and changes each kind of file throughout.
 - The first run of a million schedules stopped at seed 890102, through a fault of the check: it looked
   for convergence 140 ms after a late publish had arrived. 9cde8b3 counts from the last arrival.
 

@@ -1,6 +1,16 @@
 package fleetwarm.node.disk;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -8,43 +18,87 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
- * Shows whether commits are missing from the middle. RocksDB recovers without complaint when an
- * older one of its log files is gone, and peers can tell only a missing end. Each commit replaces
- * the mark of the one before, so a gap leaves two marks. Their keys sort after all others.
+ * Shows whether commits are missing. RocksDB opens without complaint when its manifest or a log
+ * file is cut short, damaged or gone, and may then lack the first commits, some in the middle, or
+ * the last. Three things show that:
+ *
+ * <ul>
+ *   <li>The first commit writes mark 0, which stays.
+ *   <li>Each commit writes its own mark and deletes the one before, so a gap leaves one too many.
+ *   <li>After each commit its number goes to a file. That needs no sync: a power loss can only
+ *       leave the file behind the store, never ahead of it.
+ * </ul>
  */
-final class CommitMark {
+final class CommitMark implements AutoCloseable {
+  private static final String FILE = "last-commit";
+
+  /** The marks' keys sort after all others. */
   private static final byte PREFIX = (byte) 0xFF;
 
+  private final FileChannel file;
   private long number;
 
-  private CommitMark(long number) {
-    this.number = number;
+  /** Reports missing commits as corruption. */
+  CommitMark(RocksDB db, Path store) throws RocksDBException, IOException {
+    number = check(db, store);
+    file = FileChannel.open(store.resolve(FILE), CREATE, WRITE);
   }
 
-  /** Reports a gap as corruption. */
-  static CommitMark read(RocksDB db) throws RocksDBException {
-    long number = 0;
-    try (RocksIterator marks = db.newIterator()) {
-      for (marks.seek(new byte[] {PREFIX}); marks.isValid(); marks.next()) {
-        if (number != 0) {
-          String why = "the commits after number " + number + " are missing";
-          throw new RocksDBException(
-              why, new Status(Status.Code.Corruption, Status.SubCode.None, why));
-        }
-        number = ByteBuffer.wrap(marks.key()).getLong(1);
-      }
-      marks.status();
+  /** Returns the number of the last commit, or reports missing commits as corruption. */
+  static long check(RocksDB db, Path store) throws RocksDBException, IOException {
+    List<Long> marks = marks(db);
+    if (!marks.isEmpty() && marks.get(0) != 0) {
+      throw corruption("the first commits are missing");
     }
-    return new CommitMark(number);
+    if (marks.size() > 2) {
+      throw corruption("the commits after number " + marks.get(1) + " are missing");
+    }
+    long last = marks.isEmpty() ? 0 : marks.get(marks.size() - 1);
+    Path path = store.resolve(FILE);
+    byte[] noted = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    if (ByteBuffer.wrap(Arrays.copyOf(noted, Long.BYTES)).getLong() > last) {
+      throw corruption("the commits after number " + last + " are missing");
+    }
+    return last;
   }
 
+  private static List<Long> marks(RocksDB db) throws RocksDBException {
+    List<Long> marks = new ArrayList<>();
+    try (RocksIterator keys = db.newIterator()) {
+      for (keys.seek(new byte[] {PREFIX}); keys.isValid(); keys.next()) {
+        marks.add(ByteBuffer.wrap(keys.key()).getLong(1));
+      }
+      keys.status();
+    }
+    return marks;
+  }
+
+  private static RocksDBException corruption(String why) {
+    return new RocksDBException(why, new Status(Status.Code.Corruption, Status.SubCode.None, why));
+  }
+
+  /** Makes a batch the next commit. */
   void advance(WriteBatch batch) throws RocksDBException {
-    batch.delete(key());
+    if (number == 0) {
+      batch.put(key(), new byte[0]);
+    } else {
+      batch.delete(key());
+    }
     number++;
     batch.put(key(), new byte[0]);
   }
 
+  /** Call once that commit is synced, and before it is acknowledged. */
+  void note() throws IOException {
+    file.write(ByteBuffer.allocate(Long.BYTES).putLong(number).flip(), 0);
+  }
+
   private byte[] key() {
     return ByteBuffer.allocate(1 + Long.BYTES).put(PREFIX).putLong(number).array();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
   }
 }

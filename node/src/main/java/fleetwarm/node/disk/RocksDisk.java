@@ -54,7 +54,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       options = options(cache, filter);
       synced = new WriteOptions().setSync(true);
       db = openOrReplace(folder, options, log);
-      mark = CommitMark.read(db);
+      mark = new CommitMark(db, folder.store());
     } catch (RocksDBException | IOException e) {
       folder.close();
       throw new IOException("cannot open the store in " + path + ": " + e.getMessage(), e);
@@ -65,7 +65,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     return new Options()
         .setCreateIfMissing(true)
         // A torn last write is normal after a power loss, so recovery stops at the first bad
-        // record. Damage further back then looks like an old disk, which the peers expose.
+        // record. The commit mark shows if that lost anything that had been synced.
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
         .setAllowFAllocate(false)
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
@@ -100,13 +100,14 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static RocksDB openVerified(DataFolder folder, Options options) throws RocksDBException {
+  private static RocksDB openVerified(DataFolder folder, Options options)
+      throws RocksDBException, IOException {
     RocksDB db = RocksDB.open(options, folder.store().toString());
     try {
       db.verifyChecksum();
-      CommitMark.read(db);
+      CommitMark.check(db, folder.store());
       return db;
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IOException e) {
       db.close();
       throw e;
     }
@@ -166,7 +167,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
           try {
             write(batch);
             replicaThread.execute(whenDurable);
-          } catch (RocksDBException e) {
+          } catch (RocksDBException | IOException e) {
             replicaThread.execute(
                 () -> {
                   throw new DiskException("a write failed", e);
@@ -175,7 +176,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
         });
   }
 
-  private void write(Batch batch) throws RocksDBException {
+  private void write(Batch batch) throws RocksDBException, IOException {
     try (WriteBatch rocks = new WriteBatch()) {
       for (Batch.Change change : batch.changes()) {
         if (change instanceof Batch.Put put) {
@@ -188,6 +189,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       }
       mark.advance(rocks);
       db.write(synced, rocks);
+      mark.note();
     }
   }
 
@@ -209,6 +211,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       throw new IOException("interrupted while closing the store", e);
     }
     db.close();
+    mark.close();
     synced.close();
     options.close();
     filter.close();

@@ -2,6 +2,7 @@ package fleetwarm.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.node.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,9 +10,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDiskTest {
   @TempDir Path folder;
@@ -19,10 +23,14 @@ class RocksDiskTest {
 
   @Test
   void open_lastWriteTorn_keepsAllBeforeIt() throws IOException {
+    Path lastCommit = folder.resolve("store/last-commit");
+    byte[] beforeThePowerLoss;
     try (RocksDisk disk = open()) {
       put(disk, 1);
+      beforeThePowerLoss = Files.readAllBytes(lastCommit);
       put(disk, 2);
     }
+    Files.write(lastCommit, beforeThePowerLoss);
     byte[] written = Files.readAllBytes(writeAheadLog());
     Files.write(writeAheadLog(), Arrays.copyOf(written, written.length - 3));
     try (RocksDisk disk = open()) {
@@ -52,6 +60,39 @@ class RocksDiskTest {
     assertThat(folder.resolve("damaged")).isNotEmptyDirectory();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST", ".log", ".sst", "CURRENT", "OPTIONS", "last-commit"})
+  void open_fileCutOrChangedAnywhere_hasEverythingOrIsSetAside(String kind) throws IOException {
+    Path whole = folder.resolve("whole");
+    for (int run = 0; run < 3; run++) {
+      try (RocksDisk disk = new RocksDisk(whole, Runnable::run, log::add)) {
+        put(disk, 2 * run);
+        put(disk, 2 * run + 1);
+      }
+    }
+    Path file = whole.relativize(newest(whole, kind));
+    byte[] bytes = Files.readAllBytes(whole.resolve(file));
+    for (int at = 0; at < bytes.length; at += 1 + bytes.length / 16) {
+      byte[] changed = bytes.clone();
+      changed[at] ^= 0x55;
+      assertWholeOrSetAside(whole, file, changed, "changed at " + at);
+      assertWholeOrSetAside(whole, file, Arrays.copyOf(bytes, at), "cut at " + at);
+    }
+  }
+
+  private void assertWholeOrSetAside(Path whole, Path file, byte[] damaged, String how)
+      throws IOException {
+    Path copy = folder.resolve(how);
+    LocalCluster.copy(whole, copy);
+    Files.write(copy.resolve(file), damaged);
+    log.clear();
+    try (RocksDisk disk = new RocksDisk(copy, Runnable::run, log::add)) {
+      long held =
+          IntStream.range(0, 6).filter(key -> disk.contains(new byte[] {(byte) key})).count();
+      assertThat(held).as(how).isEqualTo(log.isEmpty() ? 6 : 0);
+    }
+  }
+
   private RocksDisk open() throws IOException {
     return new RocksDisk(folder, Runnable::run, log::add);
   }
@@ -65,9 +106,13 @@ class RocksDiskTest {
   }
 
   private Path writeAheadLog() throws IOException {
-    try (Stream<Path> files = Files.list(folder.resolve("store"))) {
+    return newest(folder, ".log");
+  }
+
+  private static Path newest(Path data, String kind) throws IOException {
+    try (Stream<Path> files = Files.list(data.resolve("store"))) {
       return files
-          .filter(file -> file.toString().endsWith(".log"))
+          .filter(file -> file.getFileName().toString().contains(kind))
           .max(Path::compareTo)
           .orElseThrow();
     }
