@@ -22,6 +22,9 @@ public record Life(
     @Nullable String failure) {
   public static final double STEP_SECONDS = 0.25;
 
+  /** Few enough that a long cache-free run has finished its warm-up before them. */
+  private static final int LAST_STEPS = 40;
+
   public enum Role {
     CANARY,
     /** Was running when the rollout began. */
@@ -54,10 +57,11 @@ public record Life(
       return Arrays.stream(percentOfFullSpeed).map(p -> 100 - p).sum() * STEP_SECONDS / 100;
     }
 
-    /** Its speed in each of so many steps. After its timing ends, that of its last quarter. */
+    /** Its speed in each of so many steps. After its timing ends, that of its last seconds. */
     double[] capacity(int steps) {
       int timed = percentOfFullSpeed.length;
-      double last = Arrays.stream(percentOfFullSpeed, timed * 3 / 4, timed).average().orElse(0);
+      int from = Math.max(timed * 3 / 4, timed - LAST_STEPS);
+      double last = Arrays.stream(percentOfFullSpeed, from, timed).average().orElse(0);
       double[] capacity = new double[steps];
       Arrays.setAll(capacity, step -> (step < timed ? percentOfFullSpeed[step] : last) / 100.0);
       return capacity;

@@ -36,7 +36,7 @@ public final class Report {
       <p class="%s"><strong>%s</strong>
       %s
       %s
-      <p class="note">Once its timing has ended, an instance counts at the speed of its last quarter.
+      <p class="note">Once its timing has ended, an instance counts at the speed of its last seconds.
       The curve without the cache applies the mean of the cache-free sample to the same launches.
       %s
       <p class="note">"To full speed" counts an instance's loss until it holds 90%% of full speed, and
