@@ -86,7 +86,7 @@ public final class Training {
           "--listen=" + host + ":" + port,
           "--cache=" + host + ":" + nodePort,
           "--key-file=" + folder.resolve("key"),
-          "--stats=" + folder.resolve("stats"),
+          "--stats=" + folder.resolve(port + ".json"),
           Sample.class.getName()
         });
     return port;
