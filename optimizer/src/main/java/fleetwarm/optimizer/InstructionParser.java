@@ -72,6 +72,11 @@ final class InstructionParser {
           Object entry = facts.dependOnEntry(scope.routine.module, operand);
           return entry == null ? leave(path, Op.EXIT) : withEntry(path, opcode, operand, entry);
         }
+        if (opcode == LCMP
+            && !(path.slot(path.sp - 2).isConstant() && path.slot(path.sp - 4).isConstant())) {
+          path.guardState(); // The branch that follows compares by itself, and must not need this
+          // result.
+        }
         int rightSlots = Arithmetic.rightSlots(opcode);
         Node right = rightSlots == 0 ? null : path.pop(rightSlots);
         Node left = path.pop(Arithmetic.leftSlots(opcode));

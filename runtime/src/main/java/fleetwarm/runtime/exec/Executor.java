@@ -163,7 +163,7 @@ final class Executor {
       case Op.CHECK_CAST -> {
         return r[a] == null || heap.isInstance(r[a], (GuestModule) links[b]);
       }
-      case Op.ARRAY_LENGTH -> p[a] = heap.length(r[b]);
+
       case Op.TYPE_OF -> r[a] = machine.modules.typeOf(machine.throwables.nonNull(r[b]));
       case Op.INITIALIZE -> {
         machine.initialize((GuestModule) links[b], frame.depth + c);

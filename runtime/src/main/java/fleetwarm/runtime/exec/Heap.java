@@ -64,10 +64,13 @@ public final class Heap {
   }
 
   public int length(@Nullable Object array) {
-    if (array instanceof GuestArray references) {
-      return references.elements.length;
-    }
-    return array instanceof int[] ints ? ints.length : Array.getLength(throwables.nonNull(array));
+    return lengthOf(throwables.nonNull(array));
+  }
+
+  static int lengthOf(Object array) {
+    return array instanceof GuestArray references
+        ? references.elements.length
+        : Array.getLength(array);
   }
 
   /** Returns the slots that the operands of an array load or store take. */

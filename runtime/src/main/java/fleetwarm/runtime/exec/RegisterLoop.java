@@ -56,6 +56,18 @@ final class RegisterLoop {
             return;
           }
         }
+        case Op.CHECK_CAST -> {
+          if (!(r[a] instanceof GuestObject object && object.module == links[b])) {
+            return;
+          }
+        }
+        case Op.TYPE_OF -> {
+          if (!(r[b] instanceof GuestObject object)) {
+            return;
+          }
+          r[a] = object.module;
+        }
+        case Op.ARRAY_LENGTH -> p[a] = Heap.lengthOf(r[b]);
         case IADD -> p[a] = Arithmetic.iadd(p[b], p[c]);
         case ISUB -> p[a] = Arithmetic.isub(p[b], p[c]);
         case IMUL -> p[a] = Arithmetic.imul(p[b], p[c]);
