@@ -84,7 +84,8 @@ public final class CacheAdmin implements AutoCloseable {
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff(); ; ) {
       try {
-        Call call = new Race(links, node, deadlineNs).run(request, Answer.Found.class);
+        Call call =
+            new Race(links, node, links.size(), deadlineNs).run(request, Answer.Found.class);
         node = call.link.index;
         Answer.Found found = (Answer.Found) call.answer();
         found.check(fingerprint);

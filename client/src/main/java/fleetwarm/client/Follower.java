@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The thread that reads the boot pack and then the feed, staying with a node while it serves. */
 final class Follower implements Runnable {
@@ -31,6 +30,11 @@ final class Follower implements Runnable {
 
   /** The shortest time between polls that bring nothing. */
   private static final int EMPTY_POLL_MS = 50;
+
+  /** During an outage a round asks so few nodes, or the fleet would swamp them as they start. */
+  private static final int PROBE_WIDTH = 2;
+
+  private static final int FAILURES_UNTIL_PROBING = 3;
 
   private final CacheClient.Config config;
   private final Network network;
@@ -50,9 +54,8 @@ final class Follower implements Runnable {
     this.config = config;
     this.network = network;
     this.inbox = inbox;
-    this.links = network.newLinks();
+    this.links = network.newShuffledLinks();
     this.reader = new SegmentReader(config.fingerprint());
-    this.node = ThreadLocalRandom.current().nextInt(links.size());
   }
 
   /** The sampling of reports that the cache last asked for. */
@@ -90,7 +93,7 @@ final class Follower implements Runnable {
     } catch (IOException nobodyAnswered) {
       network.tally.problem = String.valueOf(nobodyAnswered.getMessage());
       inbox.reachable(false);
-      return moveOn();
+      return moveOn(PROBE_WIDTH);
     }
     node = call.link.index;
     Answer.Segments answer = (Answer.Segments) call.answer();
@@ -104,7 +107,7 @@ final class Follower implements Runnable {
       if (failures >= links.size()) {
         inbox.reachable(false);
       }
-      return moveOn();
+      return moveOn(1);
     }
     position = answer.position();
     reportOneIn = Math.max(1, answer.reportOneIn());
@@ -118,7 +121,8 @@ final class Follower implements Runnable {
   }
 
   private Call ask() throws IOException, InterruptedException {
-    Race race = new Race(links, node, Clock.after(ANSWER_MS));
+    int width = failures < FAILURES_UNTIL_PROBING ? links.size() : PROBE_WIDTH;
+    Race race = new Race(links, node, width, Clock.after(ANSWER_MS));
     try {
       if (connected) {
         race.startOnKeptConnection(
@@ -150,10 +154,10 @@ final class Follower implements Runnable {
     call.release();
   }
 
-  private int moveOn() {
+  private int moveOn(int nodes) {
     connected = false;
     failures++;
-    node = (node + 1) % links.size();
+    node = (node + nodes) % links.size();
     return backoff.nextMs();
   }
 }

@@ -3,7 +3,9 @@ package fleetwarm.client;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Sealer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What all of one client's links share. Any thread may call it. */
@@ -34,8 +36,19 @@ final class Network {
 
   /** A new link to every address. Each job has its own, so that none waits behind another. */
   List<Link> newLinks() {
+    return linksTo(addresses);
+  }
+
+  /** In an order of their own, so that a dead node's clients spread over all the others. */
+  List<Link> newShuffledLinks() {
+    List<Address> shuffled = new ArrayList<>(addresses);
+    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+    return linksTo(shuffled);
+  }
+
+  private List<Link> linksTo(List<Address> ordered) {
     List<Link> links = new ArrayList<>();
-    for (Address address : addresses) {
+    for (Address address : ordered) {
       links.add(new Link(this, address, links.size()));
     }
     return links;

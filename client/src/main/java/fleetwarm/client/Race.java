@@ -20,12 +20,14 @@ final class Race {
 
   private final List<Link> links;
   private final int first;
+  private final int width;
   private final long deadlineNs;
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
 
-  /** A race that starts at {@code links[first % size]}, and asks each link once at most. */
-  Race(List<Link> links, int first, long deadlineNs) {
+  /** A race that starts at {@code links[first % size]}, and asks {@code width} links at most. */
+  Race(List<Link> links, int first, int width, long deadlineNs) {
+    this.width = Math.min(width, links.size());
     this.links = links;
     this.first = first;
     this.deadlineNs = deadlineNs;
@@ -70,8 +72,8 @@ final class Race {
   private Call awaitWinner(Request request, Class<? extends Answer> wanted)
       throws IOException, InterruptedException {
     boolean askNext = calls.isEmpty();
-    for (int ended = 0; ended < links.size(); ) {
-      while (askNext && calls.size() < links.size()) {
+    for (int ended = 0; ended < width; ) {
+      while (askNext && calls.size() < width) {
         Call call = newCall(request, calls.isEmpty() ? FIRST_SILENCE_MS : LATER_SILENCE_MS);
         askNext = !call.link.submit(call);
       }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,7 @@ final class VariantFetcher implements Runnable {
     this.config = config;
     this.tally = network.tally;
     this.inbox = inbox;
-    this.links = network.newLinks();
-    this.node = ThreadLocalRandom.current().nextInt(links.size());
+    this.links = network.newShuffledLinks();
   }
 
   synchronized void request(String routine) {
@@ -81,7 +79,9 @@ final class VariantFetcher implements Runnable {
     Request request =
         new Request.FetchRoutine(config.fingerprint(), routine, config.cohort(), VARIANTS);
     try {
-      Call call = new Race(links, node, Clock.after(DEADLINE_MS)).run(request, Answer.Found.class);
+      Call call =
+          new Race(links, node, links.size(), Clock.after(DEADLINE_MS))
+              .run(request, Answer.Found.class);
       node = call.link.index;
       inbox.deliver(((Answer.Found) call.answer()).toReceived(config.fingerprint()));
     } catch (IOException nobodyAnswered) {

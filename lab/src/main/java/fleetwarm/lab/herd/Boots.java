@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Phaser;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,8 +38,11 @@ final class Boots extends Scenario {
   @Option(names = "--link-mbit", description = "Caps what each node sends, in Mbit/s; 0 for none.")
   int linkMbit;
 
-  private final List<Throttle> throttles = new ArrayList<>();
-  private final List<Address> addresses = new ArrayList<>();
+  /** Clients, and the moment from which they are timed. */
+  private record Herd(List<Booter> booters, long sinceNs) {}
+
+  private @Nullable Child links;
+  private List<Address> addresses = List.of();
   private final List<byte[]> codes = new ArrayList<>();
 
   @Override
@@ -46,58 +51,53 @@ final class Boots extends Scenario {
     for (int routine = 0; routine < SyntheticBuild.ROUTINES; routine++) {
       codes.add(stage.build.code(routine));
     }
-    for (Address node : stage.addresses) {
-      if (linkMbit > 0) {
-        throttles.add(Throttle.start(node, linkMbit));
-      }
-      addresses.add(linkMbit > 0 ? throttles.get(throttles.size() - 1).address() : node);
+    addresses = stage.addresses;
+    if (linkMbit > 0) {
+      links = new Child(stage, stage.pin, "links", stage.nodes.cache().addresses(), linkMbit);
+      addresses = Address.parseList(links.readLine());
     }
     System.out.printf(ROW, "", "p50 (ms)", "p99 (ms)", "requests", "MB read", "MB on link");
-    finish("warming this process", start(stage, clients), 0);
-    finish("one client alone", start(stage, 1), 0);
-    finish("healthy nodes", start(stage, clients), 0);
+    finish("warming this process", start(stage, clients));
+    finish("one client alone", start(stage, 1));
+    finish("healthy nodes", start(stage, clients));
 
-    List<Booter> herd = new ArrayList<>();
-    Thread killer = new Thread(() -> killMinority(stage));
-    for (int i = 0; i < clients; i++) {
-      if (i == clients / 2) {
-        killer.start();
-      }
-      herd.add(new Booter(stage));
+    Herd hit = start(stage, clients);
+    long deadlineMs = System.currentTimeMillis() + Stage.PATIENCE_MS;
+    while (System.currentTimeMillis() < deadlineMs
+        && hit.booters.stream().filter(booter -> booter.correct > 0).count() < clients / 4) {
+      Thread.sleep(5);
     }
-    killer.join();
-    finish("a minority dies mid-transfer", herd, 0);
+    for (int node = 0; node < stage.nodes.count() / 2; node++) {
+      stage.nodes.kill(node);
+    }
+    finish("a minority dies mid-transfer", hit);
 
     stage.nodes.killAll();
     restart(stage);
-    finish("all nodes just restarted", start(stage, clients), 0);
+    finish("all nodes just restarted", start(stage, clients));
 
     stage.nodes.killAll();
-    List<Booter> waiting = start(stage, clients);
+    Herd waiting = start(stage, clients);
     Thread.sleep(OUTAGE_MS);
-    finish("after an outage, from first ready", waiting, restart(stage));
+    finish("after an outage, from first ready", new Herd(waiting.booters, restart(stage)));
     System.out.printf("peak resident memory of a node: %s MB%n", format(stage.peakNodeMb(), 0));
-    for (Throttle throttle : throttles) {
-      throttle.close();
-    }
   }
 
-  private List<Booter> start(Stage stage, int count) {
-    List<Booter> herd = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      herd.add(new Booter(stage));
+  /** Each client is started by a thread of its own, or the first would hold up the last. */
+  private Herd start(Stage stage, int count) {
+    List<Booter> booters = Stream.generate(Booter::new).limit(count).toList();
+    Phaser gate = new Phaser(count + 1);
+    for (Booter booter : booters) {
+      new Thread(
+              () -> {
+                gate.arriveAndAwaitAdvance();
+                booter.start(stage);
+              })
+          .start();
     }
+    Herd herd = new Herd(booters, System.nanoTime());
+    gate.arrive();
     return herd;
-  }
-
-  private static void killMinority(Stage stage) {
-    try {
-      for (int node = 0; node < stage.nodes.count() / 2; node++) {
-        stage.nodes.kill(node);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   /** Returns the moment at which the first node is ready. */
@@ -115,8 +115,9 @@ final class Boots extends Scenario {
     return System.nanoTime();
   }
 
-  /** Waits for the herd, checks it, and prints its times from {@code sinceNs} if that is later. */
-  private void finish(String name, List<Booter> herd, long sinceNs) throws InterruptedException {
+  /** Waits for the herd, checks what it got, and prints its row. */
+  private void finish(String name, Herd timed) throws IOException, InterruptedException {
+    List<Booter> herd = timed.booters;
     long deadlineMs = System.currentTimeMillis() + Stage.PATIENCE_MS;
     while (!herd.stream().allMatch(booter -> booter.atBoot != null)) {
       if (System.currentTimeMillis() > deadlineMs) {
@@ -124,13 +125,16 @@ final class Boots extends Scenario {
       }
       Thread.sleep(20);
     }
-    herd.forEach(booter -> booter.client.close());
+    herd.forEach(Booter::close);
     if (herd.stream().anyMatch(booter -> booter.correct != SyntheticBuild.ROUTINES)) {
       throw new LabException(name + ": a client did not get every routine's code exactly once");
     }
-    ToDoubleFunction<Booter> ms =
-        booter -> (booter.bootedNs - (sinceNs == 0 ? booter.startNs : sinceNs)) / 1e6;
-    long linkBytes = throttles.stream().mapToLong(Throttle::takeBytesSent).sum();
+    ToDoubleFunction<Booter> ms = booter -> (booter.bootedNs - timed.sinceNs) / 1e6;
+    double linkBytes = Double.NaN;
+    if (links != null) {
+      links.prompt();
+      linkBytes = Double.parseDouble(links.readLine());
+    }
     System.out.printf(
         ROW,
         name,
@@ -138,7 +142,7 @@ final class Boots extends Scenario {
         format(percentile(herd.stream().mapToDouble(ms), 0.99), 0),
         format(mean(herd, Counters::requests), 2),
         format(mean(herd, Counters::packBytes) / 1e6, 2),
-        format(linkMbit > 0 ? linkBytes / 1e6 / herd.size() : Double.NaN, 2));
+        format(linkBytes / 1e6 / herd.size(), 2));
     Thread.sleep(REST_MS);
   }
 
@@ -151,22 +155,23 @@ final class Boots extends Scenario {
 
   /** A client that checks the code it gets, and keeps none. */
   private final class Booter implements Receiver {
-    final long startNs = System.nanoTime();
-    final CacheClient client;
-    long bootedNs;
-    int correct;
+    volatile int correct;
+    volatile long bootedNs;
     volatile @Nullable Counters atBoot;
+    private @Nullable CacheClient client;
 
-    Booter(Stage stage) {
-      synchronized (this) {
-        client =
-            CacheClient.start(
-                new CacheClient.Config(addresses, stage.key, Stage.fingerprint(0), ""), this);
-      }
+    synchronized void start(Stage stage) {
+      client =
+          CacheClient.start(
+              new CacheClient.Config(addresses, stage.key, Stage.fingerprint(0), ""), this);
+    }
+
+    synchronized void close() {
+      Objects.requireNonNull(client).close();
     }
 
     @Override
-    public void received(List<Received> entries) {
+    public synchronized void received(List<Received> entries) {
       for (Received entry : entries) {
         byte[] expected = codes.get(SyntheticBuild.number(entry.routine()));
         correct += Arrays.equals(entry.code().raw(entry.code().remaining()), expected) ? 1 : 0;
@@ -176,7 +181,7 @@ final class Boots extends Scenario {
     @Override
     public synchronized void booted() {
       bootedNs = System.nanoTime();
-      atBoot = client.counters();
+      atBoot = Objects.requireNonNull(client).counters();
     }
   }
 }

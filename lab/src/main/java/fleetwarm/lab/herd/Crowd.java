@@ -16,8 +16,8 @@ import picocli.CommandLine.Parameters;
 
 /**
  * A process of light followers, since one process may open only so many sockets. It prints a line
- * once all have booted. When its input ends it lets them finish, and prints the number of failed
- * requests and the delays.
+ * once all have booted. At the first byte of input it lets them finish, and prints the number of
+ * failed requests and the delays.
  */
 @Command(name = "crowd", hidden = true)
 final class Crowd implements Callable<Integer> {
@@ -53,7 +53,7 @@ final class Crowd implements Callable<Integer> {
       throw new LabException(shared.booted().getCount() + " followers could not connect");
     }
     System.out.println("booted");
-    System.in.readAllBytes();
+    System.in.read();
     shared.delays().awaitTotal((long) followers * routines);
     System.out.println(shared.failures().get());
     System.out.println(shared.delays().export());

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -35,6 +36,7 @@ final class Downloads extends Scenario {
   /** Sizes of the values that etcd holds the pack in. Its best layout is the one to compare. */
   private static final int[] ETCD_VALUE_BYTES = {128 << 10, 8 << 20};
 
+  private static final String ROW = "%-16s%16s%10s   %s%n";
   private static final int PAUSE_MS = 500;
 
   @Option(names = "--clients", description = "Downloads at once.")
@@ -44,7 +46,10 @@ final class Downloads extends Scenario {
   int rounds = 7;
 
   private record Server(
-      String name, List<Address> addresses, Function<Address, CompletableFuture<Long>> download) {}
+      String name,
+      List<Address> addresses,
+      DoubleSupplier cpuSeconds,
+      Function<Address, CompletableFuture<Long>> download) {}
 
   @Override
   void run(Stage stage) throws IOException, InterruptedException {
@@ -59,12 +64,16 @@ final class Downloads extends Scenario {
     List<Server> servers = new ArrayList<>();
     List<Rival> rivals = new ArrayList<>();
     servers.add(
-        new Server("fleetwarm", stage.addresses, at -> boot(stage, sealer, at, piece -> {})));
+        new Server(
+            "fleetwarm",
+            stage.addresses,
+            stage.nodes::cpuSeconds,
+            at -> boot(stage, sealer, at, piece -> {})));
     try {
       if (Rival.isInstalled("nginx")) {
         Rival nginx = Rival.nginx(stage, pack, stage.serverCores);
         rivals.add(nginx);
-        servers.add(new Server("nginx", nginx.addresses, at -> get(stage, at)));
+        servers.add(new Server("nginx", nginx.addresses, nginx::cpuSeconds, at -> get(stage, at)));
       }
       if (Rival.isInstalled("etcd")) {
         Rival etcd = Rival.etcd(stage);
@@ -84,21 +93,26 @@ final class Downloads extends Scenario {
     if (servers.size() > 1) {
       herd(servers.get(1), packBytes); // Warms this process, which would slow the first server.
     }
-    Map<String, List<Double>> p99s = new LinkedHashMap<>();
+    double[][] p99s = new double[servers.size()][rounds];
+    double[][] cpuMs = new double[servers.size()][rounds];
     for (int round = 0; round < rounds; round++) {
-      for (Server server : servers) {
+      for (int i = 0; i < servers.size(); i++) {
+        Server server = servers.get(i);
         Thread.sleep(PAUSE_MS);
-        p99s.computeIfAbsent(server.name(), name -> new ArrayList<>()).add(herd(server, packBytes));
+        double before = server.cpuSeconds().getAsDouble();
+        p99s[i][round] = herd(server, packBytes);
+        cpuMs[i][round] = (server.cpuSeconds().getAsDouble() - before) * 1e3;
       }
     }
-    System.out.printf("%-20s%12s   %s%n", "p99 (ms)", "median", "rounds");
-    p99s.forEach(
-        (name, all) ->
-            System.out.printf(
-                "%-20s%12s   %s%n",
-                name,
-                format(Figures.median(all.stream().mapToDouble(p99 -> p99)), 0),
-                all.stream().map(p99 -> format(p99, 0)).collect(Collectors.joining("  "))));
+    System.out.printf(ROW, "medians", "server CPU (ms)", "p99 (ms)", "p99 of each round");
+    for (int i = 0; i < servers.size(); i++) {
+      System.out.printf(
+          ROW,
+          servers.get(i).name(),
+          format(Figures.median(Arrays.stream(cpuMs[i])), 0),
+          format(Figures.median(Arrays.stream(p99s[i])), 0),
+          Arrays.stream(p99s[i]).mapToObj(p99 -> format(p99, 0)).collect(Collectors.joining("  ")));
+    }
   }
 
   /** Returns the 99th percentile of the milliseconds from the herd's start to a whole pack. */
@@ -154,6 +168,7 @@ final class Downloads extends Scenario {
     return new Server(
         "etcd, " + values.size() + (values.size() == 1 ? " key" : " keys"),
         etcd.addresses,
+        etcd::cpuSeconds,
         at ->
             EtcdCaller.connect(stage.loops, at)
                 .thenCompose(

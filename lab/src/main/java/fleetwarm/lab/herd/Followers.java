@@ -1,11 +1,10 @@
 package fleetwarm.lab.herd;
 
 import static fleetwarm.lab.measure.Figures.format;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
-import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.Received;
 import java.io.IOException;
@@ -44,15 +43,15 @@ final class Followers extends Scenario {
   @Override
   void run(Stage stage) throws IOException, InterruptedException {
     stage.seed(0, routines);
-    List<Process> crowds = startCrowds(stage);
+    List<Child> crowds = startCrowds(stage);
     Delays realDelays = new Delays();
     List<CacheClient> clients = new ArrayList<>();
     for (int i = 0; i < real; i++) {
       clients.add(CacheClient.start(stage.config(NEW_BUILD), batch -> note(batch, realDelays)));
       Thread.sleep(2);
     }
-    for (Process crowd : crowds) {
-      readLine(crowd);
+    for (Child crowd : crowds) {
+      crowd.readLine();
     }
     Thread.sleep(IDLE_MS);
     double idleCores = nodeCores(stage, () -> Thread.sleep(IDLE_MS));
@@ -60,12 +59,12 @@ final class Followers extends Scenario {
 
     Delays lightDelays = new Delays();
     long failures = 0;
-    for (Process crowd : crowds) {
-      crowd.getOutputStream().close();
+    for (Child crowd : crowds) {
+      crowd.prompt();
     }
-    for (Process crowd : crowds) {
-      failures += Long.parseLong(readLine(crowd));
-      lightDelays.merge(readLine(crowd));
+    for (Child crowd : crowds) {
+      failures += Long.parseLong(crowd.readLine());
+      lightDelays.merge(crowd.readLine());
     }
     realDelays.awaitTotal((long) real * routines);
     double feedMb = clients.stream().mapToLong(client -> client.counters().feedBytes()).sum() / 1e6;
@@ -86,16 +85,13 @@ final class Followers extends Scenario {
     }
   }
 
-  private List<Process> startCrowds(Stage stage) throws IOException {
-    List<Process> crowds = new ArrayList<>();
+  private List<Child> startCrowds(Stage stage) throws IOException {
+    List<Child> crowds = new ArrayList<>();
     for (int left = light; left > 0; left -= CROWD_SIZE) {
-      List<String> command = new ArrayList<>(List.of(Launcher.script(), "lab", "herd", "crowd"));
-      command.add(stage.nodes.cache().addresses());
-      command.add(stage.nodes.cache().keyFile().toString());
-      command.addAll(List.of("" + Math.min(left, CROWD_SIZE), "" + routines));
+      Cache cache = stage.nodes.cache();
+      int size = Math.min(left, CROWD_SIZE);
       crowds.add(
-          stage.scratch.start(
-              new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT)));
+          new Child(stage, List.of(), "crowd", cache.addresses(), cache.keyFile(), size, routines));
     }
     return crowds;
   }
@@ -141,13 +137,5 @@ final class Followers extends Scenario {
     long startNs = System.nanoTime();
     action.run();
     return (stage.nodes.cpuSeconds() - before) * 1e9 / (System.nanoTime() - startNs);
-  }
-
-  private static String readLine(Process crowd) throws IOException {
-    String line = crowd.inputReader(UTF_8).readLine();
-    if (line == null) {
-      throw new LabException("a process of light followers failed");
-    }
-    return line;
   }
 }

@@ -9,7 +9,14 @@ import picocli.CommandLine.Command;
 @Command(
     name = "fleetwarm lab herd",
     description = "Loads five cache nodes with thousands of clients, on this machine.",
-    subcommands = {Downloads.class, Boots.class, Publishes.class, Followers.class, Crowd.class},
+    subcommands = {
+      Downloads.class,
+      Boots.class,
+      Publishes.class,
+      Followers.class,
+      Crowd.class,
+      Links.class
+    },
     footer = "%nExample: fleetwarm lab herd downloads --clients 800 --server-cores 0-9")
 public final class HerdCommand implements Callable<Integer> {
   public static void main(String[] arguments) {

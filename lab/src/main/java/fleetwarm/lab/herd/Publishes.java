@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,7 +36,7 @@ import picocli.CommandLine.Option;
     description = "Saved publishes a second beside etcd, and the time to saved while a node dies.",
     showDefaultValues = true)
 final class Publishes extends Scenario {
-  private static final String ROW = "%-28s%12s%10s%10s%10s%n";
+  private static final String ROW = "%-28s%12s%10s%10s%10s%22s%n";
   private static final int CHECKERS = 32;
 
   @Option(names = "--publishers", description = "Clients that publish at once.")
@@ -61,7 +62,8 @@ final class Publishes extends Scenario {
   @Override
   void run(Stage stage) throws IOException, InterruptedException, ExecutionException {
     System.out.printf("%d publishers with %d in flight each%n", publishers, burst);
-    System.out.printf(ROW, "", "saved/s", "p50 (ms)", "p99 (ms)", "max (ms)");
+    System.out.printf(
+        ROW, "", "saved/s", "p50 (ms)", "p99 (ms)", "max (ms)", "server CPU (us each)");
     measureNodes(stage);
     stage.nodes.killAll();
     if (Rival.isInstalled("etcd")) {
@@ -86,10 +88,10 @@ final class Publishes extends Scenario {
             saved.add(publication.entry().name());
           }
         };
-    measure("fleetwarm, warming", saver, () -> {});
-    measure("fleetwarm", saver, () -> {});
+    measure("fleetwarm, warming", saver, stage.nodes::cpuSeconds, () -> {});
+    measure("fleetwarm", saver, stage.nodes::cpuSeconds, () -> {});
     double peakMb = stage.peakNodeMb();
-    measure("fleetwarm, a node dies", saver, () -> stage.nodes.kill(0));
+    measure("fleetwarm, a node dies", saver, stage.nodes::cpuSeconds, () -> stage.nodes.kill(0));
     clients.forEach(CacheClient::close);
     System.out.printf("peak resident memory of a node: %s MB%n", format(peakMb, 0));
     checkSaved(stage, List.copyOf(saved));
@@ -141,16 +143,17 @@ final class Publishes extends Scenario {
             }
             callers.get(publisher).put(values).join();
           };
-      measure("etcd, warming", saver, () -> {});
-      measure("etcd", saver, () -> {});
+      measure("etcd, warming", saver, etcd::cpuSeconds, () -> {});
+      measure("etcd", saver, etcd::cpuSeconds, () -> {});
       callers.forEach(EtcdCaller::close);
     }
   }
 
   /** The fault strikes half way. */
-  private void measure(String name, Saver saver, Stage.Action fault)
+  private void measure(String name, Saver saver, DoubleSupplier cpuSeconds, Stage.Action fault)
       throws InterruptedException, ExecutionException {
     Queue<Double> burstMs = new ConcurrentLinkedQueue<>();
+    double cpuBefore = cpuSeconds.getAsDouble();
     long startNs = System.nanoTime();
     long endNs = startNs + seconds * 1_000_000_000L;
     inParallel(
@@ -172,7 +175,8 @@ final class Publishes extends Scenario {
         format(burstMs.size() * 1e9 * burst / (System.nanoTime() - startNs), 0),
         format(percentile(burstMs.stream().mapToDouble(ms -> ms), 0.5), 1),
         format(percentile(burstMs.stream().mapToDouble(ms -> ms), 0.99), 1),
-        format(percentile(burstMs.stream().mapToDouble(ms -> ms), 1), 0));
+        format(percentile(burstMs.stream().mapToDouble(ms -> ms), 1), 0),
+        format((cpuSeconds.getAsDouble() - cpuBefore) * 1e6 / burstMs.size() / burst, 0));
   }
 
   private static void inParallel(int workers, Job job)

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
  * Stands for a node's network link: a proxy whose connections take turns at a fixed rate. It loses
  * no packets, and so is kinder than a real link that is full.
  */
-final class Throttle implements AutoCloseable {
+final class Throttle {
   private static final int TURN_BYTES = 32 << 10;
 
   private final Address node;
@@ -42,11 +42,6 @@ final class Throttle implements AutoCloseable {
   /** The bytes that crossed the link since the last call. */
   long takeBytesSent() {
     return bytesSent.getAndSet(0);
-  }
-
-  @Override
-  public void close() throws IOException {
-    server.close();
   }
 
   private void accept() {

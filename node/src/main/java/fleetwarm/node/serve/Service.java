@@ -16,9 +16,9 @@ import fleetwarm.protocol.Part;
 import fleetwarm.protocol.Request;
 import java.time.InstantSource;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -116,13 +116,14 @@ public final class Service {
 
   /** What a node acknowledges it must be able to put in a pack. */
   private static void checkParts(Request.Publish publish) {
-    Set<Hash> parts = new HashSet<>();
+    Map<Hash, Chunk> unchecked = new HashMap<>();
+    publish.chunks().forEach(chunk -> unchecked.put(chunk.hash(), chunk));
     for (Entry entry : publish.entries()) {
-      parts.addAll(entry.parts());
-    }
-    for (Chunk chunk : publish.chunks()) {
-      if (parts.contains(chunk.hash())) {
-        Part.decode(chunk.bytes());
+      for (Hash part : entry.parts()) {
+        Chunk chunk = unchecked.remove(part);
+        if (chunk != null) {
+          Part.decode(chunk.bytes());
+        }
       }
     }
   }

@@ -1,6 +1,9 @@
 package fleetwarm.node.store;
 
+import fleetwarm.protocol.Hash;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,9 +13,26 @@ import java.util.Set;
  */
 final class RecentItems {
   private static final int GENERATION_SIZE = 65_536;
+  private static final int MAX_BUILDS = 4;
 
+  private final Map<BuildId, Set<Hash>> parts = new HashMap<>();
   private Set<Item> young = new HashSet<>();
   private Set<Item> old = new HashSet<>();
+
+  /**
+   * The parts that the caller has found in a build, for it to add to. They are asked for most by
+   * far, and stand apart so that they stay in the processor's cache.
+   */
+  Set<Hash> partsOf(BuildId build) {
+    if (parts.size() > MAX_BUILDS) {
+      parts.clear();
+    }
+    Set<Hash> known = parts.computeIfAbsent(build, first -> new HashSet<>());
+    if (known.size() > GENERATION_SIZE) {
+      known.clear();
+    }
+    return known;
+  }
 
   boolean contains(Item item) {
     return young.contains(item) || old.contains(item);

@@ -94,18 +94,19 @@ public final class Store {
 
   /** The distinct chunks that the entries name and the store lacks. */
   public List<Hash> missingChunks(BuildId build, List<Entry> entries) {
-    Set<Hash> named = new LinkedHashSet<>();
+    Set<Hash> knownParts = recent.partsOf(build);
+    Set<Hash> missing = new LinkedHashSet<>();
     for (Entry entry : entries) {
-      named.add(entry.code());
-      named.addAll(entry.parts());
-    }
-    List<Hash> missing = new ArrayList<>();
-    for (Hash hash : named) {
-      if (!has(new Item(build, false, hash))) {
-        missing.add(hash);
+      if (!has(new Item(build, false, entry.code()))) {
+        missing.add(entry.code());
+      }
+      for (Hash part : entry.parts()) {
+        if (!knownParts.contains(part) && !missing.contains(part)) {
+          (has(new Item(build, false, part)) ? knownParts : missing).add(part);
+        }
       }
     }
-    return missing;
+    return new ArrayList<>(missing);
   }
 
   private boolean has(Item item) {
