@@ -117,6 +117,8 @@ final class Follower implements Runnable {
     backoff.reset();
     inbox.reachable(true);
     inbox.booted();
+    // The others are spread over all nodes.
+    inbox.crowd((int) Math.min(1 + (answer.crowd() - 1L) * links.size(), Integer.MAX_VALUE));
     return answer.nonces().isEmpty() ? Clock.msUntil(earliestNs) : 0;
   }
 

@@ -13,6 +13,7 @@ final class Inbox {
   private final Tally tally;
   private final long startNs = System.nanoTime();
   private final Set<Long> variants = new HashSet<>();
+  private int crowd = 1;
   private boolean reachableKnown;
   private volatile boolean closed;
 
@@ -47,6 +48,13 @@ final class Inbox {
       reachableKnown = true;
       tally.reachable = reachable;
       receiver.reachable(reachable);
+    }
+  }
+
+  synchronized void crowd(int instances) {
+    crowd = Math.max(crowd, instances);
+    if (!closed) {
+      receiver.crowd(crowd);
     }
   }
 

@@ -15,6 +15,12 @@ public interface Receiver {
   /** The boot pack is complete, or known to be empty. Called at most once. */
   default void booted() {}
 
+  /**
+   * Called after every answer from the cache, the boot pack first, with an estimate of the most
+   * instances of this build and cohort that have run at one time with this one. It is at least 1.
+   */
+  default void crowd(int instances) {}
+
   /** Called when it is first known whether the cache answers, and whenever that changes. */
   default void reachable(boolean reachable) {}
 }

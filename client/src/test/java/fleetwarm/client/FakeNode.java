@@ -152,7 +152,7 @@ final class FakeNode implements AutoCloseable {
     requests.add(incoming.request());
     ByteWriter out = new ByteWriter();
     if (fault != Fault.NOT_READY && incoming.request() instanceof Request.Follow follow) {
-      incoming.answer(new byte[] {1}, 1, segmentsAfter(follow)).forEach(out::raw);
+      incoming.answer(new byte[] {1}, 1, 1, segmentsAfter(follow)).forEach(out::raw);
     } else {
       out.raw(incoming.answer(answer(incoming.request())));
     }

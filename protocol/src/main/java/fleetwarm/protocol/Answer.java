@@ -90,13 +90,16 @@ public sealed interface Answer
    *
    * @param position the follower's {@link Cursor#position} once it has read them all
    * @param reportOneIn the follower should report one outcome in so many
+   * @param crowd about how many instances of the build and cohort follow at this node
    */
-  record Segments(byte[] position, int reportOneIn, List<byte[]> nonces) implements Answer {
+  record Segments(byte[] position, int reportOneIn, int crowd, List<byte[]> nonces)
+      implements Answer {
     static final int KIND = 3;
 
     static Segments read(ByteReader in) {
       Segments answer =
-          new Segments(Fields.readPosition(in), Fields.readInt(in), new ArrayList<>());
+          new Segments(
+              Fields.readPosition(in), Fields.readInt(in), Fields.readInt(in), new ArrayList<>());
       for (int left = in.count(); left > 0; left--) {
         answer.nonces.add(in.raw(Sealer.NONCE_BYTES));
       }
@@ -105,7 +108,7 @@ public sealed interface Answer
 
     @Override
     public void write(ByteWriter out) {
-      out.u8(KIND).bytes(position).unsigned(reportOneIn).unsigned(nonces.size());
+      out.u8(KIND).bytes(position).unsigned(reportOneIn).unsigned(crowd).unsigned(nonces.size());
       for (byte[] nonce : nonces) {
         out.raw(nonce);
       }

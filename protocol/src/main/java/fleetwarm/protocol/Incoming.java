@@ -39,7 +39,8 @@ public final class Incoming {
    * The frames that make the body of the response to {@link Request.Follow}. All but the first are
    * the same arrays for every follower with this key.
    */
-  public List<byte[]> answer(byte[] position, int reportOneIn, List<SealedSegment> segments) {
+  public List<byte[]> answer(
+      byte[] position, int reportOneIn, int crowd, List<SealedSegment> segments) {
     List<byte[]> frames = new ArrayList<>();
     List<byte[]> nonces = new ArrayList<>();
     for (SealedSegment segment : segments) {
@@ -47,7 +48,7 @@ public final class Incoming {
       frames.add(frame);
       nonces.add(Sealer.nonce(frame));
     }
-    frames.add(0, answer(new Answer.Segments(position, reportOneIn, nonces)));
+    frames.add(0, answer(new Answer.Segments(position, reportOneIn, crowd, nonces)));
     return frames;
   }
 }

@@ -53,7 +53,7 @@ class DecoderFuzzTest {
         List.of(
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(member, 1, entry.parts()),
-            new Answer.Segments(new byte[] {1}, 4, List.of(new byte[Sealer.NONCE_BYTES])),
+            new Answer.Segments(new byte[] {1}, 4, 60, List.of(new byte[Sealer.NONCE_BYTES])),
             new Answer.Found(List.of(entry), chunks, true),
             new Answer.Acknowledged(member, 2))) {
       byte[] valid = bytes(answer::write);

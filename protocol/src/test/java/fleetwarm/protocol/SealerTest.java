@@ -105,7 +105,7 @@ class SealerTest {
 
     List<byte[]> frames =
         new Incoming(node, request.body())
-            .answer(new byte[0], 1, List.of(new SealedSegment(node, segment)));
+            .answer(new byte[0], 1, 1, List.of(new SealedSegment(node, segment)));
 
     byte[] nonce = ((Answer.Segments) request.openAnswer(frames.get(0))).nonces().get(0);
     assertThat(request.openSegment(nonce, frames.get(1)).chain()).isEqualTo(segment.chain());

@@ -15,6 +15,8 @@ final class Metrics {
       Set.of(
           "waiting",
           "publishes_queued",
+          "publishes_held",
+          "crowd",
           "compiles_queued",
           "cache_reachable",
           "pack_bytes",

@@ -8,8 +8,13 @@ public interface Cache {
   /** Starts to hand entries to {@link Tiering#offer}. */
   void start(Tiering tiering);
 
-  /** Called on the compile thread. */
+  /** Never called on the guest thread while the guest runs. */
   void publish(String name, long hotness, byte[] payload, List<List<byte[]>> parts);
+
+  /** Tells whether earlier publishes are still on their way. */
+  default boolean isSaving() {
+    return false;
+  }
 
   /** Asks for more variants of a routine that is hot and has none that can go in. */
   default void requestVariants(String name) {}

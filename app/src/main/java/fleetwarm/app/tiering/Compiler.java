@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles hot units, and publishes them. Each run takes one unit: from the hottest band, in this
- * instance's own random order, so that instances which start together divide the work unasked.
+ * Compiles hot units, and drafts them for the cache. Each run takes one unit: from the hottest
+ * band, in the order of this instance's lots, so that instances which start together divide the
+ * work unasked. A unit that it compiles on behalf of a {@link Crowd} has the heat of all of them.
  */
 final class Compiler implements Runnable {
   /** Units whose heat is within this power of two are equally urgent. */
@@ -19,23 +19,32 @@ final class Compiler implements Runnable {
   /** After this many wrong guesses a unit is compiled with all of its paths. */
   private static final int GUESSES = 3;
 
+  /** How long a unit waits for a crowd's code before it is compiled out of turn. */
+  private static final long WAIT_NS = Integer.getInteger("fleetwarm.waitMs", 180) * 1_000_000L;
+
+  /** In a smaller crowd, waiting for the others saves less than it costs. */
+  private static final int CROWD_TO_WAIT_FOR = 16;
+
+  private static final int RECHECK_MS = 15;
+
   private final Tiering tiering;
   private final Optimizer optimizer;
   private final Executor executor;
-  private final @Nullable Cache cache;
+  private final @Nullable Drafts drafts;
   private final List<Unit> queue = new ArrayList<>();
   private long compiled;
   private long claimsMade;
   private long failed;
 
   /** What the compile thread posts for the gate. The result is null if there is no code. */
-  record Compiled(Unit unit, int revision, Optimizer.@Nullable Result result) {}
+  record Compiled(
+      Unit unit, int revision, Optimizer.@Nullable Result result, @Nullable Draft draft) {}
 
-  Compiler(Tiering tiering, Optimizer optimizer, Executor executor, @Nullable Cache cache) {
+  Compiler(Tiering tiering, Optimizer optimizer, Executor executor, @Nullable Drafts drafts) {
     this.tiering = tiering;
     this.optimizer = optimizer;
     this.executor = executor;
-    this.cache = cache;
+    this.drafts = drafts;
   }
 
   /** Tells whether a unit's exits are past mending by another compile. */
@@ -43,9 +52,10 @@ final class Compiler implements Runnable {
     return unit.wrongGuesses > GUESSES + 1;
   }
 
-  void request(Unit unit) {
+  void request(Unit unit, boolean early) {
+    unit.early = early;
+    unit.queuedNs = System.nanoTime();
     unit.queued = true;
-    unit.lot = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     synchronized (this) {
       if (!queue.contains(unit)) {
         queue.add(unit);
@@ -56,19 +66,18 @@ final class Compiler implements Runnable {
 
   @Override
   public void run() {
-    Unit unit = takeNext();
+    Unit unit = awaitNext();
     if (unit == null) {
       return;
     }
     int revision = unit.revision;
     Optimizer.Result result = compile(unit);
-    tiering.post(new Compiled(unit, revision, result));
-    if (result != null && cache != null) {
-      cache.publish(
-          unit.name,
-          unit.heat,
-          new Payload(revision, result.code()).write(),
-          result.claims().parts());
+    if (result == null || drafts == null) {
+      tiering.post(new Compiled(unit, revision, result, null));
+    } else {
+      Draft draft = new Draft(unit, new Payload(revision, result.code()), result.claims());
+      tiering.post(new Compiled(unit, revision, result, draft));
+      drafts.add(draft);
     }
   }
 
@@ -93,18 +102,31 @@ final class Compiler implements Runnable {
     }
   }
 
-  private synchronized @Nullable Unit takeNext() {
+  /** Returns null only if nothing is queued. */
+  private synchronized @Nullable Unit awaitNext() {
+    Unit unit = takeNext();
+    try {
+      for (; unit == null && !queue.isEmpty(); unit = takeNext()) {
+        wait(RECHECK_MS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return unit;
+  }
+
+  private @Nullable Unit takeNext() {
+    long nowNs = System.nanoTime();
     int kept = 0;
     int best = -1;
     long bestRank = -1;
     for (int i = 0; i < queue.size(); i++) {
       Unit unit = queue.get(i);
-      if (!unit.queued || !tiering.isHot(unit)) {
+      if (!unit.queued || !(unit.early ? tiering.isWarm(unit) : tiering.isHot(unit))) {
         unit.queued = false;
         continue;
       }
-      int band = (Integer.SIZE - Integer.numberOfLeadingZeros(unit.heat)) / BAND_BITS;
-      long rank = (long) band << Integer.SIZE | unit.lot;
+      long rank = rank(unit, nowNs);
       if (rank > bestRank) {
         best = kept;
         bestRank = rank;
@@ -113,6 +135,19 @@ final class Compiler implements Runnable {
     }
     queue.subList(kept, queue.size()).clear();
     return best < 0 ? null : queue.remove(best);
+  }
+
+  /** The highest goes first. A unit that is to wait has a negative rank. */
+  private long rank(Unit unit, long nowNs) {
+    int crowd = tiering.crowd.size();
+    long heat = unit.heat;
+    if (tiering.crowd.goesFirst(unit, nowNs)) {
+      heat *= crowd;
+    } else if (crowd >= CROWD_TO_WAIT_FOR && nowNs - unit.queuedNs < WAIT_NS) {
+      return -1;
+    }
+    int band = (Long.SIZE - Long.numberOfLeadingZeros(heat)) / BAND_BITS;
+    return (long) band << Integer.SIZE | (Crowd.LOTS - unit.lot);
   }
 
   synchronized void addStatistics(Map<String, Number> statistics) {

@@ -52,6 +52,7 @@ final class FleetCache implements Cache, Receiver {
   @Override
   public void start(Tiering receiver) {
     tiering = receiver;
+    receiver.crowd.setSize(0);
     starter.start();
   }
 
@@ -93,6 +94,11 @@ final class FleetCache implements Cache, Receiver {
   }
 
   @Override
+  public boolean isSaving() {
+    return counters().queued() > 0;
+  }
+
+  @Override
   public void requestVariants(String name) {
     CacheClient started = client();
     if (started != null) {
@@ -117,6 +123,7 @@ final class FleetCache implements Cache, Receiver {
   @Override
   public void reachable(boolean reachable) {
     if (!reachable) {
+      Objects.requireNonNull(tiering).crowd.loseCache();
       log.println(
           "fleetwarm: the cache is away, so code is compiled here for now: "
               + counters().problem());
@@ -124,6 +131,11 @@ final class FleetCache implements Cache, Receiver {
       log.println("fleetwarm: the cache is back");
     }
     away = !reachable;
+  }
+
+  @Override
+  public void crowd(int instances) {
+    Objects.requireNonNull(tiering).crowd.setSize(instances);
   }
 
   @Override

@@ -76,6 +76,26 @@ final class Gate {
     }
   }
 
+  /** Withdraws a unit's draft if the cache has code that holds here and has seen as much. */
+  void reviewDraft(Unit unit) {
+    Draft draft = unit.draft;
+    for (int next = 0; draft != null && draft.isPending(); ) {
+      if (next < unit.candidates.size()) {
+        Candidate candidate = unit.candidates.get(next++);
+        if (candidate.offer != null
+            && candidate.ticket().verdict() == Verdict.HOLDS
+            && Payload.revision(candidate.offer.payload()) >= draft.payload.revision()) {
+          draft.withdraw();
+        }
+      } else if (unit.offers.isEmpty()) {
+        return;
+      } else {
+        admit(unit, unit.offers.remove(0));
+      }
+    }
+    unit.draft = null;
+  }
+
   private void admit(Unit unit, Offer offer) {
     Ledger.Table table = tables.get(offer.claims());
     if (table == null) {

@@ -36,11 +36,17 @@ public final class Tiering implements Tier {
   /** A routine that callers have inlined must be this much hotter to get code of its own. */
   private static final int INLINED_FACTOR = 8;
 
+  /** In a crowd, those whose turn it is compile a unit at this fraction of its heat. */
+  private static final int WARM_FACTOR = Integer.getInteger("fleetwarm.warmFactor", 4);
+
   private static final int UNITS_PER_SLICE = 16;
+
+  final Crowd crowd = new Crowd();
 
   private final Machine machine;
   private final Policy policy;
   private final @Nullable Cache cache;
+  private final @Nullable Drafts drafts;
   private final Runnable wake;
   private final Tally tally = new Tally();
   private final Gate gate;
@@ -65,9 +71,10 @@ public final class Tiering implements Tier {
     this.machine = machine;
     this.policy = policy;
     this.cache = cache;
+    this.drafts = cache == null ? null : new Drafts(cache, crowd);
     this.wake = wake;
     this.gate = new Gate(machine.modules, optimizer, tally, new CpuClock(timed));
-    this.compiler = new Compiler(this, optimizer, compiles, cache);
+    this.compiler = new Compiler(this, optimizer, compiles, drafts);
   }
 
   /**
@@ -148,6 +155,7 @@ public final class Tiering implements Tier {
     Unit unit = unit(offer.name());
     unit.addOffer(offer);
     tally.received++;
+    gate.reviewDraft(unit);
     if (unit.queued) {
       gate.schedule(unit);
     } else if (unit.routine != null) {
@@ -170,6 +178,8 @@ public final class Tiering implements Tier {
         }
       }
     }
+    unit.draft = compiled.draft();
+    gate.reviewDraft(unit);
   }
 
   @Override
@@ -202,19 +212,43 @@ public final class Tiering implements Tier {
     work();
     gate.fill(unit);
     unit.heat = Math.min(unit.heat, Integer.MAX_VALUE / 2);
-    if (unit.installed == null && !unit.queued && !unit.uncompilable && isHot(unit)) {
+    if (unit.installed == null && !unit.queued && !unit.uncompilable) {
+      considerCompile(unit);
+    }
+  }
+
+  private void considerCompile(Unit unit) {
+    boolean warm = isWarm(unit);
+    if (warm && !unit.warm) {
+      unit.wantedNs = System.nanoTime();
+    }
+    unit.warm = warm;
+    if (isHot(unit)) {
       if (cache != null && (unit.lastFailure != null || !unit.candidates.isEmpty())) {
         cache.requestVariants(unit.name);
       }
-      compiler.request(unit);
+      compiler.request(unit, false);
+    } else if (warm
+        && unit.revision == 0
+        && unit.candidates.isEmpty()
+        && crowd.goesFirst(unit, System.nanoTime())) {
+      compiler.request(unit, true);
     }
   }
 
   /** The compile thread asks this too, and can live with a stale answer. */
   boolean isHot(Unit unit) {
+    return isHotAt(unit, unit.heat);
+  }
+
+  boolean isWarm(Unit unit) {
+    return isHotAt(unit, (long) unit.heat * WARM_FACTOR);
+  }
+
+  private boolean isHotAt(Unit unit, long heat) {
     return unit.loopPc != Code.CALL_ENTRY
-        ? unit.heat >= policy.hotJumps()
-        : unit.heat / (unit.inlined ? INLINED_FACTOR : 1) >= policy.hotCalls();
+        ? heat >= policy.hotJumps()
+        : heat / (unit.inlined ? INLINED_FACTOR : 1) >= policy.hotCalls();
   }
 
   @Override
@@ -296,7 +330,8 @@ public final class Tiering implements Tier {
     statistics.put("validation_cpu_ms", gate.ledger().cpuNanos() / 1e6);
     statistics.put("claims_distinct", gate.ledger().distinctClaims());
     statistics.put("published_saved", 0);
-    if (cache != null) {
+    if (cache != null && drafts != null) {
+      drafts.addStatistics(statistics);
       cache.addStatistics(statistics);
     }
     return statistics;
@@ -304,7 +339,8 @@ public final class Tiering implements Tier {
 
   /** Flushes the publishes. Any thread may call this. */
   public void close() {
-    if (cache != null) {
+    if (cache != null && drafts != null) {
+      drafts.flush();
       cache.close();
     }
   }

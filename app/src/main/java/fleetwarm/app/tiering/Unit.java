@@ -5,6 +5,7 @@ import fleetwarm.runtime.model.Routine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What is compiled as one: a routine, or a routine from the head of one of its loops. */
@@ -52,8 +53,21 @@ final class Unit {
   /** Set by the guest thread when it asks for a compile; cleared when that is over or needless. */
   volatile boolean queued;
 
-  /** Its place in this instance's own order among equally hot units. */
-  int lot;
+  /** Decides this instance's turn in the {@link Crowd}, and its order among equally hot units. */
+  final int lot = ThreadLocalRandom.current().nextInt(Crowd.LOTS);
+
+  /** Whether its heat is a good part of the way to hot, which it reached at {@link #wantedNs}. */
+  boolean warm;
+
+  long wantedNs;
+
+  long queuedNs;
+
+  /** Whether it is queued before it is hot, for the crowd's sake. */
+  boolean early;
+
+  /** The code last compiled here, if there is a cache to publish it to. */
+  @Nullable Draft draft;
 
   Unit(String name) {
     this.name = name;

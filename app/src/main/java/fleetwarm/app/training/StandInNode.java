@@ -96,7 +96,7 @@ final class StandInNode {
     Thread.sleep(boot ? 0 : follow.waitMs());
     ByteWriter body = new ByteWriter();
     List<SealedSegment> segments = boot ? pack(follow.fingerprint()) : List.of();
-    for (byte[] frame : incoming.answer(new byte[] {1}, 1, segments)) {
+    for (byte[] frame : incoming.answer(new byte[] {1}, 1, 1, segments)) {
       body.raw(frame);
     }
     return body.toByteArray();

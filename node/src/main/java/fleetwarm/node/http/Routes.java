@@ -100,10 +100,12 @@ final class Routes {
           }
 
           @Override
-          public void send(byte[] position, int reportOneIn, List<SharedSegment> segments) {
+          public void send(
+              byte[] position, int reportOneIn, int crowd, List<SharedSegment> segments) {
             timer.stop(null);
             List<SealedSegment> sealed = segments.stream().map(SharedSegment::sealed).toList();
-            responder.frames(() -> share(incoming.answer(position, reportOneIn, sealed), segments));
+            responder.frames(
+                () -> share(incoming.answer(position, reportOneIn, crowd, sealed), segments));
           }
         });
   }

@@ -8,5 +8,5 @@ public interface Call {
   void answer(Answer answer);
 
   /** Answers a follower. */
-  void send(byte[] position, int reportOneIn, List<SharedSegment> segments);
+  void send(byte[] position, int reportOneIn, int crowd, List<SharedSegment> segments);
 }

@@ -77,7 +77,7 @@ final class Channel {
         && shop.nowMs() - state.extendedAtMs() > FRESH_MS) {
       return false;
     }
-    poll.call().send(state.position(), reports.oneIn(), pack.after(poll.chain(), state));
+    poll.call().send(state.position(), reports.oneIn(), crowd(), pack.after(poll.chain(), state));
     return true;
   }
 
@@ -105,6 +105,11 @@ final class Channel {
 
   int followers() {
     return followers;
+  }
+
+  /** Followers who are busy with an answer hold no poll, so those who just booted count too. */
+  private int crowd() {
+    return Math.max(followers, reports.recentBoots());
   }
 
   private synchronized void wake() {
@@ -183,7 +188,7 @@ final class Channel {
     if (segments.isEmpty() && shop.nowMs() < poll.deadlineMs()) {
       return false;
     }
-    poll.call().send(position, reports.oneIn(), segments);
+    poll.call().send(position, reports.oneIn(), crowd(), segments);
     return true;
   }
 }

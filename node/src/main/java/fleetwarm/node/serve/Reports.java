@@ -31,6 +31,10 @@ final class Reports {
     recentBoots.incrementAndGet();
   }
 
+  int recentBoots() {
+    return recentBoots.get();
+  }
+
   int oneIn() {
     return 1 + recentBoots.get() / REPORTS_WANTED;
   }
