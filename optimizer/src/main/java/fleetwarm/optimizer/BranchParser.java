@@ -133,7 +133,7 @@ final class BranchParser {
   }
 
   private boolean trusts(long runs, int ways) {
-    return scope.compilation.speculate && runs >= (long) TRUSTED_RUNS * ways;
+    return scope.compilation.betsOnProfile(scope) && runs >= (long) TRUSTED_RUNS * ways;
   }
 
   private float frequency(Path path, int target, float share) {

@@ -65,7 +65,10 @@ final class CallParser {
         target = exact.dispatch.select(resolved);
         return target == null ? call(start, Op.CALL_VIRTUAL, resolved) : direct(start, target);
       }
-      target = start.isRare() ? null : facts.dependOnSoleTarget(named, resolved);
+      target =
+          start.isRare() || !compilation.betsOnStability(scope)
+              ? null
+              : facts.dependOnSoleTarget(named, resolved);
       if (target == null) {
         return byProfile(receiver);
       }
@@ -91,7 +94,7 @@ final class CallParser {
       }
       targets[i] = target;
     }
-    if (seen.length == 0 || !compilation.speculate || start.isRare()) {
+    if (seen.length == 0 || !compilation.betsOnProfile(scope) || start.isRare()) {
       return call(start, Op.CALL_VIRTUAL, resolved);
     }
     Node type = graph.guarded(start, new Node(Op.TYPE_OF, Kinds.REFERENCE, receiver));

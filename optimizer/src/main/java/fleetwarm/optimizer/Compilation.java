@@ -30,21 +30,31 @@ final class Compilation {
   final Symbols symbols = new Symbols();
   final Types types;
   final List<Routine> inlined = new ArrayList<>();
-  final boolean speculate;
 
   /** See {@link Code#depth}. */
   int depth;
 
   int steps;
 
+  private final Bets bets;
   private final boolean inline;
   private final IdentityHashMap<Body, Liveness> liveness = new IdentityHashMap<>();
 
-  Compilation(Facts facts, boolean speculate, boolean inline) {
+  Compilation(Facts facts, Bets bets, boolean inline) {
     this.facts = facts;
-    this.speculate = speculate;
+    this.bets = bets;
     this.inline = inline;
     this.types = new Types(graph, facts);
+  }
+
+  /** Tells whether a scope may claim what can still change: an unwritten static, a sole target. */
+  boolean betsOnStability(Scope scope) {
+    return bets.onStability() || scope.depth > 0;
+  }
+
+  /** A profile says as little about a flag that is going to flip as its value does. */
+  boolean betsOnProfile(Scope scope) {
+    return bets.onProfile() && betsOnStability(scope);
   }
 
   boolean shouldInline(Routine callee, Scope caller, float frequency) {

@@ -155,7 +155,11 @@ final class InstructionParser {
       graph.remember(path, loadStatic(path, field, variant), value);
       return;
     }
-    Node constant = initialized && !path.isRare() ? facts.dependOnValue(field) : null;
+    boolean fold =
+        initialized
+            && !path.isRare()
+            && (field.isFinal() || scope.compilation.betsOnStability(scope));
+    Node constant = fold ? facts.dependOnValue(field) : null;
     path.push(
         constant != null ? constant : graph.pure(path, loadStatic(path, field, variant)), size);
   }

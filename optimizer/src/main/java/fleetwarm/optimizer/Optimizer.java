@@ -32,16 +32,15 @@ public final class Optimizer {
    * Returns null for a routine that is too large for the form of the code.
    *
    * @param loopPc the head of the loop to enter at, or {@link Code#CALL_ENTRY}
-   * @param speculate whether to replace what the profile never saw with exits
    */
-  public @Nullable Result compile(Routine routine, int loopPc, boolean speculate) {
-    Result result = attempt(routine, loopPc, speculate, true);
-    return result != null ? result : attempt(routine, loopPc, speculate, false);
+  public @Nullable Result compile(Routine routine, int loopPc, Bets bets) {
+    Result result = attempt(routine, loopPc, bets, true);
+    return result != null ? result : attempt(routine, loopPc, bets, false);
   }
 
-  private @Nullable Result attempt(Routine routine, int loopPc, boolean speculate, boolean inline) {
+  private @Nullable Result attempt(Routine routine, int loopPc, Bets bets, boolean inline) {
     Facts facts = new Facts(modules, privateFacts, memory);
-    Compilation compilation = new Compilation(facts, speculate, inline);
+    Compilation compilation = new Compilation(facts, bets, inline);
     try {
       RoutineParser.parseRoot(compilation, routine, loopPc);
       Code code = new Emitter(compilation).emit(loopPc);

@@ -13,6 +13,7 @@ import fleetwarm.runtime.code.CodePrinter;
 import fleetwarm.runtime.code.CodeReader;
 import fleetwarm.runtime.code.CodeWriter;
 import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -54,10 +55,18 @@ class OptimizerTest {
         .contains("FLAT is 20");
   }
 
+  @Test
+  void compile_withoutBetsOnStability_claimsOnlyWhatCannotChange() {
+    Modules modules = profiledProcess();
+    Routine fee = modules.require(TARIFF).declaredRoutine("fee", "(J)J");
+    String text = text(new Optimizer(modules).compile(fee, Code.CALL_ENTRY, new Bets(true, false)));
+    assertThat(text).contains("RATE is 3").doesNotContain("has not been written", "exit");
+  }
+
   private static Optimizer.Result compile(
       Optimizer optimizer, Modules modules, String name, String descriptor) {
     return optimizer.compile(
-        modules.require(TARIFF).declaredRoutine(name, descriptor), Code.CALL_ENTRY, true);
+        modules.require(TARIFF).declaredRoutine(name, descriptor), Code.CALL_ENTRY, Bets.ALL);
   }
 
   /** Prints the code as a receiver would decode it, and then its claims. */

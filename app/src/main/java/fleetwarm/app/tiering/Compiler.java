@@ -1,5 +1,6 @@
 package fleetwarm.app.tiering;
 
+import fleetwarm.optimizer.Bets;
 import fleetwarm.optimizer.Optimizer;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +85,11 @@ final class Compiler implements Runnable {
   private Optimizer.@Nullable Result compile(Unit unit) {
     Optimizer.Result result;
     try {
-      result = optimizer.compile(unit.routine(), unit.loopPc, unit.wrongGuesses < GUESSES);
+      result =
+          optimizer.compile(
+              unit.routine(),
+              unit.loopPc,
+              new Bets(unit.wrongGuesses < GUESSES, !unit.isUnsteady()));
     } catch (RuntimeException e) {
       result =
           null; // Bytecode that no verifier has seen. The interpreter reports it if it matters.

@@ -176,6 +176,10 @@ final class Gate {
         unit.routine().code = null;
       }
       tally.invalidated++;
+      if (problem == null && !unit.isUnsteady()) {
+        unit.brokenClaims++;
+        unit.revision += unit.isUnsteady() ? 1 : 0;
+      }
       schedule(unit);
     } else if (candidate.offer != null) {
       tally.refuse(problem != null ? problem : learnFrom(candidate.ticket()));

@@ -9,7 +9,7 @@ import fleetwarm.runtime.code.CodeWriter;
 /**
  * What an entry's code chunk holds.
  *
- * @param revision how many earlier codes for the routine were given up for exiting too often; among
+ * @param revision how many earlier codes for the routine were given up for losing their bets; among
  *     variants, the later revision has seen more and is tried first
  */
 public record Payload(int revision, Code code) {

@@ -12,7 +12,7 @@ public record Policy(int hotCalls, int hotJumps, int exitLimit, int exitWindow) 
   /** Returns the defaults, which the host's system properties can override for a sweep. */
   public static Policy standard() {
     return new Policy(
-        Integer.getInteger("fleetwarm.hotCalls", 64),
+        Integer.getInteger("fleetwarm.hotCalls", 32),
         Integer.getInteger("fleetwarm.hotJumps", 2000),
         Integer.getInteger("fleetwarm.exitLimit", 32),
         Integer.getInteger("fleetwarm.exitWindow", 4096));

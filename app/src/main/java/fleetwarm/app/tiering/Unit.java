@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What is compiled as one: a routine, or a routine from the head of one of its loops. */
 final class Unit {
+  private static final int TOLERATED_BREAKS = 2;
+
   final String name;
 
   /** Null until the guest has run it. Until then its offers are left untouched. */
@@ -48,6 +50,9 @@ final class Unit {
   /** How often code compiled here has been given up for its exits. */
   int wrongGuesses;
 
+  /** How often installed code has been discarded because a claim broke. */
+  int brokenClaims;
+
   boolean uncompilable;
 
   /** Set by the guest thread when it asks for a compile; cleared when that is over or needless. */
@@ -75,6 +80,11 @@ final class Unit {
 
   Routine routine() {
     return Objects.requireNonNull(routine);
+  }
+
+  /** Tells whether its facts change too often to be worth claiming. */
+  boolean isUnsteady() {
+    return brokenClaims >= TOLERATED_BREAKS;
   }
 
   /** Has the interpreter report the routine's next call. Loops report often enough. */

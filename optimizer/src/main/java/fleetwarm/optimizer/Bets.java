@@ -1,0 +1,12 @@
+package fleetwarm.optimizer;
+
+/**
+ * What a compilation may bet on. A routine that keeps losing a kind of bet stops making it.
+ *
+ * @param onProfile whether to replace what the profile never saw with exits
+ * @param onStability whether the routine's own bytecode may assume that flags keep their values and
+ *     calls their targets. Inlined routines always may: they are where most of the folding is.
+ */
+public record Bets(boolean onProfile, boolean onStability) {
+  public static final Bets ALL = new Bets(true, true);
+}
