@@ -1,0 +1,65 @@
+# The form of cached code
+
+## The problem
+
+An entry has to be cheap to ship and to install, fast at once in a new JVM, and able to hand a running frame back to the
+interpreter. Full Lanternpay has 3,000 hot flows and a budget of 5 MB, which is 1.7 KB each with claims and frame states.
+
+## Options
+
+| Form | For | Against |
+| --- | --- | --- |
+| Host classes | The host's JIT would make them fast in the end | Every instance has to warm up 3,000 host methods again. The design's prototype measured 273-360 ms to install them, then 20 s at a third to two thirds of an executor's speed. Not built again. |
+| Register code for one loop | Installing is decoding an array. The host compiles one loop, once. | It never gets as fast as native code on a tight loop. |
+| Profiles only | Nothing to validate | Every instance still compiles. Built and measured in `code-or-profiles.md`. |
+
+Register code it is. One check of the prototype's finding came for free: stock JDK 25 on one core was still compiling
+Lanternpay after 150 s.
+
+## Decisions inside the form
+
+**Constants live in registers.** They are copied in on entry, so there are no "register and immediate" twins of each
+opcode. The loop has half the cases, and the host's compile of it is paid on every start.
+
+**The host does the checking.** A field load is `((GuestObject) r[b]).prims[c]` and nothing else. If the host throws, nothing
+has changed yet, so the frame exits and the interpreter does the instruction again and throws the guest's exception. There is
+one place that words exceptions, and so they cannot differ between tiers.
+
+**Guards share one frame state until something has an effect.** The interpreter just does the pure work again. A flow with
+forty guards needs a handful of states, and most pure inlined calls need none. The alternative, a state for each guard with
+its chain of inlined frames, was not built.
+
+**Handlers are not compiled.** Anything thrown goes on in the interpreter and re-enters at the next hot loop. This removed
+exception edges from the optimizer altogether. It costs services that throw on their hot path, and we have not measured one.
+
+**The stack's depth is the frame's index.** An inlined call skips an index, and code is not entered within its own inlining
+depth of the limit. So the overflow comes at the same call in every tier, with no counting in optimized code.
+
+**A literal is loaded by an instruction, and is not a constant.** The first plan was to intern literals when linking. But
+`s.intern() == s` is true only if nobody has evaluated an equal literal before, so linking would have been visible.
+
+**Fields are indexes, not symbols.** The fingerprint and the digest claims fix every layout. For the same reason a claim finds
+its static by position. It first went by name: a warm start then spent 54 ms in `String.equals` alone, and kept 160,000 strings.
+
+## What we got wrong
+
+**One loop for everything was slow.** The first executor had calls, allocation and arithmetic in one `switch`. Its machine
+code spent about 55 instructions on each dispatch, most of them spills: one call anywhere in a loop puts all of its variables
+on the stack. The interpreter had the same fault. Each is now a call-free inner loop and an outer one for the rest (b41e2c4).
+
+| ms a batch, `lab kernels`, loaded machine | Interpreted, before | after | Optimized, before | after |
+| --- | --- | --- | --- | --- |
+| sieve | 93 | 62 | 21.5 | 16.0 |
+| matrix | 47 | 32 | 15.7 | 10.2 |
+| sort | 64 | 41 | 13.7 | 7.0 |
+| interfaces | 47 | 38 | 16.9 | 10.3 |
+
+What is left is C2 computing every case's common subexpressions ahead of the jump, about 35 instructions. That is why
+array loops are still five to seven times slower than under `java -Xint`, whose interpreter is assembly.
+
+**We did not read the emitted code until late.** The first golden test showed a dead `lcmp` in front of the guards on longs,
+kept alive by a frame state taken one instruction too late.
+
+## Result
+
+The pack of full Lanternpay is 2.0 MB for about 6,000 entries, 0.8 MB of it claims.

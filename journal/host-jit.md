@@ -1,0 +1,57 @@
+# The host's JIT compilers
+
+## The problem
+
+The first whole run of Lanternpay on one core served 12,000 requests a second after 45 s. Thread times showed why: the
+host's C2 compiler had taken 16 s of them, more than our own optimizer. In a warm start it was still the largest part.
+Guest code never reaches the host's compilers, so their options can be chosen for one known program.
+
+All figures are CPU ms from `/proc`, on a machine under heavy load from other work (load average 40 to 100 on 32 cores).
+Times to serve 100,000 requests varied by a third between runs, so we decided by CPU times and medians of 4 to 6 runs.
+
+## Timeline of a warm start at `baseline`
+
+| Part | CPU ms |
+| --- | --- |
+| C2 | 1,230 |
+| Guest thread: jar, fingerprint, loading, initializers, validation, linking, first requests | 1,250 |
+| C1 | 545 |
+| Garbage collection | 405 |
+| Fetch, unseal, inflate, index | 380 |
+| Launcher and JVM | 80 |
+
+C2 compiled the executor's loop three times and once more on the stack, and the interpreter's loop three times in all.
+Each time a guest had reached an opcode that C2 had bet would never come.
+
+## Options
+
+| Option | C2 | C1 | Verdict |
+| --- | --- | --- | --- |
+| Defaults, cache-free, 45 s | 16,160 | 720 | |
+| Less inlining, cache-free, 45 s | 2,640 | 580 | Kept. It is in `baseline`. |
+| `baseline` options, warm | 1,220 | 440 | |
+| High C2 thresholds, fewer loop passes, no switch profile, no traps | 420 | 330 | Kept, but for the traps. |
+| The same with less C1 inlining | 440 | 255 | Kept. |
+| The interpreter's loop held back from C2 | -80 | | Kept. A warm start hardly interprets. |
+| The executor's loop compiled early, in the foreground | +140 | | Dropped. With a thin profile it is compiled again. |
+| No uncommon traps (`PerMethodTrapLimit=0`) | -20 to -30 | -20 | Dropped. It also turns off intrinsics: the sieve kernel ran twice as long. |
+| No branch profiles | +400 | | Dropped. |
+| C1 only | 0 | 235 | Dropped, though it reaches its own full speed soonest. That speed is a quarter lower, and C1 in JDK 17 compiles a `switch` to a chain of comparisons, which would slow the interpreter and so the baseline. |
+| Transparent huge pages | | | Dropped. We expected fewer page faults, and got 250 ms more in the collector: on these virtual machines a fresh huge page is slow to touch. |
+| A young generation of 8, 24 or 96 MB | | | No difference in time, since the 72 MB that a start keeps are copied once in any case. 24 MB is 70 MB less resident than 96. |
+
+SHA-256 and AES-GCM only get the processor's instructions from C2, so their three callers are compiled at once.
+
+## Timeline now
+
+| Part | CPU ms |
+| --- | --- |
+| Guest thread until full speed, less the requests served: inflating the jar (85), 53,000 initializations, validation, linking | about 550 |
+| C2 | 350 |
+| C1 | 220 |
+| Garbage collection | 180 |
+| Fingerprint, fetch, unseal, inflate, index | 150 |
+| Launcher and JVM | 50 |
+
+No method but the executor's own loop has more than 2% of the profile. Half of what is left is the host compiling and
+collecting, which the floor pays too. A JDK that can store compiled host code would remove most of it; Java 17 cannot.
