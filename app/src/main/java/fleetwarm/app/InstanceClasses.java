@@ -10,12 +10,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the runtime its classes, and any thread the fingerprint of those in the build. */
-final class InstanceClasses implements ClassSource, Supplier<Hash> {
+public final class InstanceClasses implements ClassSource, Supplier<Hash> {
   private final Build build;
   private final PluginPath plugins;
   private @Nullable Hash fingerprint;
 
-  InstanceClasses(Build build, PluginPath plugins) {
+  public InstanceClasses(Build build, PluginPath plugins) {
     this.build = build;
     this.plugins = plugins;
   }

@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** The JSON object that {@code --stats} writes. */
-final class StatisticsFile {
+public final class StatisticsFile {
   /** The keys that are always there, even for an instance that only interprets. */
   private static final String[] PROMISED = {
     "compiled_locally",
@@ -29,7 +29,7 @@ final class StatisticsFile {
 
   private StatisticsFile() {}
 
-  static void write(File file, Hash fingerprint, Map<String, ? extends Number> statistics)
+  public static void write(File file, Hash fingerprint, Map<String, ? extends Number> statistics)
       throws IOException {
     Map<String, Number> all = new LinkedHashMap<>();
     for (String key : PROMISED) {

@@ -2,6 +2,7 @@ package fleetwarm.lab.bench;
 
 import static fleetwarm.lab.measure.Figures.format;
 
+import fleetwarm.lab.baselines.Baselines;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Launcher;
@@ -20,7 +21,9 @@ import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +40,9 @@ import picocli.CommandLine.Option;
 public final class BenchCommand implements Callable<Integer> {
   private static final String CACHE_FREE = "cache-free";
   private static final String WARM = "warm";
+  private static final String FLOOR = "floor";
+  private static final String FLOOR_WAITING = "floor+waits";
+  private static final String PROFILES = "profiles";
   private static final String INTERPRETER = "interpreter";
   private static final String JDK = "JDK 25";
   private static final String JDK_AOT = "JDK 25 AOT";
@@ -70,6 +76,12 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin LongRuns longRuns = new LongRuns();
 
+  @Option(names = "--floor", description = "Also time starts from a perfect, unchecked local pack.")
+  boolean floor;
+
+  @Option(names = "--profiles", description = "Also time starts that share only profiles.")
+  boolean profiles;
+
   @Option(names = "--interpreter", description = "Also time --interpret-only.")
   boolean interpreter;
 
@@ -85,7 +97,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Time another version: the target/fleetwarm/fleetwarm of its built checkout.")
   @Nullable Path otherLauncher;
 
-  private final Table table = new Table(CACHE_FREE, WARM, INTERPRETER, JDK, JDK_AOT);
+  private final Table table =
+      new Table(CACHE_FREE, WARM, FLOOR, FLOOR_WAITING, PROFILES, INTERPRETER, JDK, JDK_AOT);
   private int lastShard = Guest.FIRST_SHARD;
 
   public static void main(String[] arguments) {
@@ -99,6 +112,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (jdk25 != null && !Files.isExecutable(jdk25.resolve("bin/java"))) {
       throw new LabException("--jdk25: there is no bin/java in " + jdk25);
+    }
+    if (otherLauncher != null && (floor || profiles)) {
+      throw new LabException("--floor and --profiles time this version, and not a --launcher");
     }
     if (otherLauncher != null) {
       System.setProperty(Launcher.SCRIPT_PROPERTY, otherLauncher.toRealPath().toString());
@@ -121,6 +137,13 @@ public final class BenchCommand implements Callable<Integer> {
     }
     table.print(System.out);
     double lost = table.medianLostSeconds(WARM);
+    if (floor) {
+      double least =
+          Math.min(table.medianLostSeconds(FLOOR), table.medianLostSeconds(FLOOR_WAITING));
+      System.out.printf(
+          "floor: %s s; the warm start loses %s times that%n",
+          format(least, 3), format(lost / least, 2));
+    }
     System.out.printf(
         "cache-free lost capacity: %s s, %s times the warm%nwarm lost capacity: %s s%n",
         format(table.medianLostSeconds(CACHE_FREE), 3),
@@ -136,11 +159,17 @@ public final class BenchCommand implements Callable<Integer> {
     System.out.printf(
         "canary: saved %s entries in %s s%n",
         format(canary.statistic("published_saved"), 0), format(canary.curve().lengthSeconds(), 0));
+    Map<String, Baselines.Start> baselines = prepareBaselines(launcher, training, workload);
     for (int repeat = 0; repeat < repeats; repeat++) {
       Yardstick cacheFree = yardstick(CACHE_FREE, launcher.cacheFree(0, onNextShard(workload)));
       for (int start = 0; start < warmStarts; start++) {
         Instance warm = launcher.cached(0, onNextShard(workload), nodes.cache());
         add(WARM, cacheFree.time(WARM, warm, longRuns.forSteadySpeed(warmSeconds)));
+        for (Map.Entry<String, Baselines.Start> baseline : baselines.entrySet()) {
+          String name = baseline.getKey();
+          Instance other = baseline.getValue().launch(workload);
+          add(name, cacheFree.time(name, other, longRuns.forSteadySpeed(warmSeconds)));
+        }
       }
       if (interpreter) {
         Instance slow = launcher.interpreting(0, workload);
@@ -149,6 +178,25 @@ public final class BenchCommand implements Callable<Integer> {
       add(CACHE_FREE, cacheFree.finish());
     }
     nodes.killAll();
+  }
+
+  /** These starts keep the workload's shard number, for which the floor's pack is made. */
+  private Map<String, Baselines.Start> prepareBaselines(
+      Launcher launcher, Workload training, Workload workload)
+      throws IOException, InterruptedException {
+    Map<String, Baselines.Start> starts = new LinkedHashMap<>();
+    if (floor || profiles) {
+      Baselines baselines = new Baselines(launcher, training, longRuns.forSteadySpeed());
+      if (floor) {
+        Baselines.Floors floors = baselines.floors(workload);
+        starts.put(FLOOR, floors.unchecked());
+        starts.put(FLOOR_WAITING, floors.waiting());
+      }
+      if (profiles) {
+        starts.put(PROFILES, baselines.profiles(workload));
+      }
+    }
+    return starts;
   }
 
   /** The JDK trains on the canary's requests, and is judged by its own full speed. */

@@ -64,6 +64,17 @@ public record Launcher(Scratch scratch, Cores cores, List<String> javaOptions) {
     return new Instance(scratch, command, workload, scratch.newFile(".json"));
   }
 
+  /** A program that takes {@code --stats} and a guest's arguments, as {@code replay} does. */
+  public Instance otherProgram(int slot, Workload workload, List<String> program)
+      throws IOException {
+    Path statistics = scratch.newFile(".json");
+    List<String> command = new ArrayList<>(cores.pin(slot));
+    command.addAll(program);
+    command.addAll(List.of("--stats", statistics.toString()));
+    command.addAll(workload.guest().arguments());
+    return new Instance(scratch, command, workload, statistics);
+  }
+
   /** The command line of {@code fleetwarm VERB OPTIONS... MAIN}. */
   public List<String> command(int slot, String verb, List<String> options, Guest guest) {
     List<String> command = new ArrayList<>(cores.pin(slot));

@@ -94,6 +94,11 @@ public final class Body {
     return branchCounts[2 * pc + (taken ? 1 : 0)];
   }
 
+  public void setBranchCounts(int pc, char notTaken, char taken) {
+    branchCounts[2 * pc] = notTaken;
+    branchCounts[2 * pc + 1] = taken;
+  }
+
   public void countCase(int table, int index) {
     char[] counts = caseCounts[table];
     if (++counts[index] == Character.MAX_VALUE) {
@@ -107,6 +112,10 @@ public final class Body {
     return caseCounts[table][index];
   }
 
+  public void setCaseCount(int table, int index, char count) {
+    caseCounts[table][index] = count;
+  }
+
   public void countReceiver(int pc, GuestModule type) {
     if (receivers == null) {
       receivers = new Object[2 * instructions.length];
@@ -117,6 +126,10 @@ public final class Body {
     } else if (seen[2 * pc] != type && seen[2 * pc + 1] != type) {
       seen[2 * pc + 1] = seen[2 * pc + 1] == null ? type : MANY;
     }
+  }
+
+  public boolean hasManyReceivers(int pc) {
+    return receivers != null && receivers[2 * pc + 1] == MANY;
   }
 
   /** Returns the one or two receiver types that a call has seen, or none if it saw more. */
