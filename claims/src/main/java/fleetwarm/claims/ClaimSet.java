@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The distinct claims of one piece of code, in parts that have no claim in common. Immutable. */
 public final class ClaimSet<W> {
-  private final List<List<Claim<W>>> parts;
+  private volatile List<List<Claim<W>>> parts;
 
   ClaimSet(List<List<Claim<W>>> parts) {
     this.parts = parts;
@@ -39,6 +39,11 @@ public final class ClaimSet<W> {
       claims.addAll(part);
     }
     return claims;
+  }
+
+  /** Swaps the parts for equal ones that other sets hold too, so that keeping a set is cheap. */
+  void share(List<List<Claim<W>>> equalParts) {
+    parts = equalParts;
   }
 
   List<List<Claim<W>>> claimsByPart() {

@@ -10,16 +10,20 @@ final class LocalClaims<W> implements Origin<W> {
   private final List<Claim<W>> claims = new ArrayList<>();
   private final Map<Claim<W>, Integer> claimIndexes = new HashMap<>();
   private final List<int[]> parts = new ArrayList<>();
+  private final List<List<Claim<W>>> partClaims = new ArrayList<>();
   private final Map<List<Claim<W>>, Integer> partIndexes = new HashMap<>();
 
   /** Returns the indexes of the set's parts, and keeps nothing of the set that was known. */
   int[] intern(ClaimSet<W> set) {
     List<List<Claim<W>>> setParts = set.claimsByPart();
     int[] indexes = new int[setParts.size()];
+    List<List<Claim<W>>> shared = new ArrayList<>(indexes.length);
     for (int i = 0; i < indexes.length; i++) {
       Integer known = partIndexes.get(setParts.get(i));
       indexes[i] = known != null ? known : addPart(setParts.get(i));
+      shared.add(partClaims.get(indexes[i]));
     }
+    set.share(shared);
     return indexes;
   }
 
@@ -32,6 +36,7 @@ final class LocalClaims<W> implements Origin<W> {
     }
     partIndexes.put(key, parts.size());
     parts.add(indexes);
+    partClaims.add(key);
     return parts.size() - 1;
   }
 

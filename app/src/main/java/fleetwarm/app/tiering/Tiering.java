@@ -136,7 +136,7 @@ public final class Tiering implements Tier {
       Unit due = gate.nextDue();
       Object message = due == null ? mailbox.poll() : null;
       if (message instanceof Offer offer) {
-        file(offer);
+        budget -= file(offer) ? 1 : 0;
       } else if (message instanceof Compiler.Compiled compiled) {
         finish(compiled);
         budget--;
@@ -150,17 +150,22 @@ public final class Tiering implements Tier {
     return hasWork();
   }
 
-  /** Leaves an offer for its unit's next call, unless it can spare a compile now. */
-  private void file(Offer offer) {
+  /**
+   * Leaves an offer for its unit's next call, unless it can spare a compile or a publish now. Tells
+   * whether that may have taken a check of claims.
+   */
+  private boolean file(Offer offer) {
     Unit unit = unit(offer.name());
     unit.addOffer(offer);
     tally.received++;
+    boolean hadDraft = unit.draft != null;
     gate.reviewDraft(unit);
     if (unit.queued) {
       gate.schedule(unit);
     } else if (unit.routine != null) {
       unit.askForAttention();
     }
+    return hadDraft;
   }
 
   private void finish(Compiler.Compiled compiled) {

@@ -73,6 +73,7 @@ final class Summary {
     long builds = fresh.stream().map(life -> life.setup().build()).distinct().count();
     double compiles = sum(freshAndCanaries, life -> life.statistic("compiled_locally"));
     double eachRoutine = compiles / (double) builds / mean(cacheFree, "compiled_locally");
+    double saved = sum(results.lives(), life -> life.statistic("published_saved"));
     return List.of(
         List.of("The rollout, with canaries and nodes", "to full speed", "while timed"),
         row("core-seconds lost with the cache", 1, strict.with, timed.with),
@@ -81,7 +82,8 @@ final class Summary {
         row("lost capacity a start (core-seconds)", 3, strict.with / starts, timed.with / starts),
         row("times less than cache-free", 1, strict.ratio(), timed.ratio()),
         List.of("nodes' CPU time (s)", "", format(results.nodeCpuSeconds(), 1)),
-        List.of("compiles of each routine of a build", "", format(eachRoutine, 1)));
+        List.of("compiles of each routine of a build", "", format(eachRoutine, 1)),
+        List.of("publishes saved, by all instances", "", format(saved, 0)));
   }
 
   private record Losses(double with, double without) {
