@@ -229,7 +229,8 @@ public final class Tiering implements Tier {
     }
     unit.warm = warm;
     if (isHot(unit)) {
-      if (cache != null && (unit.lastFailure != null || !unit.candidates.isEmpty())) {
+      if (cache != null && unit.wasOffered && !unit.askedForVariants) {
+        unit.askedForVariants = true;
         cache.requestVariants(unit.name);
       }
       compiler.request(unit, false);

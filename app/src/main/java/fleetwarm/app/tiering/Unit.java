@@ -55,6 +55,11 @@ final class Unit {
 
   boolean uncompilable;
 
+  /** The cache can hold back variants only of a unit that it has offered, and only at the boot. */
+  boolean wasOffered;
+
+  boolean askedForVariants;
+
   /** Set by the guest thread when it asks for a compile; cleared when that is over or needless. */
   volatile boolean queued;
 
@@ -96,6 +101,7 @@ final class Unit {
   }
 
   void addOffer(Offer offer) {
+    wasOffered = true;
     int offered = Payload.revision(offer.payload());
     int at = offers.size();
     while (at > 0 && Payload.revision(offers.get(at - 1).payload()) < offered) {
