@@ -81,7 +81,12 @@ availability (an earlier schedule, at f3b257a).
 
 ## What remains
 
-An old disk that no reachable peer can expose looks whole, and no rule can tell. Requiring a majority of
+`lab faults` showed a wrong "absent" from a restored backup beside a peer that had been down throughout.
+A copy of files has other inodes, so a node now notes them, and a copy must recover like a lost disk. It
+may also settle for hearing every member, or moving all folders at once would need an operator. Change
+times would catch more, but a `chown` at every start would look like a restore.
+
+A snapshot of the device that no reachable peer can expose still looks whole, and no rule can tell. Requiring a majority of
 the *other* nodes on every start would close that, but then three nodes with one dead could not
 survive a restart of another. [guarantees.md](../docs/guarantees.md) states the exception.
 

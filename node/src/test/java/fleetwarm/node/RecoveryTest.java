@@ -108,11 +108,46 @@ class RecoveryTest {
     cluster.stop(1);
     LocalCluster.copy(folder.resolve("backup"), cluster.data(0));
     cluster.start(0, 2);
-    cluster.awaitStanding(0, Standing.RECOVERING);
+    cluster.awaitLog("this disk is behind what " + cluster.names.get(2) + " saw");
     assertThat(cluster.settledStanding(0)).isEqualTo(Standing.RECOVERING);
     assertNotReady(0, saved.get(0));
     cluster.start(1);
     cluster.awaitReady(0);
+    assertHolds(0, saved);
+  }
+
+  @Test
+  void backup_noPeerThatIsUpSawMore_stillWaitsForTheOthers() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    cluster.stop(0, 2);
+    LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
+    cluster.start(0);
+    List<Entry> saved = seed(cluster, "r", 5);
+    cluster.stop(1);
+    cluster.wipe(0);
+    Files.move(folder.resolve("backup"), cluster.data(0));
+    cluster.start(0, 2);
+    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.RECOVERING);
+    assertNotReady(2, saved.get(0));
+    cluster.start(1);
+    cluster.awaitReady(0);
+    assertHolds(0, saved);
+  }
+
+  @Test
+  void allFoldersCopied_allMembersUp_goOnByThemselves() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    List<Entry> saved = seed(cluster, "r", 5);
+    cluster.close();
+    for (int member = 0; member < 3; member++) {
+      LocalCluster.copy(cluster.data(member), folder.resolve("copy"));
+      cluster.wipe(member);
+      Files.move(folder.resolve("copy"), cluster.data(member));
+    }
+    cluster.startAll();
+    cluster.close();
+    cluster.start(0, 1);
+    cluster.awaitReady(0, 1);
     assertHolds(0, saved);
   }
 

@@ -46,6 +46,15 @@ final class DataFolder implements AutoCloseable {
     return aside;
   }
 
+  /** From the inodes of the store and of a file that RocksDB writes once. A rename keeps them. */
+  long placeId() throws IOException {
+    return 0x9E3779B97F4A7C15L * inode(store()) + inode(store().resolve("IDENTITY"));
+  }
+
+  private static long inode(Path path) throws IOException {
+    return (Long) Files.getAttribute(path, "unix:ino");
+  }
+
   long freeBytes() {
     return root.toFile().getUsableSpace();
   }

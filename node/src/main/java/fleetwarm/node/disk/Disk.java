@@ -26,6 +26,9 @@ public interface Disk {
    */
   void commit(Batch batch, Runnable whenDurable);
 
+  /** A number that stays the same for these files, and most likely differs for a copy of them. */
+  long placeId();
+
   /** The room that the file system has left. */
   long freeBytes();
 }

@@ -40,6 +40,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final WriteOptions synced;
   private final RocksDB db;
   private final CommitMark mark;
+  private final long placeId;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "disk"));
 
@@ -55,6 +56,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       synced = new WriteOptions().setSync(true);
       db = openOrReplace(folder, options, log);
       mark = new CommitMark(db, folder.store());
+      placeId = folder.placeId();
     } catch (RocksDBException | IOException e) {
       folder.close();
       throw new IOException("cannot open the store in " + path + ": " + e.getMessage(), e);
@@ -191,6 +193,11 @@ public final class RocksDisk implements Disk, AutoCloseable {
       db.write(synced, rocks);
       mark.note();
     }
+  }
+
+  @Override
+  public long placeId() {
+    return placeId;
   }
 
   @Override

@@ -57,6 +57,10 @@ final class CatchUp {
     boolean restored =
         rounds.witnesses(ticket) >= self.members().majority()
             || (acceptLoss && rounds.allDrained(ticket));
+    // A copy may well be whole, as when all folders were moved, so hearing everyone will do.
+    if (self.isCopy() && (restored || rounds.allDrained(ticket))) {
+      self.adoptCopy();
+    }
     if (inDoubt && restored) {
       self.change(identity.withLostData(false).withRuns(identity.runs().verified()));
     }

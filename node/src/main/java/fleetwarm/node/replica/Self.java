@@ -1,12 +1,15 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Store;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Keeps this node's identity on its disk, and tells peers only the part that is durable. */
 final class Self {
   private static final String NOTE = "identity";
+  private static final String PLACE_NOTE = "place";
 
   private final Store store;
   private final Consumer<String> log;
@@ -15,6 +18,7 @@ final class Self {
   private Identity durable;
   private boolean started;
   private boolean caughtUp;
+  private boolean isCopy;
 
   Self(Members members, long run, Store store, Consumer<String> log) {
     this.store = store;
@@ -23,6 +27,13 @@ final class Self {
     byte[] saved = store.shelf().note(NOTE);
     identity = saved == null ? Identity.blank(members, run) : resume(saved, members, run, store);
     durable = identity;
+    byte[] place = store.shelf().note(PLACE_NOTE);
+    isCopy = identity.isFormed() && place != null && !Arrays.equals(place, place());
+    if (isCopy) {
+      log.accept("this data folder is a copy and may be old; recovering from the other nodes");
+    } else {
+      store.writeNote(PLACE_NOTE, place());
+    }
     change(identity);
   }
 
@@ -65,10 +76,24 @@ final class Self {
     if (!durable.isFormed()) {
       return Standing.FORMING;
     }
-    if (identity.lostData() || durable.lostData()) {
+    if (identity.lostData() || durable.lostData() || isCopy) {
       return Standing.RECOVERING;
     }
     return caughtUp ? Standing.READY : Standing.CATCHING_UP;
+  }
+
+  /** Whether the store's files are a copy, such as a backup, and not yet known to be up to date. */
+  boolean isCopy() {
+    return isCopy;
+  }
+
+  void adoptCopy() {
+    store.writeNote(PLACE_NOTE, place());
+    store.whenDurable(() -> isCopy = false);
+  }
+
+  private byte[] place() {
+    return new ByteWriter().unsigned(store.placeId()).toByteArray();
   }
 
   void markCaughtUp() {

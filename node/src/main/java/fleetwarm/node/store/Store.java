@@ -75,6 +75,11 @@ public final class Store {
     return bytes;
   }
 
+  /** See {@link Disk#placeId}. */
+  public long placeId() {
+    return disk.placeId();
+  }
+
   public long freeBytes() {
     return disk.freeBytes();
   }

@@ -94,6 +94,12 @@ final class SimDisk implements Disk {
     }
   }
 
+  /** Old disks here are snapshots of the device, which look like the original. */
+  @Override
+  public long placeId() {
+    return 0;
+  }
+
   @Override
   public long freeBytes() {
     return full ? 0 : Long.MAX_VALUE;
