@@ -25,8 +25,8 @@ opcode. The loop has half the cases, and the host's compile of it is paid on eve
 has changed yet, so the frame exits and the interpreter does the instruction again and throws the guest's exception. There is
 one place that words exceptions, and so they cannot differ between tiers.
 
-**Guards share one frame state until something has an effect.** The interpreter just does the pure work again. A flow with
-forty guards needs a handful of states, and most pure inlined calls need none. The alternative, a state for each guard with
+**Guards share one frame state until something has an effect.** The interpreter just does the pure work again. A run of
+guards and pure inlined calls needs one state. The alternative, a state for each guard with
 its chain of inlined frames, was not built.
 
 **Handlers are not compiled.** Anything thrown goes on in the interpreter and re-enters at the next hot loop. This removed
@@ -39,7 +39,7 @@ depth of the limit. So the overflow comes at the same call in every tier, with n
 `s.intern() == s` is true only if nobody has evaluated an equal literal before, so linking would have been visible.
 
 **Fields are indexes, not symbols.** The fingerprint and the digest claims fix every layout. For the same reason a claim finds
-its static by position. It first went by name: a warm start then spent 54 ms in `String.equals` alone, and kept 160,000 strings.
+its static by position. It first went by name: a warm start then spent 54 ms in `String.equals` alone, and kept three strings for each of 53,000 statics.
 
 ## What we got wrong
 

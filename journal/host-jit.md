@@ -34,9 +34,9 @@ Each time a guest had reached an opcode that C2 had bet would never come.
 | The same with less C1 inlining | 440 | 255 | Kept. |
 | The interpreter's loop held back from C2 | -80 | | Kept. A warm start hardly interprets. |
 | The executor's loop compiled early, in the foreground | +140 | | Dropped. With a thin profile it is compiled again. |
-| No uncommon traps (`PerMethodTrapLimit=0`) | -20 to -30 | -20 | Dropped. It also turns off intrinsics: the sieve kernel ran twice as long. |
+| No uncommon traps (`PerMethodTrapLimit=0`) | -20 to -30 | -20 | Dropped. The interpreter's kernels ran a fifth slower, and so did Lanternpay. |
 | No branch profiles | +400 | | Dropped. |
-| C1 only | 0 | 235 | Dropped, though it reaches its own full speed soonest. That speed is a quarter lower, and C1 in JDK 17 compiles a `switch` to a chain of comparisons, which would slow the interpreter and so the baseline. |
+| C1 only | 0 | 235 | Dropped, though it reaches its own full speed soonest. That speed was about a quarter lower, and it would slow the baseline too. |
 | Transparent huge pages | | | Dropped. We expected fewer page faults, and got 250 ms more in the collector: on these virtual machines a fresh huge page is slow to touch. |
 | A young generation of 8, 24 or 96 MB | | | No difference in time, since the 72 MB that a start keeps are copied once in any case. 24 MB is 70 MB less resident than 96. |
 
