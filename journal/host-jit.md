@@ -35,6 +35,7 @@ Each time a guest had reached an opcode that C2 had bet would never come.
 | The interpreter's loop held back from C2 | -80 | | Kept. A warm start hardly interprets. |
 | The executor's loop compiled early, in the foreground | +140 | | Dropped. With a thin profile it is compiled again. |
 | No uncommon traps (`PerMethodTrapLimit=0`) | -20 to -30 | -20 | Dropped. The interpreter's kernels ran a fifth slower, and so did Lanternpay. |
+| Inlining small methods even for opcodes that have not run (`MaxTrivialSize=28`) | | | Dropped. It takes the last calls out of the inner loops, yet the kernels ran a sixth slower. |
 | No branch profiles | +400 | | Dropped. |
 | C1 only | 0 | 235 | Dropped, though it reaches its own full speed soonest. That speed was about a quarter lower, and it would slow the baseline too. |
 | Transparent huge pages | | | Dropped. We expected fewer page faults, and got 250 ms more in the collector: on these virtual machines a fresh huge page is slow to touch. |

@@ -146,9 +146,18 @@ final class CallParser {
     Node result =
         code instanceof Native.Function function
             ? apply(path, target, function, arguments[0], other)
-            : graph.guard(
-                path, new Node(Op.ASK, Kinds.NARROW, arguments[0], other).subject(target));
+            : ask(path, target, arguments[0], other);
     return push(path, result);
+  }
+
+  private Node ask(Path path, Routine target, Node receiver, Node other) {
+    boolean onString = target.module.name.equals("java/lang/String");
+    if (onString && target.name.equals("length")) {
+      return graph.guarded(path, new Node(Op.STRING_LENGTH, Kinds.NARROW, receiver));
+    } else if (onString && target.name.equals("charAt")) {
+      return graph.guarded(path, new Node(Op.STRING_CHAR, Kinds.NARROW, receiver, other));
+    }
+    return graph.guard(path, new Node(Op.ASK, Kinds.NARROW, receiver, other).subject(target));
   }
 
   private Node apply(Path path, Routine target, Native.Function function, Node left, Node right) {

@@ -100,7 +100,7 @@ public final class CodePrinter {
   /** Takes the name of the constant that defines an opcode. ASM lists its opcodes last. */
   private static String mnemonic(int opcode) {
     String name = "?";
-    for (Field field : (opcode <= Op.HAND_OVER ? Op.class : Opcodes.class).getFields()) {
+    for (Field field : (opcode < Opcodes.IALOAD ? Op.class : Opcodes.class).getFields()) {
       try {
         if (field.get(null) instanceof Integer value && value == opcode) {
           name = field.getName();

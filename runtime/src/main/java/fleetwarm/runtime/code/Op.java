@@ -73,6 +73,10 @@ public final class Op {
   /** Leaves for the interpreter to do what optimized code never does, such as throwing. */
   public static final int HAND_OVER = 33;
 
+  // The two natives that text handling spends most of its calls on.
+  public static final int STRING_LENGTH = 34;
+  public static final int STRING_CHAR = 35;
+
   /** Operands a, b and c stay below this. */
   public static final int OPERAND_LIMIT = 1 << 12;
 
@@ -125,7 +129,7 @@ public final class Op {
       case PUT_STATIC_REF -> "RF-S";
       case NEW_OBJECT -> "RM--";
       case NEW_ARRAY -> "RMPS";
-      case ARRAY_LENGTH -> "PR-S";
+      case ARRAY_LENGTH, STRING_LENGTH -> "PR-S";
       case INSTANCE_OF -> "PRM-";
       case CHECK_CAST -> "RM-S";
       case CHECK_NULL -> "R--S";
@@ -135,7 +139,7 @@ public final class Op {
       case ARGUMENT -> "PN--";
       case ARGUMENT_REF -> "RN--";
       case APPLY, IDIV, IREM, LDIV, LREM -> "PPPS";
-      case ASK -> "PRPS";
+      case ASK, STRING_CHAR -> "PRPS";
       case NATIVE -> "-X--";
       case JUMP -> "---T";
       case SWITCH -> "PJ--";

@@ -68,6 +68,8 @@ final class RegisterLoop {
           r[a] = object.module;
         }
         case Op.ARRAY_LENGTH -> p[a] = Heap.lengthOf(r[b]);
+        case Op.STRING_LENGTH -> p[a] = ((String) r[b]).length();
+        case Op.STRING_CHAR -> p[a] = ((String) r[b]).charAt((int) p[c]);
         case IADD -> p[a] = Arithmetic.iadd(p[b], p[c]);
         case ISUB -> p[a] = Arithmetic.isub(p[b], p[c]);
         case IMUL -> p[a] = Arithmetic.imul(p[b], p[c]);

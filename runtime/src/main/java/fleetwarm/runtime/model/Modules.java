@@ -7,7 +7,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +33,7 @@ public final class Modules {
   private final Map<String, GuestModule> loaded = new ConcurrentHashMap<>();
   private final Set<String> loading = new HashSet<>();
   private final Map<String, @Nullable Routine> bridged = new HashMap<>();
-  private final IdentityHashMap<Class<?>, GuestModule> hostTypes = new IdentityHashMap<>();
+  private final Map<Class<?>, GuestModule> hostTypes = new ConcurrentHashMap<>();
   private final Map<String, String> interned = new HashMap<>();
   private final Map<String, Fact> initializationFacts = new HashMap<>();
   private final Fact pluginsFact = new Fact();
@@ -226,7 +225,7 @@ public final class Modules {
     return value instanceof String && string != null ? string : hostTypeOf(value);
   }
 
-  private synchronized GuestModule hostTypeOf(Object value) {
+  private GuestModule hostTypeOf(Object value) {
     GuestModule type = hostTypes.get(value.getClass());
     if (type == null) {
       String name = value instanceof GuestModule ? "java.lang.Class" : value.getClass().getName();
