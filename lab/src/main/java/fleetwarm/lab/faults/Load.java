@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 final class Load {
   private static final int PUBLISHERS_OF_A_BUILD = 2;
   private static final int LARGEST_BURST = 7;
+  private static final int NEWCOMER_EVERY_MS = 500;
   private static final int FETCHERS = 3;
   private static final int VISIT_MS = 5_000;
   private static final int RETIRE_EVERY_MS = 11_000;
@@ -39,6 +40,7 @@ final class Load {
   private final int nodes;
   private final int publishesASecond;
   private final Crew writers;
+  private final Crew newcomers;
   private final Crew readers;
   private final List<Saved> saved = new CopyOnWriteArrayList<>();
   private final AtomicIntegerArray serials = new AtomicIntegerArray(Entries.BUILDS);
@@ -49,6 +51,7 @@ final class Load {
     this.publishesASecond = publishesASecond;
     nodes = clients.addresses().size();
     writers = new Crew(recorder);
+    newcomers = new Crew(recorder);
     readers = new Crew(recorder);
   }
 
@@ -68,6 +71,11 @@ final class Load {
       writers.repeat("a fetcher", 0, () -> fetchSome(node, ONE_NODE_TIMEOUT));
       readers.start("a probe", () -> probe(node));
     }
+    // The other publishers wait out an outage, and so would start nothing during it.
+    writers.repeat(
+        "the newcomers",
+        NEWCOMER_EVERY_MS,
+        () -> newcomers.start("a newcomer", () -> publishOne(0)));
     writers.start("the retirer", this::retire);
     readers.repeat("the stall watch", 0, this::tick);
   }
@@ -75,6 +83,7 @@ final class Load {
   /** Ends the load, and reads all that was saved from every node. The faults must be over. */
   void audit() throws InterruptedException {
     writers.stop();
+    newcomers.stop();
     Crew auditors = new Crew(recorder);
     for (int node : range(nodes)) {
       for (int build : range(Entries.BUILDS)) {
@@ -102,6 +111,13 @@ final class Load {
             }
             saved.addAll(clients.publish(client, burst, TIMEOUT));
           });
+    }
+  }
+
+  private void publishOne(int build) throws InterruptedException {
+    try (CacheClient client = clients.publisher(build)) {
+      int entry = Entries.number(build, serials.getAndIncrement(build));
+      saved.addAll(clients.publish(client, List.of(entry), TIMEOUT));
     }
   }
 
@@ -163,11 +179,7 @@ final class Load {
         if (ms % RETIRE_EVERY_MS == 0) {
           clients.retire(admin, Entries.RETIRED_BUILD);
           // An entry that is sure to be in the new epoch, for the audit to wait for.
-          try (CacheClient client = clients.publisher(Entries.RETIRED_BUILD)) {
-            int serial = serials.getAndIncrement(Entries.RETIRED_BUILD);
-            int entry = Entries.number(Entries.RETIRED_BUILD, serial);
-            saved.addAll(clients.publish(client, List.of(entry), TIMEOUT));
-          }
+          publishOne(Entries.RETIRED_BUILD);
         }
         Thread.sleep(PROBE_EVERY_MS);
       }

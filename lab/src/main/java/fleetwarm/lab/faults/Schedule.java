@@ -1,10 +1,12 @@
 package fleetwarm.lab.faults;
 
+import fleetwarm.client.Address;
 import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.support.Folders;
 import fleetwarm.lab.support.LabException;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -52,7 +55,7 @@ final class Schedule {
   private static final int READY_TIMEOUT_S = 90;
   private static final int POLL_MS = 50;
 
-  /** Longer than a node needs to start and become ready, if it wrongly thinks that it may. */
+  /** Longer than a listening node needs to become ready, if it wrongly thinks that it may. */
   private static final int AMBUSH_MS = 8_000;
 
   private final Nodes nodes;
@@ -146,6 +149,7 @@ final class Schedule {
           crash(step, loser, loseDisk, () -> {});
           recorder.add(new Event.Fault(startUs, struckUs, recorder.nowUs(), step.name(), stale));
           apply(stale, nodes::startIfDead);
+          await(all.subList(0, minority + 1), Schedule::isListening);
           Thread.sleep(AMBUSH_MS);
         });
   }
@@ -176,15 +180,28 @@ final class Schedule {
   }
 
   private void awaitReady() throws InterruptedException {
+    await(IntStream.range(0, nodes.count()).boxed().toList(), Loopback::isReady);
+  }
+
+  private void await(List<Integer> awaited, Predicate<String> isBack) throws InterruptedException {
     long deadlineUs = recorder.nowUs() + READY_TIMEOUT_S * 1_000_000L;
     String[] addresses = nodes.cache().addresses().split(",");
-    for (int node = 0; node < addresses.length; node++) {
-      while (!Loopback.isReady(addresses[node])) {
+    for (int node : awaited) {
+      while (!isBack.test(addresses[node])) {
         if (!nodes.isRunning(node) || recorder.nowUs() > deadlineUs) {
           throw new LabException("node " + node + " did not come back");
         }
         Thread.sleep(POLL_MS);
       }
+    }
+  }
+
+  private static boolean isListening(String hostAndPort) {
+    Address address = Address.parseList(hostAndPort).get(0);
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      return socket.isConnected();
+    } catch (IOException refused) {
+      return false;
     }
   }
 
