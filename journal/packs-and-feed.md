@@ -45,7 +45,11 @@ first two rows differ in clients too. A node now has two to four.
 In the same runs, building packs ahead of need took 50 to 75 µs an entry: any pause of 300 ms looked like
 the end of seeding. The pause now has to grow with the build.
 
-## Wrong guess
+## Wrong guesses
+
+Packs were assumed to be built within the 2.5 s that a start waits anyway. After `lab faults` killed all
+of seven nodes on eight overloaded cores, they said ready and then kept followers waiting up to 3.6 s.
+The packs of all builds in use are now begun at once, and `/ready` waits for them.
 
 Netty copies a heap array for every connection, so shared frames need one copy outside the heap. The
 first version (54d6627) kept these in a weak map keyed by the array. A copy then outlives its array by

@@ -111,6 +111,19 @@ class ServingTest {
     }
   }
 
+  @Test
+  void restart_buildWasInUse_buildsItsPackUnasked() throws Exception {
+    TestInstance.seed(cluster, "r", 500);
+    // The use of a build is written down once a second.
+    Thread.sleep(2_500);
+    cluster.stop(0);
+    cluster.start(0);
+    LocalCluster.await("ready", () -> Wire.get(cluster.address(0), "/ready").contains(" 200 "));
+    LocalCluster.await(
+        "a pack that nobody asked for",
+        () -> !Wire.get(cluster.address(0), "/metrics").contains("pack_memory_bytes 0\n"));
+  }
+
   private static List<String> codesOf(TestInstance instance) {
     return instance.received.stream().map(TestInstance::codeOf).toList();
   }

@@ -50,7 +50,7 @@ final class Routes {
         case "POST " + Request.PATH -> serveClient(new Incoming(shop.sealer(), body), responder);
         case "POST " + PeerFrames.PATH -> servePeer(body, responder);
         case "GET /live" -> responder.text(OK, "live\n");
-        case "GET /ready" -> tellStanding(service.standing(), responder);
+        case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" ->
             service.status(status -> responder.text(OK, metrics.text(status, service.packBytes())));
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");
@@ -68,8 +68,15 @@ final class Routes {
     metrics.badRequests.increment();
   }
 
-  private static void tellStanding(Standing standing, Responder responder) {
-    responder.text(standing == Standing.READY ? OK : SERVICE_UNAVAILABLE, standing.words() + "\n");
+  /** A node without its packs already serves, but cannot yet boot an instance in time. */
+  private void tellReadiness(Responder responder) {
+    Standing standing = service.standing();
+    if (standing == Standing.READY && !service.isWarm()) {
+      responder.text(SERVICE_UNAVAILABLE, "building packs\n");
+    } else {
+      responder.text(
+          standing == Standing.READY ? OK : SERVICE_UNAVAILABLE, standing.words() + "\n");
+    }
   }
 
   private void servePeer(byte[] frame, Responder responder) {

@@ -33,6 +33,7 @@ final class Channel {
   private final List<Poll> held = new ArrayList<>();
   private volatile long bootedAtMs;
   private volatile boolean wanted;
+  private volatile boolean urgent;
   private volatile boolean shedding;
   private volatile boolean closed;
   private volatile int followers;
@@ -61,6 +62,17 @@ final class Channel {
   void want() {
     wanted = true;
     wantedAtMs = shop.nowMs();
+  }
+
+  /** Has a pack built at once, without waiting for publishes to pause. */
+  void warm() {
+    urgent = true;
+    want();
+  }
+
+  /** Whether no pack is left to wait for. */
+  boolean isWarm() {
+    return closed || editions.current() != null;
   }
 
   /** Answers on the calling thread if the pack is at hand; returns whether it was. */
@@ -151,6 +163,10 @@ final class Channel {
       editions.clear();
     }
     press.collect();
+    if (urgent) {
+      urgent = false;
+      press.start(now, view);
+    }
     // Those furthest behind come first, so that an edition made for them serves the rest too.
     held.sort(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())));
     followers = held.size();

@@ -15,7 +15,6 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Part;
 import fleetwarm.protocol.Request;
 import java.time.InstantSource;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +28,12 @@ public final class Service {
 
   private static final int BEATS_PER_SAVE = 10;
   private static final int MAX_FETCHES = 4_096;
-  private static final int BUILDS_TO_WARM = 2;
 
   private final Workshop shop;
   private final Supplier<Standing> standing;
   private final Channels channels;
   private final Usage usage;
+  private final WarmUp warmUp;
   private final AtomicInteger fetches = new AtomicInteger();
   private long beats;
 
@@ -44,25 +43,13 @@ public final class Service {
     this.standing = standing;
     channels = new Channels(shop);
     usage = new Usage(shop, wallClock);
-    warmLatestBuilds();
-  }
-
-  /** Has packs built while the node catches up, since a herd may be waiting for it. */
-  private void warmLatestBuilds() {
-    shop.shelf().builds().stream()
-        .filter(build -> build.entries() > 0)
-        .sorted(Comparator.comparingLong(usage::lastUsedMs).reversed())
-        .limit(BUILDS_TO_WARM)
-        .forEach(
-            build ->
-                usage
-                    .cohorts(build)
-                    .forEach(cohort -> channels.of(build.id().fingerprint(), cohort).want()));
+    warmUp = new WarmUp(shop, usage, channels);
   }
 
   /** Call every {@link #BEAT_MS}, from one thread. */
   public void beat() {
     channels.beat();
+    warmUp.advance(standing.get() == Standing.READY);
     if (++beats % BEATS_PER_SAVE == 0) {
       usage.save();
     }
@@ -160,6 +147,11 @@ public final class Service {
 
   public Standing standing() {
     return standing.get();
+  }
+
+  /** Whether the packs that were in use before this start are at hand again. */
+  public boolean isWarm() {
+    return warmUp.isDone();
   }
 
   /** Calls back on the replica thread. */
