@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * what happens through a queue. Any thread may abort it.
  *
  * <p>Silence is judged by the socket's own timeout and not by the owner's clock. An answer that
- * lies in the kernel's buffer while this process waits for a core is therefore no silence.
+ * lies in the kernel's buffer while this process waits for a core is therefore no silence. Nor does
+ * the time that it takes this process to start a thread or to seal count against the deadline.
  */
 final class Call implements Runnable {
   /** A call posts any number of {@code SILENT} events, then exactly one of the others. */
@@ -36,9 +37,11 @@ final class Call implements Runnable {
   final Link link;
 
   private final Request request;
-  private final long deadlineNs;
   private final int silenceMs;
   private final Queue<Event> events;
+  private volatile long deadlineNs;
+  private volatile long readyNs = System.nanoTime();
+  private volatile boolean queued;
   private volatile boolean lookingUp;
   private volatile boolean sealing;
   private volatile boolean finished;
@@ -71,11 +74,22 @@ final class Call implements Runnable {
       return false;
     } catch (MalformedException | SealException metAgainWhenRun) {
       return true;
+    } finally {
+      readyNs = System.nanoTime();
     }
+  }
+
+  /** Notes that the call has to wait for an earlier one on its link. */
+  void markQueued() {
+    queued = true;
   }
 
   @Override
   public void run() {
+    if (!queued) {
+      excuseSince(readyNs);
+    }
+    queued = false;
     Kind outcome = Kind.FAILED;
     try {
       answer = exchange();
@@ -89,8 +103,8 @@ final class Call implements Runnable {
     } catch (IOException | MalformedException | SealException e) {
       fail(e);
     } finally {
-      finished = true;
       link.markActive();
+      finished = true;
       events.add(new Event(this, outcome));
     }
   }
@@ -144,6 +158,7 @@ final class Call implements Runnable {
   /** Ends a call that will never run. */
   void drop() {
     abort();
+    finished = true;
     events.add(new Event(this, Kind.FAILED));
   }
 
@@ -152,8 +167,9 @@ final class Call implements Runnable {
     return link.address + ": " + (lookingUp ? "the name lookup hangs" : problem);
   }
 
-  boolean lookingUp() {
-    return lookingUp;
+  /** Whether it waits for something that has no timeout, so that its owner must keep the time. */
+  boolean stalled() {
+    return lookingUp || queued;
   }
 
   boolean sealing() {
@@ -240,11 +256,13 @@ final class Call implements Runnable {
   private boolean send(Connection chosen) throws IOException {
     own(chosen.socket());
     connection = chosen;
+    long startNs = System.nanoTime();
     sealing = true;
     try {
       outgoing = new Outgoing(link.network.sealer(), link.key, request);
     } finally {
       link.markActive();
+      excuseSince(startNs);
       sealing = false;
     }
     chosen.post(link.address, outgoing.body());
@@ -261,6 +279,10 @@ final class Call implements Runnable {
       throw new IOException("the call was given up");
     }
     return next;
+  }
+
+  private synchronized void excuseSince(long startNs) {
+    deadlineNs += System.nanoTime() - startNs;
   }
 
   private void closeConnection() {

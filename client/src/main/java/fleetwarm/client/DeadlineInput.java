@@ -11,9 +11,16 @@ import java.net.SocketTimeoutException;
  * fault, and asking again would only add load.
  */
 final class DeadlineInput extends InputStream {
+  /** A late reader's full buffer has held the sender up, which gets this long to go on. */
+  private static final int REFILL_MS = 100;
+
+  private static final int MAX_REFILLS = 3;
+
   private final Socket socket;
   private final InputStream in;
   private long deadlineNs;
+  private boolean cameLate;
+  private int refills;
 
   DeadlineInput(Socket socket) throws IOException {
     this.socket = socket;
@@ -22,12 +29,18 @@ final class DeadlineInput extends InputStream {
 
   void setDeadline(long deadlineNs) {
     this.deadlineNs = deadlineNs;
+    cameLate = false;
+    refills = 0;
   }
 
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
     int leftMs = Clock.msUntil(deadlineNs);
-    if (leftMs == 0 && in.available() == 0) {
+    if (leftMs == 0 && in.available() > 0) {
+      cameLate = true;
+    } else if (leftMs == 0 && cameLate && refills++ < MAX_REFILLS) {
+      leftMs = REFILL_MS;
+    } else if (leftMs == 0) {
       throw new SocketTimeoutException("no answer in time");
     }
     socket.setSoTimeout(Math.max(leftMs, 1));

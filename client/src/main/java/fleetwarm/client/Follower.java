@@ -23,7 +23,7 @@ final class Follower implements Runnable {
   private static final int DOWNLOAD_MS = 60_000;
 
   /** How late a long poll may be before another node is asked too. */
-  private static final int POLL_SLACK_MS = 500;
+  private static final int POLL_SLACK_MS = 300;
 
   /** For one segment at first. It doubles while downloads time out, as on a slow link. */
   private static final int SEGMENT_MS = 1_000;
@@ -46,6 +46,7 @@ final class Follower implements Runnable {
   private int node;
   private int failures;
   private boolean connected;
+  private boolean justBooted;
   private int segmentMs = SEGMENT_MS;
   private volatile int reportOneIn = 1;
   private volatile boolean closed;
@@ -109,6 +110,7 @@ final class Follower implements Runnable {
       }
       return moveOn(1);
     }
+    justBooted = position.length == 0;
     position = answer.position();
     reportOneIn = Math.max(1, answer.reportOneIn());
     connected = true;
@@ -127,8 +129,9 @@ final class Follower implements Runnable {
     Race race = new Race(links, node, width, Clock.after(ANSWER_MS));
     try {
       if (connected) {
-        race.startOnKeptConnection(
-            request(Limits.FOLLOW_WAIT_MS), Limits.FOLLOW_WAIT_MS + POLL_SLACK_MS);
+        // A node that is cut off still serves a pack, so the poll after one is not a long poll.
+        int waitMs = justBooted ? 0 : Limits.FOLLOW_WAIT_MS;
+        race.startOnKeptConnection(request(waitMs), waitMs + POLL_SLACK_MS);
       }
       return race.run(request(0), Answer.Segments.class);
     } finally {

@@ -32,15 +32,18 @@ final class Link implements Runnable {
     this.index = index;
   }
 
-  /** Runs the call on this link's thread. Returns whether it is next in line. */
-  synchronized boolean submit(Call call) {
+  /** Runs the call on this link's thread. */
+  synchronized void submit(Call call) {
     if (closed) {
       call.drop();
-      return false;
+      return;
     }
     abortIfOverdue();
     if (waiting != null) {
       waiting.drop();
+    }
+    if (running != null && !running.finished()) {
+      call.markQueued();
     }
     waiting = call;
     if (hasThread) {
@@ -49,7 +52,6 @@ final class Link implements Runnable {
       Network.startThread("link", this);
       hasThread = true;
     }
-    return running == null || running.finished();
   }
 
   /** Ends a call that is stuck in a write, which has no timeout of its own. */

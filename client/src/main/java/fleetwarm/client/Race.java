@@ -73,18 +73,19 @@ final class Race {
       throws IOException, InterruptedException {
     boolean askNext = calls.isEmpty();
     for (int ended = 0; ended < width; ) {
-      while (askNext && calls.size() < width) {
+      boolean overdue = Clock.msUntil(deadlineNs) == 0 && !calls.isEmpty();
+      if (askNext && !overdue && calls.size() < width) {
         Call call = newCall(request, calls.isEmpty() ? FIRST_SILENCE_MS : LATER_SILENCE_MS);
-        askNext = !call.link.submit(call);
+        call.link.submit(call);
       }
-      int leftMs = Clock.msUntil(deadlineNs);
-      Call.Event event = events.poll(Math.min(leftMs, FIRST_SILENCE_MS), TimeUnit.MILLISECONDS);
+      boolean last = overdue && ended + stalled() == calls.size();
+      Call.Event event = events.poll(last ? 0 : FIRST_SILENCE_MS, TimeUnit.MILLISECONDS);
       Call latest = calls.get(calls.size() - 1);
       if (event == null) {
-        if (leftMs == 0) {
+        if (last) {
           break;
         }
-        askNext = latest.lookingUp();
+        askNext = latest.stalled();
       } else if (event.kind() == Call.Kind.ANSWERED && wanted.isInstance(event.call().answer())) {
         return event.call();
       } else {
@@ -97,6 +98,15 @@ final class Race {
       problems.add(call.problem());
     }
     throw new IOException(String.join("; ", problems));
+  }
+
+  /** Every other call keeps its own deadline, and may only be waiting for a core. */
+  private int stalled() {
+    int stalled = 0;
+    for (Call call : calls) {
+      stalled += call.stalled() && !call.finished() ? 1 : 0;
+    }
+    return stalled;
   }
 
   private Call newCall(Request request, int silenceMs) {

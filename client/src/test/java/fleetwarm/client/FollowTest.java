@@ -5,6 +5,7 @@ import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import fleetwarm.client.FakeNode.Fault;
 import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
@@ -36,6 +37,17 @@ class FollowTest extends Fixture {
     assertThat(recorder.reachable).containsExactly(true);
     assertThat(client.counters().received()).isEqualTo(3);
     assertThat(nodes.get(0).connections).hasValue(1);
+  }
+
+  @Test
+  void follow_firstPollAfterThePack_doesNotWait() throws Exception {
+    FakeNode node = cluster(1, "a").get(0);
+    client(List.of(node));
+    eventually(() -> node.requests.size() >= 3);
+
+    assertThat(node.requests(Request.Follow.class))
+        .extracting(Request.Follow::waitMs)
+        .startsWith(0, 0, Limits.FOLLOW_WAIT_MS);
   }
 
   @Test

@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
 final class Boots extends Scenario {
   private static final String ROW = "%-34s%10s%10s%12s%12s%12s%n";
   private static final int OUTAGE_MS = 10_000;
+  private static final int WARMING_CLIENTS = 30;
   private static final int REST_MS = 3_000;
 
   @Option(names = "--clients", description = "Clients that boot at once.")
@@ -57,7 +58,7 @@ final class Boots extends Scenario {
       addresses = Address.parseList(links.readLine());
     }
     System.out.printf(ROW, "", "p50 (ms)", "p99 (ms)", "requests", "MB read", "MB on link");
-    finish("warming this process", start(stage, clients));
+    finish("a few, to warm this process", start(stage, WARMING_CLIENTS));
     finish("one client alone", start(stage, 1));
     finish("healthy nodes", start(stage, clients));
 
