@@ -36,6 +36,8 @@ Each time a guest had reached an opcode that C2 had bet would never come.
 | The executor's loop compiled early, in the foreground | +140 | | Dropped. With a thin profile it is compiled again. |
 | No uncommon traps (`PerMethodTrapLimit=0`) | -20 to -30 | -20 | Dropped. The interpreter's kernels ran a fifth slower, and so did Lanternpay. |
 | Inlining small methods even for opcodes that have not run (`MaxTrivialSize=28`) | | | Dropped. It takes the last calls out of the inner loops, yet the kernels ran a sixth slower. |
+| A tenth of the thresholds for the methods that every request runs | 0 | -20 | Kept. The first 250,000 requests took a median of 2.9 s against 3.6 s. A lower threshold for all methods gained as much and cost C2 70 ms more. |
+| Promoting survivors at once | | | Kept: 40 ms less in the collector. |
 | No branch profiles | +400 | | Dropped. |
 | C1 only | 0 | 235 | Dropped, though it reaches its own full speed soonest. That speed was about a quarter lower, and it would slow the baseline too. |
 | Transparent huge pages | | | Dropped. We expected fewer page faults, and got 250 ms more in the collector: on these virtual machines a fresh huge page is slow to touch. |
