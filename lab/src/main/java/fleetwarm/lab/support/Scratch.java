@@ -40,6 +40,8 @@ public final class Scratch implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    // Waiting for one that ended long ago could wait for a stranger that has its number now.
+    processes.removeIf(process -> !process.isAlive());
     processes.forEach(process -> process.toHandle().destroyForcibly());
     processes.forEach(process -> process.onExit().join());
     try {
