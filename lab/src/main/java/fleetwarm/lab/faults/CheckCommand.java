@@ -49,13 +49,15 @@ final class CheckCommand implements Callable<Integer> {
 
   private static void describe(History history) {
     List<Event.Replay> replays = history.all(Event.Replay.class);
+    long lastUs =
+        history.all(Event.Fetch.class).stream().mapToLong(Event.Fetch::endUs).max().orElse(0);
     System.out.printf(
         Locale.ROOT,
         "%d nodes, %d faults, %.0f s without a majority; %,d saved, %,d fetches, %d followers,"
             + " %d retires%n%d instances gave %,d answers and installed %,d entries%n",
         history.nodes(),
         history.all(Event.Fault.class).size(),
-        history.outages().stream().mapToDouble(span -> span.endUs() - span.startUs()).sum() / 1e6,
+        history.outages().stream().mapToLong(span -> span.overlapUs(0, lastUs)).sum() / 1e6,
         history.all(Event.Publish.class).stream().filter(Event.Publish::saved).count(),
         history.all(Event.Fetch.class).size(),
         history.all(Event.Follow.class).size(),

@@ -40,7 +40,7 @@ final class Schedule {
     /** See {@link #ambush}. */
     AMBUSH_EMPTY,
     AMBUSH_DAMAGED,
-    /** Outside the promises, as no node can tell: it shows that the check finds a real loss. */
+    /** Outside the promises, since a node cannot always tell that its disk is old. */
     AMBUSH_OLD;
 
     static Step[] promised() {

@@ -1,0 +1,87 @@
+# The independent check
+
+The check was designed and run by a model that wrote none of the product. The promises and their
+checks are in [fault-testing.md](../docs/fault-testing.md). This file has the choices, every run, and what
+went wrong.
+
+## Choices
+
+**Rules on a record, not a search for a linearization.** A build's entries are a set that only grows
+between retirements, so "saved before the read began, hence in the answer" is the whole of it, and takes
+one pass. No search was tried.
+
+**Clients with one address.** The real client hedges, so a healthy node covers for a stale one. Of the
+first failure's wrong answers, the earliest came from the fetcher that knew only the damaged node.
+
+**Who says that a majority was reachable.** Asking the nodes would let them excuse themselves by saying
+"not ready". An outage therefore needs a recorded fault; `/ready` only says when it ended.
+
+**Deadlines apart from the rest.** The build's short run reports lateness and fails on all else. "A start
+is never blocked" needs no clock: the nodes stay dead or paused until an instance has come and gone.
+
+**The ambush.** With one minority fault at a time, every majority has a healthy copy, so a node that skips
+its catch-up is hard to expose. The ambush builds a majority that lacks saved entries.
+
+## Runs
+
+Local runs were on 20 shared cores at a machine load of 50 to 120. "Default" is all steps of the
+command. The harness was not yet committed for the first three.
+
+| Product | Run | Result |
+| --- | --- | --- |
+| dcb21a8 | 3 nodes, seed 1, default | Passed |
+| dcb21a8 | 5 nodes, seed 2, default | Passed |
+| dcb21a8 | 7 nodes, seed 3, default | **Failed: finding 1** |
+| 16c83f9 | `FaultsIT` | Passed, 84 s |
+| 16c83f9 | 3 nodes, seed 4, `ambush_old` and 4 x `ambush_damaged` | **Failed: finding 2**, and the old disk as documented |
+| 16c83f9 | 5 nodes, seed 5, 12 x `damaged_disk` | **Failed:** 4 of 518,353 deliveries late, at most 2,052 ms, as two nodes were killed one after the other |
+| 16c83f9 | `cut-networks.sh`, 3 nodes | **Failed: finding 3** |
+| before d7e088f | `FaultsIT`, in a whole build at load 120 | **Failed:** a rule went untested (see below) |
+| 835f1da | 7 nodes, seed 3, default | Passed, with the same damage |
+| 835f1da | seed 4, as above | **Failed:** 7 of 10,610 deliveries late, at most 2,144 ms, in the first 5 s. Each damage was noticed. |
+| 835f1da | Virtual machines, 3, 5 and 7 nodes | **Failed, all three: finding 4.** With 7 nodes also finding 5. All else held. |
+| d7e088f | `FaultsIT`'s options on two shared cores | Passed, 104 s |
+| d7e088f | seed 4, as above | **Failed:** a paused node's process vanished (see below). No wrong answer. |
+| f76839f | `cut-networks.sh`, 3 nodes | Passed; slowest feed 1,378 ms |
+| f76839f | 5 nodes, seed 5, 12 x `damaged_disk` | Passed; slowest feed 1,186 ms |
+| f76839f | seed 4, as above | Passed, the copied old disk included; slowest feed 251 ms |
+
+## Findings
+
+1. **A ready node had lost most of its entries, for good.** With its manifest cut short, RocksDB opened
+   without the tables and replayed the newest log, which held the node's identity, its positions in its
+   peers' logs and one commit mark. Nothing looked missing, so it never pulled again: 1,033 wrong
+   "absent" answers, and 6,600 entries missing at the audit. Fixed in 42d37fe: the first commit's mark stays.
+2. **A damaged write-ahead log passed for a whole disk.** Recovery stopped silently at 64 overwritten bytes.
+   The node formed a majority with a stale peer, and both said "absent". Fixed in 42d37fe: the number of
+   the last commit is also kept beside the store.
+3. **A failover used up most of the 2 s.** A follower booted from a node that was cut off from its peers,
+   and then waited there for a fixed second: 2,047 ms, for 9 of 132,919 deliveries. The recorder was not
+   stalled. Half of the time was a slow boot on a starved machine, but other failovers took up to 1.47 s.
+   Fixed in f76839f, which hedges sooner. Such a node still says 200 to `/ready`.
+4. **Open: a node that has just recovered is slow with its first pack.** Replacing a virtual machine took
+   80 s, not the 35 s planned for, so the audit began before the new nodes ran: a mistake in the plan. They
+   were ready for its last 4 to 7 s, and delivered no pack of a 7,000-entry build in that time (six cold
+   JVMs on four cores). They answered every fetch by name, and `status` then showed equal counts on all
+   nodes. So nothing points to a loss, but the audit of those nodes' packs is still owed.
+5. **Open: a cold cluster can miss the 2 s.** In the first 3 s of a new cluster, with 15 node JVMs on 10
+   cores, 6 of 288,381 deliveries took up to 2,061 ms. The local miss of 2,144 ms was also at the start.
+   Both predate f76839f, and the virtual machines have not been run since.
+
+## Faults of the check itself
+
+- On a starved machine the ambush's 8 s were over before its nodes had started, so even `ambush_old` found
+  nothing. And when a majority went down, all publishers were often waiting already, so none began a publish
+  in the outage. d7e088f starts the ambush's clock once the nodes listen, and adds a new publisher twice
+  a second. No limit or seed changed.
+- In one run a node's process vanished while it was stopped by SIGSTOP, when it could not have exited by
+  itself. It was the second in which the shell that had put the run in the background ended, and there was no
+  kill for memory. The cause is not proven. The run was repeated once, with the shell kept alive.
+
+## Not done
+
+- No more than three machines could be had for nodes, so in the clusters of 5 and 7 a minority always failed
+  together. Partitions between their single nodes are untried outside the simulation.
+- Power loss was injected three times, with one sound audit of the nodes that were not replaced. No node with its
+  fsync removed was run to show that this would catch it.
+- The 200 ms of a start were not measured again; `lab bad-cache` is the authors' own test.
