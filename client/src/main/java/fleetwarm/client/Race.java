@@ -25,7 +25,10 @@ final class Race {
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
 
-  /** A race that starts at {@code links[first % size]}, and asks {@code width} links at most. */
+  /**
+   * A race that starts at {@code links[first % size]}, and gives up once {@code width} links have
+   * failed and none is silent.
+   */
   Race(List<Link> links, int first, int width, long deadlineNs) {
     this.width = Math.min(width, links.size());
     this.links = links;
@@ -72,9 +75,9 @@ final class Race {
   private Call awaitWinner(Request request, Class<? extends Answer> wanted)
       throws IOException, InterruptedException {
     boolean askNext = calls.isEmpty();
-    for (int ended = 0; ended < width; ) {
+    for (int ended = 0; ended < Math.max(width, calls.size()); ) {
       boolean overdue = Clock.msUntil(deadlineNs) == 0 && !calls.isEmpty();
-      if (askNext && !overdue && calls.size() < width) {
+      if (askNext && !overdue && calls.size() < links.size()) {
         Call call = newCall(request, calls.isEmpty() ? FIRST_SILENCE_MS : LATER_SILENCE_MS);
         call.link.submit(call);
       }

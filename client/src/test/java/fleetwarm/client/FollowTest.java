@@ -51,6 +51,21 @@ class FollowTest extends Fixture {
   }
 
   @Test
+  void start_longOutage_asksFewNodesARoundAndFindsTheOneThatIsBack() throws Exception {
+    List<FakeNode> nodes = cluster(5, "a");
+    nodes.forEach(node -> node.fault = Fault.NOT_READY);
+    CacheClient client = client(nodes);
+    eventually(() -> client.counters().requests() > 3 * 5);
+    long before = client.counters().requests();
+    eventually(() -> client.counters().requests() > before + 2);
+    assertThat(client.counters().requests() - before).isEven();
+
+    nodes.forEach(node -> node.fault = Fault.SILENT);
+    nodes.get(3).fault = Fault.NONE;
+    eventually(() -> recorder.booted);
+  }
+
+  @Test
   void start_emptyCache_boots() throws Exception {
     client(cluster(3));
     eventually(() -> recorder.booted);

@@ -1,6 +1,7 @@
 package fleetwarm.lab.herd;
 
 import fleetwarm.client.Address;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,12 +24,15 @@ final class Links implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    EventLoopGroup loops = Caller.newLoops();
     List<Throttle> throttles = new ArrayList<>();
     for (Address node : Address.parseList(addresses)) {
-      throttles.add(Throttle.start(node, megabitsPerSecond));
+      throttles.add(new Throttle(node, megabitsPerSecond));
     }
     System.out.println(
-        throttles.stream().map(link -> link.address().toString()).collect(Collectors.joining(",")));
+        throttles.stream()
+            .map(link -> link.listen(loops).toString())
+            .collect(Collectors.joining(",")));
     while (System.in.read() >= 0) {
       System.out.println(throttles.stream().mapToLong(Throttle::takeBytesSent).sum());
     }

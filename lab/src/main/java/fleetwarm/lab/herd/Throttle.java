@@ -1,42 +1,48 @@
 package fleetwarm.lab.herd;
 
 import fleetwarm.client.Address;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.InetAddress;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Stands for a node's network link: a proxy whose connections take turns at a fixed rate. It loses
  * no packets, and so is kinder than a real link that is full.
  */
-final class Throttle {
+final class Throttle extends ChannelInitializer<Channel> {
   private static final int TURN_BYTES = 32 << 10;
 
   private final Address node;
   private final double nsPerByte;
-  private final ServerSocket server = new ServerSocket(0, 4_096, InetAddress.getLoopbackAddress());
   private final AtomicLong freeAtNs = new AtomicLong(System.nanoTime());
   private final AtomicLong bytesSent = new AtomicLong();
 
-  private Throttle(Address node, int megabitsPerSecond) throws IOException {
+  Throttle(Address node, int megabitsPerSecond) {
     this.node = node;
     nsPerByte = 8_000.0 / megabitsPerSecond;
   }
 
-  static Throttle start(Address node, int megabitsPerSecond) throws IOException {
-    Throttle throttle = new Throttle(node, megabitsPerSecond);
-    startThread(throttle::accept);
-    return throttle;
-  }
-
-  Address address() {
-    return new Address("127.0.0.1", server.getLocalPort());
+  Address listen(EventLoopGroup loops) {
+    Channel server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(this)
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly()
+            .channel();
+    return new Address("127.0.0.1", ((InetSocketAddress) server.localAddress()).getPort());
   }
 
   /** The bytes that crossed the link since the last call. */
@@ -44,57 +50,88 @@ final class Throttle {
     return bytesSent.getAndSet(0);
   }
 
-  private void accept() {
-    try {
-      while (true) {
-        Socket client = server.accept();
-        startThread(() -> serve(client));
-      }
-    } catch (IOException closed) {
-      // The scenario is over.
-    }
+  @Override
+  protected void initChannel(Channel client) {
+    var unused =
+        Caller.connect(client.eventLoop(), node, new Forward(client, /* capped= */ true))
+            .whenComplete(
+                (upstream, failure) -> {
+                  if (failure == null) {
+                    client.pipeline().addLast(new Forward(upstream, /* capped= */ false));
+                  } else {
+                    var unusedClose = client.close();
+                  }
+                });
   }
 
-  private void serve(Socket client) {
-    try (client;
-        Socket upstream = new Socket()) {
-      upstream.setReceiveBufferSize(2 * TURN_BYTES);
-      upstream.connect(new InetSocketAddress(node.host(), node.port()));
-      upstream.setTcpNoDelay(true);
-      client.setTcpNoDelay(true);
-      startThread(() -> forwardRequests(client, upstream));
-      InputStream in = upstream.getInputStream();
-      OutputStream out = client.getOutputStream();
-      byte[] turn = new byte[TURN_BYTES];
-      for (int count = in.read(turn); count > 0; count = in.read(turn)) {
-        awaitTurn(count);
-        out.write(turn, 0, count);
-      }
-    } catch (IOException ended) {
-      // Closing both sockets passes the end on.
-    }
-  }
-
-  private static void forwardRequests(Socket client, Socket upstream) {
-    try (upstream) {
-      client.getInputStream().transferTo(upstream.getOutputStream());
-    } catch (IOException ended) {
-      // Closing the socket passes the end on.
-    }
-  }
-
-  private void awaitTurn(int bytes) {
+  /** Books the link for these bytes, and returns how long it is until they are through. */
+  private long book(int bytes) {
     long nowNs = System.nanoTime();
-    long doneNs = freeAtNs.updateAndGet(free -> Math.max(free, nowNs) + (long) (bytes * nsPerByte));
     bytesSent.addAndGet(bytes);
-    while (doneNs > System.nanoTime()) {
-      LockSupport.parkNanos(doneNs - System.nanoTime());
-    }
+    return freeAtNs.updateAndGet(free -> Math.max(free, nowNs) + (long) (bytes * nsPerByte))
+        - nowNs;
   }
 
-  private static void startThread(Runnable body) {
-    Thread thread = new Thread(body, "throttle");
-    thread.setDaemon(true);
-    thread.start();
+  /** Passes one turn's bytes on, and reads the next when they are written. */
+  private final class Forward extends ChannelInboundHandlerAdapter {
+    private final Channel target;
+    private final boolean capped;
+
+    Forward(Channel target, boolean capped) {
+      this.target = target;
+      this.capped = capped;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      context
+          .channel()
+          .config()
+          .setAutoRead(false)
+          .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(TURN_BYTES));
+      if (context.channel().isActive()) {
+        context.read();
+      }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.read();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      Runnable pass =
+          () -> {
+            var unused =
+                target
+                    .writeAndFlush(bytes)
+                    .addListener(
+                        written -> {
+                          if (written.isSuccess()) {
+                            context.read();
+                          } else {
+                            end(context);
+                          }
+                        });
+          };
+      long delayNs = capped ? book(((ByteBuf) bytes).readableBytes()) : 0;
+      var unused = context.executor().schedule(pass, delayNs, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      end(context);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable reset) {
+      end(context);
+    }
+
+    private void end(ChannelHandlerContext context) {
+      var unusedSource = context.close();
+      var unusedTarget = target.close();
+    }
   }
 }
