@@ -31,12 +31,8 @@ final class Broadcast {
 
   /** The next call that was answered or failed; null once none is left or the time is up. */
   Call.@Nullable Event next() throws InterruptedException {
-    return next(deadlineNs);
-  }
-
-  Call.@Nullable Event next(long untilNs) throws InterruptedException {
     while (unfinished > 0) {
-      Call.Event event = events.poll(Clock.msUntil(untilNs), TimeUnit.MILLISECONDS);
+      Call.Event event = events.poll(Clock.msUntil(deadlineNs), TimeUnit.MILLISECONDS);
       if (event == null) {
         return null;
       }

@@ -24,8 +24,6 @@ final class Publisher implements Runnable {
   private final Outbox outbox = new Outbox();
   private final Backoff backoff = new Backoff();
   private List<Request.Outcome> outcomes = new ArrayList<>();
-  private final List<Link> preferred;
-  private long lastAttemptNs;
   private long reportNs;
   private long retryNs = System.nanoTime();
   private int batchLimit = MAX_BATCH;
@@ -37,8 +35,6 @@ final class Publisher implements Runnable {
     this.config = config;
     this.tally = network.tally;
     this.links = network.newLinks();
-    preferred = new ArrayList<>(links);
-    java.util.Collections.shuffle(preferred);
   }
 
   synchronized void add(Publication publication) {
@@ -159,35 +155,13 @@ final class Publisher implements Runnable {
   private PublishAttempt attempt(Outbox.Batch batch) throws InterruptedException {
     PublishAttempt attempt =
         new PublishAttempt(batch.entries(), batch.chunks(), links.size(), System.nanoTime());
-    Request request = attempt.request();
-    List<Link> order = new ArrayList<>(preferred);
-    int majority = links.size() / 2 + 1;
-    Broadcast broadcast = new Broadcast(order.subList(0, majority), request, attempt.deadlineNs());
-    long startNs = System.nanoTime();
-    long widenNs = startNs + Math.min(Math.max(4 * lastAttemptNs, 50_000_000), 150_000_000);
-    boolean widened = false;
+    Broadcast broadcast = new Broadcast(links, attempt.request(), attempt.deadlineNs());
     while (attempt.state(System.nanoTime()) == PublishAttempt.State.PENDING) {
-      Call.Event event = broadcast.next(widened ? attempt.deadlineNs() : widenNs);
-      boolean published =
-          event != null
-              && event.kind() == Call.Kind.ANSWERED
-              && event.call().answer() instanceof fleetwarm.protocol.Answer.Published;
-      if (!published && !widened) {
-        widened = true;
-        for (Link spare : order.subList(majority, order.size())) {
-          broadcast.send(spare, request);
-        }
-      } else if (event == null) {
+      Call.Event event = broadcast.next();
+      if (event == null) {
         break;
       }
-      if (event == null) {
-        continue;
-      }
       Call call = event.call();
-      if (published) {
-        preferred.remove(call.link);
-        preferred.add(0, call.link);
-      }
       if (event.kind() == Call.Kind.FAILED) {
         attempt.failed();
         continue;
@@ -197,7 +171,6 @@ final class Publisher implements Runnable {
         broadcast.send(call.link, more);
       }
     }
-    lastAttemptNs = System.nanoTime() - startNs;
     return attempt;
   }
 
