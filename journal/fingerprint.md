@@ -50,3 +50,19 @@ path, size and time was never an option, since reproducible builds fix the time.
 - **The Java release.** The optimizer folds library calls with the host's library. `Double.toString` and the Unicode tables
   differ between 17 and 25, so a value folded on one can be wrong on the other.
 - **No option**, because none changes what code is emitted.
+
+## What it costs against a bad cache
+
+On one core the hashing and the cipher's set-up share the guest's time, whether or not a node ever answers. Under heavy outside load the
+pieces took: hash 55 ms, security provider 20, the JDK's crypto policy files 30, the cipher 20. That accounts for the delay that
+`lab bad-cache` sees. Over the seven faults, the median first response was later than cache-free by:
+
+| Commit | Runs | Delay |
+| --- | --- | --- |
+| dcb21a8 | 9 | 110 to 168 ms |
+| 1ab1d28 | 9 | -27 to 77 ms |
+| 1d11e11 | 15 | 79 to 136 ms |
+
+The machine was overloaded each time, and single starts vary by more than the delay. The medians keep to the 200 ms allowed, with little to
+spare: a build several times the size of Lanternpay would probably pass it on one core. Hashing at a lower priority should cure that, but would
+delay every warm start's pack; it was not tried.
