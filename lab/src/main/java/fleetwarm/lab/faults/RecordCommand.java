@@ -2,12 +2,15 @@ package fleetwarm.lab.faults;
 
 import fleetwarm.client.Address;
 import fleetwarm.lab.measure.Cache;
+import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,8 +20,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "fleetwarm lab faults record",
     description =
-        "Loads a running test cluster and records it, while you make its nodes fail. All nodes must"
-            + " be back before the time is up. The made-up builds stay in the cluster.",
+        "Loads a running test cluster and records it, while you make its nodes fail. When the time"
+            + " is up, the load goes on until all nodes are ready, for 90 s at most. The made-up"
+            + " builds stay in the cluster.",
     footer = "%nExample: fleetwarm lab faults record --cache a:7400,b:7400,c:7400 run.record")
 final class RecordCommand implements Callable<Integer> {
   @Option(
@@ -41,8 +45,9 @@ final class RecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    List<Address> members;
     try {
-      var unused = Address.parseList(addresses);
+      members = Address.parseList(addresses);
     } catch (IllegalArgumentException e) {
       throw new LabException(String.valueOf(e.getMessage()));
     }
@@ -51,8 +56,15 @@ final class RecordCommand implements Callable<Integer> {
         Recorder recorder = new Recorder(file)) {
       Replays replays = load.prepare(scratch);
       System.out.println("Loading for " + seconds + " s");
-      load.run(cache, replays, recorder, () -> Thread.sleep(1000L * seconds));
+      load.run(cache, replays, recorder, () -> sitOut(cache, members.size()));
     }
     return 0;
+  }
+
+  /** The audit follows at once, so it meets the last node just as that says ready. */
+  private void sitOut(Cache cache, int nodes) throws InterruptedException {
+    Thread.sleep(1000L * seconds);
+    Comeback.await(
+        cache, IntStream.range(0, nodes).boxed().toList(), Loopback::isReady, node -> true);
   }
 }

@@ -4,7 +4,6 @@ import fleetwarm.client.Address;
 import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.support.Folders;
-import fleetwarm.lab.support.LabException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -51,9 +50,6 @@ final class Schedule {
   private interface Action {
     void apply(int node) throws IOException, InterruptedException;
   }
-
-  private static final int READY_TIMEOUT_S = 90;
-  private static final int POLL_MS = 50;
 
   /** Longer than a listening node needs to become ready, if it wrongly thinks that it may. */
   private static final int AMBUSH_MS = 8_000;
@@ -184,16 +180,7 @@ final class Schedule {
   }
 
   private void await(List<Integer> awaited, Predicate<String> isBack) throws InterruptedException {
-    long deadlineUs = recorder.nowUs() + READY_TIMEOUT_S * 1_000_000L;
-    String[] addresses = nodes.cache().addresses().split(",");
-    for (int node : awaited) {
-      while (!isBack.test(addresses[node])) {
-        if (!nodes.isRunning(node) || recorder.nowUs() > deadlineUs) {
-          throw new LabException("node " + node + " did not come back");
-        }
-        Thread.sleep(POLL_MS);
-      }
-    }
+    Comeback.await(nodes.cache(), awaited, isBack, nodes::isRunning);
   }
 
   private static boolean isListening(String hostAndPort) {
