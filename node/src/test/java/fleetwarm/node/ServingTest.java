@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServingTest {
   private LocalCluster cluster;
@@ -111,12 +113,16 @@ class ServingTest {
     }
   }
 
-  @Test
-  void restart_buildWasInUse_buildsItsPackUnasked() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restart_buildWasInUse_buildsItsPackUnasked(boolean wiped) throws Exception {
     TestInstance.seed(cluster, "r", 500);
     // The use of a build is written down once a second.
     Thread.sleep(2_500);
     cluster.stop(0);
+    if (wiped) {
+      cluster.wipe(0);
+    }
     cluster.start(0);
     LocalCluster.await("ready", () -> Wire.get(cluster.address(0), "/ready").contains(" 200 "));
     LocalCluster.await(

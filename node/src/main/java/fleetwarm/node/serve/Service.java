@@ -49,7 +49,9 @@ public final class Service {
   /** Call every {@link #BEAT_MS}, from one thread. */
   public void beat() {
     channels.beat();
-    warmUp.advance(standing.get() == Standing.READY);
+    if (standing.get() == Standing.READY) {
+      warmUp.advance();
+    }
     if (++beats % BEATS_PER_SAVE == 0) {
       usage.save();
     }

@@ -1,9 +1,13 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.store.Build;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToLongFunction;
 
 /**
  * Has the packs of the latest builds pressed while a node catches up. A herd may be waiting for it,
@@ -18,48 +22,91 @@ final class WarmUp {
   /** How long after catching up a node waits for its packs at most. */
   private static final long PATIENCE_MS = 10_000;
 
+  private static final int COHORTS = 4;
+
   private final Workshop shop;
-  private final List<Channel> cold = new ArrayList<>();
+  private final Usage usage;
+  private final Channels channels;
+  private final Queue<Channel> cold = new ConcurrentLinkedQueue<>();
+  private final boolean knewItsBuilds;
+  private boolean caughtUp;
   private long deadlineMs;
+  private volatile boolean listed;
   private volatile boolean done;
 
   WarmUp(Workshop shop, Usage usage, Channels channels) {
     this.shop = shop;
-    List<Build> latest =
-        shop.shelf().builds().stream()
-            .filter(build -> build.entries() > 0)
-            .sorted(Comparator.comparingLong(usage::lastUsedMs).reversed())
-            .limit(BUILDS)
-            .toList();
+    this.usage = usage;
+    this.channels = channels;
+    List<Build> latest = latest(usage::lastUsedMs);
     for (Build build : latest) {
       if (usage.lastUsedMs(latest.get(0)) - usage.lastUsedMs(build) < STALE_MS) {
-        usage
-            .cohorts(build)
-            .forEach(cohort -> cold.add(channels.of(build.id().fingerprint(), cohort)));
+        usage.cohorts(build).forEach(cohort -> warm(build, cohort));
       }
     }
-    cold.forEach(Channel::warm);
-    deadlineMs = shop.nowMs() + PATIENCE_MS;
-    done = cold.isEmpty();
+    knewItsBuilds = !cold.isEmpty();
+    listed = knewItsBuilds;
   }
 
-  /** Call from one thread. */
-  void advance(boolean caughtUp) {
-    if (done) {
+  private List<Build> latest(ToLongFunction<Build> age) {
+    return shop.shelf().builds().stream()
+        .filter(build -> build.entries() > 0)
+        .sorted(Comparator.comparingLong(age).reversed())
+        .limit(BUILDS)
+        .toList();
+  }
+
+  private void warm(Build build, String cohort) {
+    Channel channel = channels.of(build.id().fingerprint(), cohort);
+    channel.warm();
+    cold.add(channel);
+  }
+
+  /** A node on a new disk knows nothing of use, so it goes by the log and by who published. */
+  private void warmWhatWasPulled() {
+    for (Build build : latest(Build::lastSequence)) {
+      Set<String> cohorts = new LinkedHashSet<>(usage.cohorts(build));
+      shop.shelf()
+          .forEachRoutine(
+              build.id(),
+              routine ->
+                  routine.forEach(
+                      listing -> {
+                        if (cohorts.size() < COHORTS) {
+                          cohorts.add(listing.cohort());
+                        }
+                      }));
+      cohorts.forEach(cohort -> warm(build, cohort));
+    }
+    listed = true;
+  }
+
+  /** Call from one thread, from the moment that the node has caught up. */
+  void advance() {
+    if (isDone()) {
       return;
     }
     if (!caughtUp) {
+      caughtUp = true;
       deadlineMs = shop.nowMs() + PATIENCE_MS;
+      if (!knewItsBuilds) {
+        shop.presses().execute(this::warmWhatWasPulled);
+      }
     }
     cold.removeIf(Channel::isWarm);
-    if (cold.isEmpty() || shop.nowMs() >= deadlineMs) {
+    if ((listed && cold.isEmpty()) || shop.nowMs() >= deadlineMs) {
       cold.clear();
       done = true;
     }
   }
 
-  /** Any thread may call this. */
+  /**
+   * Any thread may call this, once the node has caught up. A new cluster has nothing to wait for.
+   */
   boolean isDone() {
+    if (!done && shop.shelf().builds().isEmpty()) {
+      done = true;
+    }
     return done;
   }
 }
