@@ -1,6 +1,7 @@
 # The independent check
 
-The check was designed and run by a model that wrote none of the product. The promises and their
+The check was designed and run by a model that wrote none of the product, and repeated by a second one
+that wrote neither the product nor the check. The promises and their
 checks are in [fault-testing.md](../docs/fault-testing.md). This file has the choices, every run, and what
 went wrong.
 
@@ -74,9 +75,23 @@ command. The harness was not yet committed for the first three.
   nothing. And when a majority went down, all publishers were often waiting already, so none began a publish
   in the outage. d7e088f starts the ambush's clock once the nodes listen, and adds a new publisher twice
   a second. No limit or seed changed.
-- In one run a node's process vanished while it was stopped by SIGSTOP, when it could not have exited by
-  itself. It was the second in which the shell that had put the run in the background ended, and there was no
-  kill for memory. The cause is not proven. The run was repeated once, with the shell kept alive.
+- In one run a node's process vanished while it was stopped by SIGSTOP, in the second in which the shell that had
+  put the run in the background ended. The product is not at fault. The run's process group was orphaned with a
+  stopped member, which earns SIGHUP and SIGCONT. Ending the shell on purpose during an ambush gave the same
+  picture: the paused node died without a line in its log, and the other JVMs lived. So did a stopped `sleep`
+  beside a running one. Under `nohup` the node lived, and was woken early.
+- The audit of outside nodes began at a fixed time, even if a node did not run yet (finding 4). Since 7a18e19 the
+  load goes on until all say ready, within the 90 s that local nodes get, and the audit follows at once. It
+  thus meets the last node at its coldest.
+
+## Changes to tests, reviewed by the second model
+
+| Change | Verdict |
+| --- | --- |
+| d7e088f, the ambush and the newcomers | Stricter. The 8 s now start later, so the stale majority is questioned for longer. Newcomers only add publishes, which every rule covers. No limit changed, and the schedule draws the same numbers from its seed. |
+| f76839f, "excuse a starved client" | No test or rule is weaker. What it excuses is inside the client, which gives up later; the checker keeps its own clock and its 2 s. `PublishAttempt` still has its own fixed bound, on which "saved" rests. It adds one test, and shortens an untimed warm-up of a benchmark. |
+| `MixedFleetIT` waits for the pack | It has waited since its first commit, a434c6a, so there is no earlier version to compare with. Waiting is weaker than not waiting would be on one point: the last instance shows that it takes the pack, not that it does so while requests race with it. Outputs lose nothing, as the 13 instances before it do race, with every answer checked. |
+| 288a26c, the same test | No assertion is weaker. The wait got a limit of 30 s, and canaries run longer. It also turns off the host's C2 for these instances, so this test no longer sees that compiler; `lab faults` does. |
 
 ## Not done
 
