@@ -57,6 +57,7 @@ the lab's proxy was at fault too, so the gain is not all the client's; see [herd
 - A write has no timeout, and closing the socket ends it. A link aborts a call that is overdue.
 - A name lookup can be neither timed out nor interrupted. It holds one thread for each address at most. The JDK remembers a failed
   lookup for 10 s, so a name that begins to resolve is seen that much later.
-- GCM releases no plaintext before the tag is checked, and refuses to encrypt twice in a row under one key and nonce.
+- A cipher may need a reset after an exception. Every frame begins with `init`, under a nonce that no other frame has.
 
-These rest on the tests and on the classes' documented behaviour as I know it; the documentation was not opened again for this.
+Read in the source of JDK 25: the Javadoc of `Socket`, `InetAddress` and `Cipher`. That lookups and writes have no timeout is shown by
+the API's lack of one, and covered by tests.

@@ -87,7 +87,7 @@ final class Follower implements Runnable {
 
   /** Makes one request, and returns how long to pause before the next. */
   private int step() throws InterruptedException {
-    long earliestNs = Clock.after(connected ? EMPTY_POLL_MS : 0);
+    long startNs = System.nanoTime();
     Call call;
     try {
       call = ask();
@@ -121,7 +121,8 @@ final class Follower implements Runnable {
     inbox.booted();
     // The others are spread over all nodes.
     inbox.crowd((int) Math.min(1 + (answer.crowd() - 1L) * links.size(), Integer.MAX_VALUE));
-    return answer.nonces().isEmpty() ? Clock.msUntil(earliestNs) : 0;
+    int gapMs = Math.max(answer.pollGapMs(), answer.nonces().isEmpty() ? EMPTY_POLL_MS : 0);
+    return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
   }
 
   private Call ask() throws IOException, InterruptedException {

@@ -96,6 +96,17 @@ public sealed interface Answer
       implements Answer {
     static final int KIND = 3;
 
+    private static final int POLLS_PER_MS = 3;
+    private static final int MAX_GAP_MS = 400;
+
+    /**
+     * The least time from the start of this poll to the start of the next. A large crowd takes
+     * fewer and larger batches, since a node's cost is in the requests and not in the bytes.
+     */
+    public int pollGapMs() {
+      return Math.min(crowd / POLLS_PER_MS, MAX_GAP_MS);
+    }
+
     static Segments read(ByteReader in) {
       Segments answer =
           new Segments(

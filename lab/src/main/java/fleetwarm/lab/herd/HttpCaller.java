@@ -54,6 +54,10 @@ final class HttpCaller extends SimpleChannelInboundHandler<HttpObject> {
     return send(HttpMethod.POST, Request.PATH, body, pieces);
   }
 
+  EventLoopGroup loop() {
+    return requireNonNull(channel).eventLoop();
+  }
+
   void close() {
     var unused = requireNonNull(channel).close();
   }

@@ -61,6 +61,7 @@ final class LightFollower {
   }
 
   private void poll(HttpCaller caller) {
+    long startMs = System.currentTimeMillis();
     int waitMs = position.length == 0 ? 0 : Limits.FOLLOW_WAIT_MS;
     Request request =
         new Request.Follow(shared.fingerprint(), "", new Cursor(chain, position), waitMs);
@@ -79,7 +80,9 @@ final class LightFollower {
                     shared.booted().countDown();
                   }
                   position = response.head.position();
-                  poll(caller);
+                  long pauseMs = startMs + response.head.pollGapMs() - System.currentTimeMillis();
+                  var unusedPoll =
+                      caller.loop().schedule(() -> poll(caller), pauseMs, TimeUnit.MILLISECONDS);
                 });
   }
 
