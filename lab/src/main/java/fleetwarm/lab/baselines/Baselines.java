@@ -78,12 +78,16 @@ public final class Baselines {
     all.addAll(List.of("--record", folder.toString()));
     Instance instance = launch(Cores.ALL, workload, List.of(), all);
     // Whatever can break a claim has happened once all requests have come up.
-    int requests = lines(workload.requests().opening()) + lines(workload.requests().cycle());
+    int requests = distinctRequests(workload);
     while (instance.answers() < requests && !instance.hasFailed()) {
       Thread.sleep(POLL_MS);
     }
     patience.untilSteady(name, List.of(instance));
     return folder;
+  }
+
+  static int distinctRequests(Workload workload) {
+    return lines(workload.requests().opening()) + lines(workload.requests().cycle());
   }
 
   private static int lines(byte[] text) {

@@ -11,15 +11,17 @@ import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands before tiering to learn which routines run, and which are still hot once their callers are
  * compiled: most are hot only while those are interpreted.
+ *
+ * <p>It takes a routine's counts as they stood at its last interpreted calls. Later on only frames
+ * that exit from optimized code add to them, which makes the rare paths look like the usual ones.
  */
 final class ProfileRecorder implements Tier {
   /** Hotness is judged over the last one or two windows of this many requests. */
@@ -28,10 +30,15 @@ final class ProfileRecorder implements Tier {
   /** A hot routine is entered at least once in this many requests. */
   private static final int REQUESTS_A_CALL = 20_000;
 
+  /** The counts of a routine that was reported no more often than this are taken at the end. */
+  private static final int FEW_REPORTS = 2;
+
   private record Mark(long requests, Map<LinkedCode, Integer> entries) {}
 
   private final Tiering tiering;
-  private final Set<Routine> ran = new LinkedHashSet<>();
+  private final Map<Routine, Integer> reports = new HashMap<>();
+  private final Map<Routine, byte[]> counts = new LinkedHashMap<>();
+  private final Numbering<String> names = new Numbering<>();
   private long requests;
   private Mark older = new Mark(0, Map.of());
   private Mark newer = older;
@@ -42,7 +49,8 @@ final class ProfileRecorder implements Tier {
 
   @Override
   public void called(Routine routine) {
-    ran.add(routine);
+    reports.merge(routine, 1, Integer::sum);
+    counts.put(routine, Counts.write(routine.body(), names));
     tiering.called(routine);
   }
 
@@ -79,7 +87,12 @@ final class ProfileRecorder implements Tier {
                 .toList());
       }
     }
-    return Profiles.write(ran, hot);
+    counts.replaceAll(
+        (routine, taken) ->
+            reports.getOrDefault(routine, 0) > FEW_REPORTS
+                ? taken
+                : Counts.write(routine.body(), names));
+    return Profiles.write(counts, names, hot);
   }
 
   private static String moduleOf(Claim<Modules> initialized) {

@@ -8,7 +8,6 @@ import fleetwarm.runtime.model.Routine;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +28,17 @@ final class Profiles {
     }
   }
 
-  static byte[] write(Collection<Routine> ran, Map<Routine, List<String>> hot) throws IOException {
-    Numbering<String> names = new Numbering<>();
+  /** {@code names} has numbered the receivers in the counts. */
+  static byte[] write(
+      Map<Routine, byte[]> ran, Numbering<String> names, Map<Routine, List<String>> hot)
+      throws IOException {
     ByteWriter body = new ByteWriter();
-    for (Routine routine : ran) {
+    for (Map.Entry<Routine, byte[]> profile : ran.entrySet()) {
+      Routine routine = profile.getKey();
       if (!routine.module.plugins().isEmpty() || routine.name.equals("<clinit>")) {
         continue;
       }
-      byte[] counts = Counts.write(routine.body(), names);
+      byte[] counts = profile.getValue();
       List<String> uses = hot.get(routine);
       if (uses != null || counts.length > 0) {
         body.unsigned(names.of(routine.module.name));

@@ -22,13 +22,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Runs on Marketstall, whose plugins and flags give wrong answers if too few claims are kept. */
+/** A late plugin and a flag give wrong answers here, unless the claims that they break are kept. */
 @Timeout(300)
 final class BaselinesIT {
-  private static final int SHOPS = 50;
-
-  /** Past the last plugin load. */
-  private static final int REQUESTS = 40_000;
+  private static final int FLOWS = 100;
 
   private static Scratch scratch;
   private static Workload workload;
@@ -38,8 +35,8 @@ final class BaselinesIT {
   static void runCanary() throws Exception {
     scratch = new Scratch();
     var sample =
-        new Sample(Service.MARKETSTALL, Size.SMALL, new Workspace(scratch.folder(), scratch));
-    workload = sample.workload(sample.ordinary(), new Traffic(Mix.RETAIL, 2, false));
+        new Sample(Service.LANTERNPAY, Size.SMALL, new Workspace(scratch.folder(), scratch));
+    workload = sample.workload(sample.ordinary(), new Traffic(Mix.RETAIL, 2, true));
     baselines =
         new Baselines(
             new Launcher(scratch, Cores.divide(null, 1)),
@@ -58,7 +55,7 @@ final class BaselinesIT {
     Outcome unchecked = run(floors.unchecked());
     Outcome waiting = run(floors.waiting());
 
-    assertThat(unchecked.statistic("installed_from_cache")).isGreaterThanOrEqualTo(SHOPS);
+    assertThat(unchecked.statistic("installed_from_cache")).isGreaterThanOrEqualTo(FLOWS);
     assertThat(unchecked.statistic("invalidated")).isPositive();
     assertThat(unchecked.statistic("claims_distinct"))
         .isLessThan(waiting.statistic("claims_distinct"));
@@ -70,12 +67,12 @@ final class BaselinesIT {
 
     assertThat(outcome.statistic("pack_bytes")).isPositive();
     assertThat(outcome.statistic("entries_received")).isZero();
-    assertThat(outcome.statistic("compiled_locally")).isGreaterThanOrEqualTo(SHOPS);
+    assertThat(outcome.statistic("compiled_locally")).isGreaterThanOrEqualTo(FLOWS);
   }
 
   private static Outcome run(Baselines.Start start) throws Exception {
     Instance instance = start.launch(workload);
-    while (instance.answers() < REQUESTS && !instance.hasFailed()) {
+    while (instance.answers() < Baselines.distinctRequests(workload) && !instance.hasFailed()) {
       Thread.sleep(100);
     }
     return instance.finish().orThrow();
