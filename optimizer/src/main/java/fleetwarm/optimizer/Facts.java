@@ -41,9 +41,6 @@ final class Facts {
   private final ClaimTree<Modules> claims = new ClaimTree<>();
   private final Set<GuestModule> initialized = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** If set, every other module gets barriers. */
-  private @Nullable GuestModule onlyClaimed;
-
   /** Claims made by earlier compilations, so that each is built and encoded once. */
   static final class Memory {
     private final IdentityHashMap<GuestModule, Initialized> initialized = new IdentityHashMap<>();
@@ -109,7 +106,7 @@ final class Facts {
     if (initialized.contains(module) || (module.isLibrary() && !module.mayRunInitializer())) {
       return true;
     }
-    if (rare || !module.isInitialized() || (onlyClaimed != null && module != onlyClaimed)) {
+    if (rare || !module.isInitialized()) {
       return false;
     }
     Initialized claim = memory.initialized.get(module);
@@ -181,14 +178,6 @@ final class Facts {
     add(claim);
     dependOnBytes(target.module);
     return target;
-  }
-
-  void claimInitializationOnlyOf(GuestModule module) {
-    onlyClaimed = module;
-  }
-
-  boolean claimsInitializationBeyond(GuestModule module) {
-    return initialized.size() > (initialized.contains(module) ? 1 : 0);
   }
 
   void enterInlined() {

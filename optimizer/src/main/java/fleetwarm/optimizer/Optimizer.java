@@ -17,8 +17,7 @@ public final class Optimizer {
   private final Facts.Memory memory = new Facts.Memory();
 
   /** The code, what it relies on, and the routines that were inlined into it. */
-  public record Result(
-      Code code, ClaimSet<Modules> claims, List<Routine> inlined, boolean mayWait) {}
+  public record Result(Code code, ClaimSet<Modules> claims, List<Routine> inlined) {}
 
   public Optimizer(Modules modules) {
     this.modules = modules;
@@ -35,31 +34,17 @@ public final class Optimizer {
    * @param loopPc the head of the loop to enter at, or {@link Code#CALL_ENTRY}
    */
   public @Nullable Result compile(Routine routine, int loopPc, Bets bets) {
-    Result result = attempt(routine, loopPc, bets, true, false);
-    return result != null ? result : attempt(routine, loopPc, bets, false, false);
+    Result result = attempt(routine, loopPc, bets, true);
+    return result != null ? result : attempt(routine, loopPc, bets, false);
   }
 
-  /** Makes code that can run from a routine's first call: it folds no other module's statics. */
-  public @Nullable Result compileWithBarriers(Routine routine, Bets bets) {
-    return attempt(
-        routine, Code.CALL_ENTRY, bets, !Boolean.getBoolean("fleetwarm.plainStandIns"), true);
-  }
-
-  private @Nullable Result attempt(
-      Routine routine, int loopPc, Bets bets, boolean inline, boolean barriers) {
+  private @Nullable Result attempt(Routine routine, int loopPc, Bets bets, boolean inline) {
     Facts facts = new Facts(modules, privateFacts, memory);
-    if (barriers) {
-      facts.claimInitializationOnlyOf(routine.module);
-    }
     Compilation compilation = new Compilation(facts, bets, inline);
     try {
       RoutineParser.parseRoot(compilation, routine, loopPc);
       Code code = new Emitter(compilation).emit(loopPc);
-      return new Result(
-          code,
-          facts.seal(),
-          compilation.inlined,
-          facts.claimsInitializationBeyond(routine.module));
+      return new Result(code, facts.seal(), compilation.inlined);
     } catch (Bailout e) {
       return null;
     }

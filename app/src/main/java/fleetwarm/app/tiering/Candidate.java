@@ -22,8 +22,6 @@ final class Candidate implements Listener {
   /** Whether it is counted as waiting for a claim. */
   boolean waiting;
 
-  boolean standIn;
-
   /** Why it was refused or discarded, unless a claim broke. */
   @Nullable String problem;
 

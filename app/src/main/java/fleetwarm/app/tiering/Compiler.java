@@ -2,7 +2,6 @@ package fleetwarm.app.tiering;
 
 import fleetwarm.optimizer.Bets;
 import fleetwarm.optimizer.Optimizer;
-import fleetwarm.runtime.code.Code;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,6 @@ final class Compiler implements Runnable {
 
   private static final int RECHECK_MS = 15;
 
-  private final boolean barriers = Boolean.getBoolean("fleetwarm.barriers");
   private final Tiering tiering;
   private final Optimizer optimizer;
   private final Executor executor;
@@ -81,18 +79,6 @@ final class Compiler implements Runnable {
       Draft draft = new Draft(unit, new Payload(revision, result.code()), result.claims());
       tiering.post(new Compiled(unit, revision, result, draft));
       drafts.add(draft);
-      if (barriers && result.mayWait() && unit.loopPc == Code.CALL_ENTRY) {
-        draftStandIn(unit, drafts);
-      }
-    }
-  }
-
-  private void draftStandIn(Unit unit, Drafts to) {
-    Optimizer.Result result =
-        optimizer.compileWithBarriers(
-            unit.routine(), new Bets(unit.wrongGuesses < GUESSES, !unit.isUnsteady()));
-    if (result != null) {
-      to.add(new Draft(unit, new Payload(Payload.STAND_IN, result.code()), result.claims()));
     }
   }
 

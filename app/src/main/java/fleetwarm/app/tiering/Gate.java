@@ -74,25 +74,6 @@ final class Gate {
         next++;
       }
     }
-    Offer standIn = unit.standIn;
-    if (unit.installed == null && standIn != null && !unit.candidates.isEmpty()) {
-      unit.standIn = null;
-      admit(unit, standIn).standIn = true;
-      fill(unit);
-    }
-  }
-
-  /** Sends new calls past a stand-in. Its running frames go on, and its claims stay watched. */
-  private void retireStandIn(Unit unit) {
-    Candidate installed = unit.installed;
-    if (installed != null && installed.standIn) {
-      tally.standInsReplaced++;
-      tally.standInCalls += Objects.requireNonNull(installed.linked).entries;
-      unit.candidates.remove(installed);
-      unit.installed = null;
-      unit.routine().code = null;
-      schedule(unit);
-    }
   }
 
   /** Withdraws a unit's draft if the cache has code that holds here and has seen as much. */
@@ -102,7 +83,6 @@ final class Gate {
       if (next < unit.candidates.size()) {
         Candidate candidate = unit.candidates.get(next++);
         if (candidate.offer != null
-            && !candidate.standIn
             && candidate.ticket().verdict() == Verdict.HOLDS
             && Payload.revision(candidate.offer.payload()) >= draft.payload.revision()) {
           draft.withdraw();
@@ -116,7 +96,7 @@ final class Gate {
     unit.draft = null;
   }
 
-  private Candidate admit(Unit unit, Offer offer) {
+  private void admit(Unit unit, Offer offer) {
     Ledger.Table table = tables.get(offer.claims());
     if (table == null) {
       table = ledger.open(offer.claims());
@@ -124,8 +104,6 @@ final class Gate {
     }
     Candidate candidate = new Candidate(this, unit, offer);
     enter(candidate, ledger.submit(table, offer.parts(), candidate));
-    tally.waited += candidate.waiting ? 1 : 0;
-    return candidate;
   }
 
   private void enter(Candidate candidate, Ticket<Modules> ticket) {
@@ -166,7 +144,6 @@ final class Gate {
     if (offer != null) {
       unit.queued = false;
       tally.installedFromCache++;
-      tally.standIns += candidate.standIn ? 1 : 0;
       tally.claimsCovered += candidate.ticket().claimCount();
       offer.report(true);
     }
@@ -175,7 +152,6 @@ final class Gate {
   /** The last claim that a candidate waited for has come true. */
   void wake(Candidate candidate) {
     setWaiting(candidate, false);
-    retireStandIn(candidate.unit);
     schedule(candidate.unit);
   }
 
@@ -191,10 +167,7 @@ final class Gate {
     unit.candidates.remove(candidate);
     unit.lastFailure = candidate;
     setWaiting(candidate, false);
-    if (linked != null && unit.installed != candidate) {
-      linked.valid = false; // A retired stand-in.
-      candidate.linked = null;
-    } else if (linked != null) {
+    if (linked != null) {
       linked.valid = false;
       candidate.linked = null;
       unit.installed = null;
@@ -210,9 +183,6 @@ final class Gate {
       schedule(unit);
     } else if (candidate.offer != null) {
       tally.refuse(problem != null ? problem : learnFrom(candidate.ticket()));
-      if (unit.candidates.size() == 1) {
-        retireStandIn(unit); // Nothing is left to wait for.
-      }
     } else if (problem != null) {
       unit.uncompilable = true;
     }

@@ -13,14 +13,11 @@ import fleetwarm.runtime.code.CodeWriter;
  *     variants, the later revision has seen more and is tried first
  */
 public record Payload(int revision, Code code) {
-  /** In place of a revision, marks code with barriers that runs only while other code waits. */
-  static final int STAND_IN = 127;
-
-  static final int MAX_REVISION = STAND_IN - 1;
+  private static final int MAX_REVISION = 127;
 
   public byte[] write() {
     return new ByteWriter()
-        .u8(Math.min(revision, STAND_IN))
+        .u8(Math.min(revision, MAX_REVISION))
         .raw(CodeWriter.write(code))
         .toByteArray();
   }

@@ -14,10 +14,6 @@ final class Tally {
   long waiting;
   long invalidated;
   long discardedForExits;
-  long waited;
-  long standIns;
-  long standInsReplaced;
-  long standInCalls;
 
   private final Map<String, Long> refusals = new LinkedHashMap<>();
 
@@ -37,10 +33,6 @@ final class Tally {
     statistics.put("waiting", waiting);
     statistics.put("invalidated", invalidated);
     statistics.put("discarded_for_exits", discardedForExits);
-    statistics.put("waited", waited);
-    statistics.put("stand_ins", standIns);
-    statistics.put("stand_ins_replaced", standInsReplaced);
-    statistics.put("stand_in_calls", standInCalls);
     statistics.put("rejected", rejected);
     for (Map.Entry<String, Long> refusal : refusals.entrySet()) {
       String words = refusal.getKey().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);

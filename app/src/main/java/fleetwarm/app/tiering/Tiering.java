@@ -264,8 +264,8 @@ public final class Tiering implements Tier {
         && candidate.keepsExiting(code.entries, policy)
         && (candidate.offer != null || !Compiler.hasGivenUp(candidate.unit))) {
       Unit unit = candidate.unit;
-      int next = candidate.standIn ? 0 : Objects.requireNonNull(candidate.payload).revision() + 1;
-      unit.revision = Math.max(unit.revision, Math.min(next, Payload.MAX_REVISION));
+      unit.revision =
+          Math.max(unit.revision, Objects.requireNonNull(candidate.payload).revision() + 1);
       unit.wrongGuesses += candidate.offer == null ? 1 : 0;
       tally.discardedForExits++;
       gate.drop(

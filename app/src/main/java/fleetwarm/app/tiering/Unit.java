@@ -25,9 +25,6 @@ final class Unit {
   /** Entries that have not been to the gate, the most promising first. */
   final List<Offer> offers = new ArrayList<>(0);
 
-  /** An entry with barriers, for the time that the others wait. */
-  @Nullable Offer standIn;
-
   /** Code that waits for its claims, stands by, or is installed. */
   final List<Candidate> candidates = new ArrayList<>(0);
 
@@ -106,10 +103,6 @@ final class Unit {
   void addOffer(Offer offer) {
     wasOffered = true;
     int offered = Payload.revision(offer.payload());
-    if (offered == Payload.STAND_IN) {
-      standIn = offer;
-      return;
-    }
     int at = offers.size();
     while (at > 0 && Payload.revision(offers.get(at - 1).payload()) < offered) {
       at--;

@@ -82,11 +82,6 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--profiles", description = "Also time starts that share only profiles.")
   boolean profiles;
 
-  @Option(
-      names = "--barriers",
-      description = "Also time starts from a cache with barrier variants.")
-  boolean barriers;
-
   @Option(names = "--interpreter", description = "Also time --interpret-only.")
   boolean interpreter;
 
@@ -161,15 +156,10 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Nodes nodes = Nodes.start(launcher.scratch(), NODES);
     Outcome canary = launcher.seed(nodes.cache(), training, longRuns.forCanaries());
-    show(canary);
+    System.out.printf(
+        "canary: saved %s entries in %s s%n",
+        format(canary.statistic("published_saved"), 0), format(canary.curve().lengthSeconds(), 0));
     Map<String, Baselines.Start> baselines = prepareBaselines(launcher, training, workload);
-    if (barriers) {
-      Launcher both =
-          new Launcher(launcher.scratch(), launcher.cores(), List.of("-Dfleetwarm.barriers=true"));
-      Nodes others = Nodes.start(launcher.scratch(), NODES);
-      show(both.seed(others.cache(), training, longRuns.forCanaries()));
-      baselines.put("barriers", same -> both.cached(0, same, others.cache()));
-    }
     for (int repeat = 0; repeat < repeats; repeat++) {
       Yardstick cacheFree = yardstick(CACHE_FREE, launcher.cacheFree(0, onNextShard(workload)));
       for (int start = 0; start < warmStarts; start++) {
@@ -188,14 +178,6 @@ public final class BenchCommand implements Callable<Integer> {
       add(CACHE_FREE, cacheFree.finish());
     }
     nodes.killAll();
-  }
-
-  private static void show(Outcome canary) {
-    System.out.printf(
-        "canary: saved %s entries in %s s, with %s ms of compile CPU%n",
-        format(canary.statistic("published_saved"), 0),
-        format(canary.curve().lengthSeconds(), 0),
-        format(canary.statistic("compile_cpu_ms"), 0));
   }
 
   /** These starts keep the workload's shard number, for which the floor's pack is made. */
