@@ -46,6 +46,9 @@ command. The harness was not yet committed for the first three.
 | f76839f | `cut-networks.sh`, 3 nodes | Passed; slowest feed 1,378 ms |
 | f76839f | 5 nodes, seed 5, 12 x `damaged_disk` | Passed; slowest feed 1,186 ms |
 | f76839f | seed 4, as above | Passed, the copied old disk included; slowest feed 251 ms |
+| 10b54b8 | 3, 5 and 7 nodes, seeds 1, 2 and 3, default | Passed; slowest feeds 1,373, 537 and 1,736 ms |
+| 10b54b8 | seed 4, as above; `cut-networks.sh`, 3 nodes | Passed; slowest feeds 229 and 920 ms |
+| 2674960 | `faults record`, 3 nodes, two emptied in turn, one past the load's time | Passed; its packs took 69 ms at most |
 
 ## Findings
 
@@ -81,8 +84,8 @@ command. The harness was not yet committed for the first three.
   picture: the paused node died without a line in its log, and the other JVMs lived. So did a stopped `sleep`
   beside a running one. Under `nohup` the node lived, and was woken early.
 - The audit of outside nodes began at a fixed time, even if a node did not run yet (finding 4). Since 7a18e19 the
-  load goes on until all say ready, within the 90 s that local nodes get, and the audit follows at once. It
-  thus meets the last node at its coldest.
+  load goes on until all say ready, within the 90 s that local nodes get, and the audit follows when the
+  load has wound down, about 6 s later.
 
 ## Changes to tests, reviewed by the second model
 
@@ -93,10 +96,20 @@ command. The harness was not yet committed for the first three.
 | `MixedFleetIT` waits for the pack | It has waited since its first commit, a434c6a, so there is no earlier version to compare with. Waiting is weaker than not waiting would be on one point: the last instance shows that it takes the pack, not that it does so while requests race with it. Outputs lose nothing, as the 13 instances before it do race, with every answer checked. |
 | 288a26c, the same test | No assertion is weaker. The wait got a limit of 30 s, and canaries run longer. It also turns off the host's C2 for these instances, so this test no longer sees that compiler; `lab faults` does. |
 
+## The 200 ms of a start
+
+`lab bad-cache --runs 15` at 2674960, on one core of the shared machine at a load of 65. Cache-free, the first response
+came after 305 ms (271-399) and the first code after 329 ms. Against the seven bad caches the medians were 95 to 128 ms
+later for the response, and 91 to 120 ms for the code. The slowest single start took 579 ms, which is 274 ms past the
+cache-free median and 180 ms past the slowest cache-free start. So the promise is shown for medians, not for each start.
+
+A wrong guess: that the delay grows with the build, since hashing shares the guest's core. With the class path padded
+from 16 to 32 and 80 MB, a silent cache delayed the first answer of `replay` by 98, 51 and 67 ms (medians of five). The first
+answer need not wait for the hash. The first code was not timed there.
+
 ## Not done
 
 - No more than three machines could be had for nodes, so in the clusters of 5 and 7 a minority always failed
   together. Partitions between their single nodes are untried outside the simulation.
 - Power loss was injected three times, with one sound audit of the nodes that were not replaced. No node with its
   fsync removed was run to show that this would catch it.
-- The 200 ms of a start were not measured again; `lab bad-cache` is the authors' own test.

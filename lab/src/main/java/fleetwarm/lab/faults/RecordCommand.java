@@ -61,7 +61,7 @@ final class RecordCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The audit follows at once, so it meets the last node just as that says ready. */
+  /** The audit asks each node alone, so it must not begin while one is still being repaired. */
   private void sitOut(Cache cache, int nodes) throws InterruptedException {
     Thread.sleep(1000L * seconds);
     Comeback.await(
