@@ -48,3 +48,10 @@ In 20 s cache-free, compiles fell from 11,856 to 8,899 and discards from 8,312 t
 routines and served about twice the requests of a cache-free one in its first ten seconds (one run each, loaded machine).
 The cost is a virtual call or a load where there was none, in routines that have lost twice. Facts that churn inside inlined
 routines still cause a compile for each change.
+
+## Exits must not count as traffic
+
+Once a routine has code, its profile hears only from frames that have exited, and those are on rare paths. After a few million
+requests the rare path looked like the usual one. We found this through the profiles-only baseline, whose code from end-of-run
+counts was three times as long and 3 to 13% slower. Any recompile in an old process would have suffered the same, and been
+published. A frame that has exited now only marks a branch as seen, until it goes round a loop.

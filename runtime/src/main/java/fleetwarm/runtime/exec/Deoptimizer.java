@@ -104,6 +104,7 @@ final class Deoptimizer {
       rebuilt.reserve(routine.body().slots);
       rebuilt.pc = state.pc();
       rebuilt.sp = state.sp();
+      rebuilt.profileWeight = 0;
       for (int value : state.values()) {
         int slot = FrameState.slot(value);
         int from = FrameState.index(value);

@@ -34,6 +34,7 @@ final class Interpreter {
     frame.reserve(body.slots);
     frame.pc = 0;
     frame.sp = body.locals;
+    frame.profileWeight = 1;
     return resume(routine, frame);
   }
 
@@ -52,6 +53,7 @@ final class Interpreter {
         }
         continue;
       }
+      frame.profileWeight = 1; // A frame that has gone round a loop is usual again.
       // Outside the try: what optimized code throws has already passed this routine's handlers.
       LinkedCode code = machine.tier.looping(routine, frame.pc);
       if (code != null && Machine.fits(code, frame)) {
@@ -122,7 +124,7 @@ final class Interpreter {
         case LOOKUPSWITCH -> {
           JumpTable table = body.tables[operand];
           int index = table.indexOf((int) frame.prims[--frame.sp]);
-          body.countCase(operand, index);
+          body.countCase(operand, index, frame.profileWeight);
           frame.pc = table.targets()[index];
         }
         case INVOKEVIRTUAL, INVOKESPECIAL, INVOKESTATIC -> {

@@ -119,21 +119,30 @@ final class StackLoop {
         }
         case IFEQ, IFNE, IFLT, IFGE, IFGT, IFLE -> {
           boolean taken = Arithmetic.test(opcode - IFEQ + IF_ICMPEQ, p[--sp], 0);
-          pc = body.countBranch(pc - 1, taken) ? operand : pc;
+          pc = body.countBranch(pc - 1, taken, frame.profileWeight) ? operand : pc;
         }
         case IF_ICMPEQ, IF_ICMPNE, IF_ICMPLT, IF_ICMPGE, IF_ICMPGT, IF_ICMPLE -> {
           sp -= 2;
-          pc = body.countBranch(pc - 1, Arithmetic.test(opcode, p[sp], p[sp + 1])) ? operand : pc;
+          pc =
+              body.countBranch(
+                      pc - 1, Arithmetic.test(opcode, p[sp], p[sp + 1]), frame.profileWeight)
+                  ? operand
+                  : pc;
         }
         case IF_ACMPEQ, IF_ACMPNE -> {
           sp -= 2;
           pc =
-              body.countBranch(pc - 1, (r[sp] == r[sp + 1]) == (opcode == IF_ACMPEQ))
+              body.countBranch(
+                      pc - 1, (r[sp] == r[sp + 1]) == (opcode == IF_ACMPEQ), frame.profileWeight)
                   ? operand
                   : pc;
         }
         case IFNULL, IFNONNULL ->
-            pc = body.countBranch(pc - 1, (r[--sp] == null) == (opcode == IFNULL)) ? operand : pc;
+            pc =
+                body.countBranch(
+                        pc - 1, (r[--sp] == null) == (opcode == IFNULL), frame.profileWeight)
+                    ? operand
+                    : pc;
         case GOTO -> pc = operand;
         default -> {
           return false;

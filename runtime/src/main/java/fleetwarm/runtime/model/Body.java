@@ -81,13 +81,19 @@ public final class Body {
   }
 
   /** Counts a conditional jump, and returns {@code taken}. */
-  public boolean countBranch(int pc, boolean taken) {
+  public boolean countBranch(int pc, boolean taken, int weight) {
     int index = 2 * pc + (taken ? 1 : 0);
     // Halves both counts at the limit, with no branch for the host's compiler to bet against.
-    int full = (branchCounts[index] + 1) >> Character.SIZE;
-    branchCounts[index] = (char) ((branchCounts[index] + 1) >> full);
+    int count = increased(branchCounts[index], weight);
+    int full = count >> Character.SIZE;
+    branchCounts[index] = (char) (count >> full);
     branchCounts[index ^ 1] = (char) ((branchCounts[index ^ 1] + full) >> full);
     return taken;
+  }
+
+  /** Whatever the weight, "never seen" becomes "seen". */
+  private static int increased(int count, int weight) {
+    return count + (weight | (count - 1) >>> 31);
   }
 
   public int branchCount(int pc, boolean taken) {
@@ -99,9 +105,10 @@ public final class Body {
     branchCounts[2 * pc + 1] = taken;
   }
 
-  public void countCase(int table, int index) {
+  public void countCase(int table, int index, int weight) {
     char[] counts = caseCounts[table];
-    if (++counts[index] == Character.MAX_VALUE) {
+    counts[index] = (char) increased(counts[index], weight);
+    if (counts[index] == Character.MAX_VALUE) {
       for (int i = 0; i < counts.length; i++) {
         counts[i] = (char) ((counts[i] + 1) / 2); // "Seen" stays "seen".
       }

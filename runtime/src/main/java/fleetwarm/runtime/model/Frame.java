@@ -29,6 +29,13 @@ public final class Frame {
   /** The first free slot when the interpreter goes on. */
   public int sp;
 
+  /**
+   * What a branch taken in this frame adds to the profile: one, or zero in a frame that optimized
+   * code has left. Those frames are mostly on rare paths, which would come to look like the usual
+   * ones.
+   */
+  public int profileWeight;
+
   public Frame(int depth) {
     this.depth = depth;
   }
