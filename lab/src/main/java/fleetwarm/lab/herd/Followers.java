@@ -10,6 +10,7 @@ import fleetwarm.protocol.Received;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,6 +25,7 @@ final class Followers extends Scenario {
   private static final String ROW = "%-18s%12s%12s%10s%10s%10s%n";
   private static final int CROWD_SIZE = 10_000;
   private static final int IDLE_MS = 5_000;
+  private static final int PHASES = 10;
 
   @Option(names = "--real", description = "Real clients. Each needs a thread and about 5 MB.")
   int real = 200;
@@ -39,6 +41,9 @@ final class Followers extends Scenario {
 
   @Option(names = "--kill", description = "Nodes to kill half way. Use it with --light 0.")
   int kill;
+
+  private final AtomicLongArray slowestSaveMs = new AtomicLongArray(PHASES);
+  private final AtomicLongArray slowestArrivalMs = new AtomicLongArray(PHASES);
 
   @Override
   void run(Stage stage) throws IOException, InterruptedException {
@@ -80,6 +85,10 @@ final class Followers extends Scenario {
         format(idleCores, 2),
         format(busyCores, 2),
         format(stage.peakNodeMb(), 0));
+    System.out.printf(
+        "the slowest of each tenth of the run, in ms from the publish%n"
+            + "  to saved:           %s%n  to a real follower: %s%n",
+        slowestSaveMs, slowestArrivalMs);
     if (missing != 0) {
       throw new LabException("not every entry reached every follower exactly once");
     }
@@ -107,15 +116,25 @@ final class Followers extends Scenario {
           stage.nodes.kill(node);
         }
       }
-      for (Publication publication : publications) {
-        Stage.requireSaved(publication, canary);
+      for (int routine = 0; routine < routines; routine++) {
+        Stage.requireSaved(publications.get(routine), canary);
+        long savedMs = publications.get(routine).elapsedNs() / 1_000_000;
+        slowestSaveMs.accumulateAndGet(phase(routine), savedMs, Math::max);
       }
     }
   }
 
-  private static void note(List<Received> batch, Delays delays) {
+  private void note(List<Received> batch, Delays delays) {
     long nowMs = System.currentTimeMillis();
-    batch.forEach(entry -> delays.add(nowMs - entry.hotness(), 1));
+    for (Received entry : batch) {
+      delays.add(nowMs - entry.hotness(), 1);
+      int phase = phase(SyntheticBuild.number(entry.routine()));
+      slowestArrivalMs.accumulateAndGet(phase, nowMs - entry.hotness(), Math::max);
+    }
+  }
+
+  private int phase(int routine) {
+    return (int) ((long) routine * PHASES / routines);
   }
 
   /** Returns how many deliveries are missing. */
