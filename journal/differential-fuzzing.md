@@ -82,6 +82,16 @@ fuzzer's use has been to guard the rewrites of the interpreter and the executor 
 have found the lost entry: outputs were right, and its programs load `System` first thing. It now also
 requires that a publisher's twin ends with no entry waiting.
 
+## The long run's four alarms
+
+In 100,000 programs optimized code never differed from the interpreter, but four times the stock side
+did, and none of the four replayed. Each pair of digests differed by a power of 31: one noted value was
+one less on the stock side. In the one that we traced, it was the count of suppressed exceptions on a
+`NullPointerException`. A loop around `new String(s)` showed how: after some 5,800 calls the host throws a
+preallocated exception, which ignores `addSuppressed`. The lab now runs with
+`-XX:-OmitStackTraceInFastThrow`, and compares what it compared before. We did not trace the other three,
+and did not repeat the long run.
+
 ## What it does not reach
 
 Programs are small, so the limits of the code's form have their own tests (`LargeRoutineTest`). They
