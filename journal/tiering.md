@@ -55,3 +55,9 @@ Once a routine has code, its profile hears only from frames that have exited, an
 requests the rare path looked like the usual one. We found this through the profiles-only baseline, whose code from end-of-run
 counts was three times as long and 3 to 13% slower. Any recompile in an old process would have suffered the same, and been
 published. A frame that has exited now only marks a branch as seen, until it goes round a loop.
+
+## The optimizer's own cost
+
+Its profile is flat but for the lookups that each of 13 million claims needs. Keeping a static's claim with its field and not in a map took the
+compile CPU of a cache-free Lanternpay from 13.7 s to 7.0 s (one run each, on a machine whose load was falling). That lowers
+every ratio against the cache-free start, and it stays: the canary and every unseeded deploy gain by it.

@@ -11,6 +11,7 @@ import fleetwarm.runtime.claims.SameObject;
 import fleetwarm.runtime.claims.SoleTarget;
 import fleetwarm.runtime.claims.StaticName;
 import fleetwarm.runtime.claims.Unwritten;
+import fleetwarm.runtime.claims.ValueClaim;
 import fleetwarm.runtime.model.Body;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
@@ -44,11 +45,9 @@ final class Facts {
   /** Claims made by earlier compilations, so that each is built and encoded once. */
   static final class Memory {
     private final IdentityHashMap<GuestModule, Initialized> initialized = new IdentityHashMap<>();
-    private final IdentityHashMap<Field, Constant> constants = new IdentityHashMap<>();
+
     private final Map<Claim<Modules>, Claim<Modules>> others = new HashMap<>();
   }
-
-  private record Constant(long bits, Claim<Modules> claim) {}
 
   Facts(Modules modules, Set<Field> privateFacts, Memory memory) {
     this.modules = modules;
@@ -129,19 +128,21 @@ final class Facts {
       return Node.object(field);
     }
     long bits = field.prim();
-    Constant constant = memory.constants.get(field);
-    if (constant == null || constant.bits != bits) {
-      char type = field.descriptor.charAt(0);
-      constant =
-          new Constant(
-              bits,
-              field.isFinal()
-                  ? new ConstantValue(StaticName.of(field), type, bits)
-                  : new Unwritten(StaticName.of(field), type, bits));
-      memory.constants.put(field, constant);
-    }
-    claims.add(constant.claim);
+    claims.add(
+        field.optimizerState instanceof ValueClaim known && known.bits == bits
+            ? known
+            : valueClaim(field, bits));
     return reference ? Node.object(field) : Node.constant(bits);
+  }
+
+  /** Keeps the claim with its field: a map of them was a fifth of the time of a compilation. */
+  private static ValueClaim valueClaim(Field field, long bits) {
+    StaticName name = StaticName.of(field);
+    char type = field.descriptor.charAt(0);
+    ValueClaim claim =
+        field.isFinal() ? new ConstantValue(name, type, bits) : new Unwritten(name, type, bits);
+    field.optimizerState = claim;
+    return claim;
   }
 
   /** Returns the class of the object in a constant static, or null if the static is null. */

@@ -91,8 +91,8 @@ final class Compiler implements Runnable {
               unit.loopPc,
               new Bets(unit.wrongGuesses < GUESSES, !unit.isUnsteady()));
     } catch (RuntimeException e) {
-      result =
-          null; // Bytecode that no verifier has seen. The interpreter reports it if it matters.
+      // Bytecode that no verifier has seen. The interpreter reports it if it matters.
+      result = null;
     }
     count(result);
     return result;

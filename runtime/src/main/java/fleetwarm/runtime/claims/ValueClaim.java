@@ -7,11 +7,11 @@ import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.Modules;
 
 /** A claim on the bits in a static, so that 0.0 and -0.0 differ. A reference has zero for bits. */
-abstract class ValueClaim extends StaticClaim {
+public abstract class ValueClaim extends StaticClaim {
   /** The first letter of the field's descriptor. It serves only to show the value. */
   final char type;
 
-  final long bits;
+  public final long bits;
 
   ValueClaim(StaticName subject, char type, long bits) {
     super(subject);

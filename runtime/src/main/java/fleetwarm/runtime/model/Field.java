@@ -23,6 +23,9 @@ public final class Field {
   /** The pool indexes of its name and its descriptor, 16 bits each. */
   final int nameAndType;
 
+  /** Whatever the optimizer keeps about this field. Compile thread only. */
+  public @Nullable Object optimizerState;
+
   private final int access;
   private long prim;
   private @Nullable Object ref;

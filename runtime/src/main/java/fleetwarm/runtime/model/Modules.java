@@ -125,7 +125,7 @@ public final class Modules {
         module.state = GuestModule.State.INITIALIZED;
       }
       loaded.put(name, module);
-      if (module.origin == Origin.PLUGIN && !peeking) {
+      if (!module.plugins().isEmpty() && !peeking) {
         pluginsFact.changed();
       }
     }
@@ -287,7 +287,7 @@ public final class Modules {
     return fact;
   }
 
-  /** Changes whenever a plugin is loaded. */
+  /** Changes whenever the guest loads a plugin, or a module that needs one. */
   public Fact pluginsFact() {
     return pluginsFact;
   }
