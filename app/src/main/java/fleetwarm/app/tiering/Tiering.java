@@ -37,7 +37,7 @@ public final class Tiering implements Tier {
   private static final int INLINED_FACTOR = 8;
 
   /** In a crowd, those whose turn it is compile a unit at this fraction of its heat. */
-  private static final int WARM_FACTOR = Integer.getInteger("fleetwarm.warmFactor", 4);
+  private static final int WARM_FACTOR = Integer.getInteger("fleetwarm.warmFactor", 8);
 
   private static final int UNITS_PER_SLICE = 16;
 
@@ -195,7 +195,9 @@ public final class Tiering implements Tier {
       loop.heat = loop.queued ? loop.heat : 0; // Only a long call makes a loop worth entering.
     }
     unit.heat += unit.callsGranted + 1;
-    unit.callsGranted = Math.min(CALLS_PER_REPORT, policy.hotCalls()) - 1;
+    int step = Math.min(CALLS_PER_REPORT, policy.hotCalls());
+    boolean hurry = unit.heat < step && crowd.size() > 1; // Its turn may come within a few calls.
+    unit.callsGranted = hurry ? 0 : step - 1;
     routine.callsUntilAttention = unit.callsGranted;
     attend(unit);
   }

@@ -37,6 +37,13 @@ public record Life(
   public record Setup(int build, Mix mix, Oddity oddity, boolean lateChanges, int shard) {}
 
   /**
+   * A start judged by the instance's own steady speed, for machines whose cores drift apart.
+   *
+   * @param steadySpeed requests a second at the end of its run
+   */
+  public record ByOwnSpeed(double steadySpeed, double secondsToFullSpeed, double lostSeconds) {}
+
+  /**
    * When it was launched, and how fast it was from then on.
    *
    * @param launchSeconds after the start of the rollout
@@ -50,6 +57,7 @@ public record Life(
       double fullSpeed,
       double secondsToFullSpeed,
       double lostSeconds,
+      ByOwnSpeed byOwnSpeed,
       int[] percentOfFullSpeed) {
 
     /** The time for which it was timed, less the time that its answers take at full speed. */

@@ -60,13 +60,35 @@ final class Summary {
         compare("peak resident, worst (MB)", 0, lives -> most(lives, Life::peakResidentMb)));
   }
 
+  /** Fair only if the first row shows the two kinds of instance equally fast in the end. */
+  List<List<String>> byOwnSpeed() {
+    ToDoubleFunction<Life> steady =
+        life -> 100 * life.timing().byOwnSpeed().steadySpeed() / life.timing().fullSpeed();
+    ToDoubleFunction<Life> time = life -> life.timing().byOwnSpeed().secondsToFullSpeed();
+    ToDoubleFunction<Life> lost = life -> life.timing().byOwnSpeed().lostSeconds();
+    Losses losses = losses(lost, nodeCpuSeconds());
+    return List.of(
+        List.of("Each judged by its own steady speed", "with the cache", "cache-free"),
+        compare("steady speed, mean (% of full speed)", 1, lives -> mean(lives, steady)),
+        compare("time to that speed, median (s)", 2, lives -> percentile(lives, time, 0.5)),
+        compare("time to that speed, p90 (s)", 2, lives -> percentile(lives, time, 0.9)),
+        compare("time to that speed, p99 (s)", 2, lives -> percentile(lives, time, 0.99)),
+        compare("lost capacity, mean (s)", 2, lives -> mean(lives, lost)),
+        row("core-seconds lost, with canaries and nodes", 1, losses.with, losses.without),
+        List.of("times less than cache-free", format(losses.ratio(), 1), ""));
+  }
+
+  private double nodeCpuSeconds() {
+    return Double.isNaN(results.nodeCpuSeconds()) ? 0 : results.nodeCpuSeconds();
+  }
+
   /**
    * Canaries and nodes are part of the price of the cache. One instance that never reaches full
    * speed makes the first column infinite. The second counts what every instance failed to serve
    * while it was timed, also after it had reached full speed.
    */
   List<List<String>> fleet() {
-    double nodes = Double.isNaN(results.nodeCpuSeconds()) ? 0 : results.nodeCpuSeconds();
+    double nodes = nodeCpuSeconds();
     Losses strict = losses(Summary::lost, nodes);
     Losses timed = losses(life -> life.timing().shortfallSeconds(), nodes);
     int starts = freshAndCanaries.size();

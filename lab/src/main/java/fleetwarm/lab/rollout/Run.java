@@ -16,6 +16,7 @@ record Run(Life.Role role, Member member, double launchSeconds, int sharers, Out
     double fullSpeed = fullSpeedOfACore(cacheFree) / sharers;
     Curve curve = outcome.curve();
     Curve.Start start = curve.start(fullSpeed);
+    Curve.Start own = curve.start(curve.steadySpeed());
     int[] percents =
         IntStream.range(0, (int) (curve.lengthSeconds() / Life.STEP_SECONDS))
             .mapToDouble(
@@ -38,6 +39,7 @@ record Run(Life.Role role, Member member, double launchSeconds, int sharers, Out
             fullSpeed,
             start.secondsToFullSpeed(),
             start.lostSeconds(),
+            new Life.ByOwnSpeed(curve.steadySpeed(), own.secondsToFullSpeed(), own.lostSeconds()),
             percents),
         outcome.answersChecked(),
         outcome.peakResidentMb(),
