@@ -38,6 +38,7 @@ final class FleetCache implements Cache, Receiver {
   private final IdentityHashMap<Catalog, ClaimSource> sources = new IdentityHashMap<>();
   private @Nullable Tiering tiering;
   private boolean away;
+  private boolean booted;
 
   // Guarded by this.
   private final List<Publish> early = new ArrayList<>();
@@ -121,6 +122,11 @@ final class FleetCache implements Cache, Receiver {
   }
 
   @Override
+  public void booted() {
+    booted = true;
+  }
+
+  @Override
   public void reachable(boolean reachable) {
     if (!reachable) {
       Objects.requireNonNull(tiering).crowd.loseCache();
@@ -200,6 +206,7 @@ final class FleetCache implements Cache, Receiver {
   private final class ReceivedOffer implements Offer {
     private final Received entry;
     private final ClaimSource source;
+    private final boolean fromPack = !booted;
 
     ReceivedOffer(Received entry, ClaimSource source) {
       this.entry = entry;
@@ -224,6 +231,11 @@ final class FleetCache implements Cache, Receiver {
     @Override
     public int[] parts() {
       return entry.parts();
+    }
+
+    @Override
+    public boolean isFromPack() {
+      return fromPack;
     }
 
     @Override

@@ -231,7 +231,7 @@ public final class Tiering implements Tier {
     }
     unit.warm = warm;
     if (isHot(unit)) {
-      if (cache != null && unit.wasOffered && !unit.askedForVariants) {
+      if (cache != null && unit.wasInPack && !unit.askedForVariants) {
         unit.askedForVariants = true;
         cache.requestVariants(unit.name);
       }

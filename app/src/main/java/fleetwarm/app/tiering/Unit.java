@@ -55,8 +55,8 @@ final class Unit {
 
   boolean uncompilable;
 
-  /** The cache can hold back variants only of a unit that it has offered, and only at the boot. */
-  boolean wasOffered;
+  /** Only then can the cache have variants that it has not sent. */
+  boolean wasInPack;
 
   boolean askedForVariants;
 
@@ -101,7 +101,7 @@ final class Unit {
   }
 
   void addOffer(Offer offer) {
-    wasOffered = true;
+    wasInPack |= offer.isFromPack();
     int offered = Payload.revision(offer.payload());
     int at = offers.size();
     while (at > 0 && Payload.revision(offers.get(at - 1).payload()) < offered) {
