@@ -19,7 +19,9 @@ public interface Offer {
   /** Tells the cache whether the entry was of use here. */
   default void report(boolean useful) {}
 
-  /** Tells whether it came in the boot pack, which leaves variants out. The feed leaves out none. */
+  /**
+   * Tells whether it came in the boot pack, which leaves variants out. The feed leaves out none.
+   */
   default boolean isFromPack() {
     return true;
   }

@@ -71,10 +71,18 @@ public final class Report {
             capacity,
             html(summary.fleet()),
             plots.spread(),
-            html(summary.starts()) + html(summary.byOwnSpeed()) + html(summary.groups()) + html(summary.refusals())));
+            html(summary.starts())
+                + html(summary.byOwnSpeed())
+                + html(summary.groups())
+                + html(summary.refusals())));
 
     for (var table :
-        List.of(summary.starts(), summary.byOwnSpeed(), summary.groups(), summary.refusals(), summary.fleet())) {
+        List.of(
+            summary.starts(),
+            summary.byOwnSpeed(),
+            summary.groups(),
+            summary.refusals(),
+            summary.fleet())) {
       print(table, out);
     }
     out.println("\nWrote " + folder.resolve("report.html"));

@@ -28,7 +28,14 @@ final class ReportTest {
     return new Life(
         role,
         new Life.Setup(1, Mix.RETAIL, Oddity.NONE, false, 10_000),
-        new Life.Timing(0, sharers, 1000, lost + 1, lost, new Life.ByOwnSpeed(1000, 3, 2), new int[] {0, 50, 100, 100}),
+        new Life.Timing(
+            0,
+            sharers,
+            1000,
+            lost + 1,
+            lost,
+            new Life.ByOwnSpeed(1000, 3, 2),
+            new int[] {0, 50, 100, 100}),
         7,
         Double.NaN,
         statistics,
