@@ -37,7 +37,7 @@ public final class Tiering implements Tier {
   private static final int INLINED_FACTOR = 8;
 
   /** In a crowd, those whose turn it is compile a unit at this fraction of its heat. */
-  private static final int WARM_FACTOR = Integer.getInteger("fleetwarm.warmFactor", 8);
+  private static final int WARM_FACTOR = 8;
 
   private static final int UNITS_PER_SLICE = 16;
 
