@@ -2,7 +2,6 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,10 +20,12 @@ public final class SegmentWriter {
   private static final int TARGET_BYTES = 384 << 10;
 
   private static final int DEFLATE_LEVEL = 6;
+  private static final long PART_HEAP_BYTES = 128;
+  private static final long VARIANT_HEAP_BYTES = 64;
 
   private final Hash fingerprint;
   private final int deflateLevel;
-  private final Map<ByteBuffer, Integer> claimIndexes = new HashMap<>();
+  private final ClaimTable claimIndexes = new ClaimTable();
   private final Map<Hash, Integer> partIndexes = new HashMap<>();
   private final Set<Long> variants = new HashSet<>();
   private final List<Segment> finished = new ArrayList<>();
@@ -78,6 +79,13 @@ public final class SegmentWriter {
     return segments;
   }
 
+  /** An estimate of the heap that its tables hold. */
+  public long heapBytes() {
+    return claimIndexes.heapBytes()
+        + PART_HEAP_BYTES * partIndexes.size()
+        + VARIANT_HEAP_BYTES * variants.size();
+  }
+
   private int partIndex(Hash part, Function<Hash, byte[]> chunks) {
     Integer known = partIndexes.get(part);
     if (known != null) {
@@ -97,12 +105,11 @@ public final class SegmentWriter {
 
   private int claimIndex(byte[] claim) {
     int next = claimIndexes.size();
-    Integer known = claimIndexes.putIfAbsent(ByteBuffer.wrap(claim), next);
-    if (known != null) {
-      return known;
+    int index = claimIndexes.intern(claim);
+    if (index == next) {
+      claims.next().bytes(claim);
     }
-    claims.next().bytes(claim);
-    return next;
+    return index;
   }
 
   /** Neighbours tend to have been defined together, so differences are small and repeat. */

@@ -20,7 +20,7 @@ final class Channels {
   static final long BEAT_MS = 100;
 
   private static final int MAX_CHANNELS = 256;
-  private static final long MAX_WEIGHT = 144 << 20;
+  private static final long MAX_WEIGHT = 208 << 20;
   private static final long IDLE_MS = 3_600_000;
 
   private record Key(BuildId build, String cohort) {}

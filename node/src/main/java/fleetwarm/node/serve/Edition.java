@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Edition {
   private static final long MAX_PACK_BYTES = 48 << 20;
   private static final int ENTRIES_PER_SIZE_CHECK = 8_192;
-  private static final long MAX_WRITER_BYTES = 24 << 20;
 
   /**
    * The chain at one instant.
@@ -142,6 +141,6 @@ final class Edition {
    * An estimate of the heap that it holds: the segments under each key, and the writer's tables.
    */
   long weight() {
-    return bytes * shop.sealer().keys() + Math.min(2 * bytes, MAX_WRITER_BYTES);
+    return bytes * shop.sealer().keys() + writer.heapBytes();
   }
 }
