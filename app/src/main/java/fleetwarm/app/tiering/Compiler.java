@@ -21,7 +21,7 @@ final class Compiler implements Runnable {
   private static final int GUESSES = 3;
 
   /** How long a unit waits for a crowd's code before it is compiled out of turn. */
-  private static final long WAIT_NS = Integer.getInteger("fleetwarm.waitMs", 180) * 1_000_000L;
+  private static final long WAIT_NS = 180_000_000;
 
   /** In a smaller crowd, waiting for the others saves less than it costs. */
   private static final int CROWD_TO_WAIT_FOR = 16;

@@ -10,10 +10,10 @@ final class Crowd {
   static final int LOTS = Integer.MAX_VALUE;
 
   /** About so many instances have their turn at once. */
-  private static final double FIRST = Integer.getInteger("fleetwarm.first", 2);
+  private static final double FIRST = 2;
 
   /** Time enough for a publish to come round by the feed. */
-  private static final double ROUND_NS = Integer.getInteger("fleetwarm.roundMs", 1000) * 1e6;
+  private static final double ROUND_NS = 1e9;
 
   private volatile int size = 1;
   private volatile boolean cacheAway;
