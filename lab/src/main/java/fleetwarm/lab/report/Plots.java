@@ -53,6 +53,7 @@ final class Plots {
     chart.draw(Line.WITHOUT_CACHE, seconds, without);
     chart.draw(Line.LAUNCHED, seconds, launched);
     results.marks().stream()
+        .filter(mark -> mark.seconds() <= steps * STEP_SECONDS)
         .sorted(Comparator.comparing(Results.Mark::seconds))
         .forEach(mark -> chart.mark(mark.seconds(), mark.text()));
     return chart.toSvg();

@@ -1,0 +1,57 @@
+# A thousand instances on separate machines
+
+docs/rollouts.md has the figures and the machines. This is the order in which things gave way, with every large run.
+
+## Full speed is not one number on virtual machines
+
+In the rehearsal, 19 of 112 instances and 4 of their 112 cache-free twins never reached full speed. Over their last 5 s
+twins ran at 68 to 140% of their own machine's mean. One such instance makes the mean and the p99 infinite.
+
+The report's "while timed" column stays finite, but credits an instance for running above 100%: it made the seeded run 16.5x,
+which is flattery. So the report now also judges each instance by its own steady speed (7.7x), and shows how that speed
+compares with the twins', since slow code would otherwise look like a quick start. Drift within a run still reads as a
+late start: lone starts have a median of 3.2 s and a p99 of 14.3 s. The p99 target needs quieter machines.
+
+## The seeded herd
+
+It worked first time. Killing two nodes doubled the median download, to 0.83 s, and 47 of 800 instances compiled more than
+100 routines before their pack was in. Turns kept what they published from mattering: 8,151 entries in all.
+
+## Fetches of variants filled the links
+
+The first unseeded run lost 4.2x less than cache-free, with 87 compiles a routine. Nodes sent 6.8 GB, of which followers
+needed 3 GB. The rest was about 25,000 fetches of variants, each with all of its parts, for routines whose entries were waiting or
+had been discarded. The feed leaves no variant out, so they could bring nothing. Instances now ask only about routines
+that came in the pack, and nodes sent 2.8 GB.
+
+I expected capacity to follow, and it did not: 4.0x, and 131 compiles. In that run the 200 running instances were unseeded
+too, since their fingerprint had changed. It is the one in the docs, as the later code.
+
+What is left of a start's 6 s: about 1.5 s before the first requests are answered, 0.8 s of compiling and the host's warm-up of the
+optimizer, and interpreting until rare flows have had four calls.
+
+## Two builds and three cohorts killed every node
+
+In the first mixed run, two nodes ran out of heap within 5 s of the partition's end, and the other three within 12 s of
+their restart after the outage. Every answer was right, and the restarted nodes held 99,598 entries for 99,104 saved, but
+the cache was gone for the rest of the run: 2.4x.
+
+A node's budget for packs took a feed's tables as twice its compressed bytes. But a feed's table of 54,000 claims takes
+about 10 MB (worked out from object sizes) however little has been sent, and followers that change nodes make up to four feeds for each of six
+channels. The logs also show JDK 17 giving up on allocations while a deflater blocked collection. Commit 58c226b packs the
+claims into one array, counts the tables' real size, retries such allocations, and raises the heap from 384 to 512 MB. I
+made all four changes together, so I cannot say which would have been enough.
+
+The same plan and faults then ran twice, on 100 machines instead of 116, and no node died. In the first of the two, one
+machine was 1.2 s late for the start and launched nothing; the other 990 instances saved 111,481 entries and each node held
+111,481. The second is in the docs.
+
+## Still open
+
+- A node reached 1,038 MB in the mixed run, and one instance 699 MB. Each fetch of variants gets a catalog of its own, which
+  the instance keeps; that is the suspect.
+- A herd that boots from a crowd's pack still made nodes send 6 GB for 2.3 GB of packs. A fetch should leave out the
+  parts that the instance has.
+- Over the ten-minute rollout the nodes used 877 CPU-seconds, a fifth of all that was lost, though little was published
+  after the first minute. Idle followers poll twice a second.
+- Followers that leave a slow node stay away: in one run a node sent 91 MB and another 983.
