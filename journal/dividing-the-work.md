@@ -17,7 +17,7 @@ the ranks that have had their turn double each second. The same rule decides who
 
 The variants below were system properties in commits b962221 and 215c43b, and were removed in c116883. Each row is one
 run of 20 s on virtual machines, with five warm nodes. "Lost" is the mean curve's shortfall against its last 4 s, without
-the nodes' CPU time. Two runs of one variant differed by up to 0.3 s, and by a third in compiles.
+the nodes' CPU time. Two runs of one variant differed by up to 1 s, and by 2.5 times in compiles.
 
 | 112 instances at once | Lost (s) | Compiles an instance | Publishes an instance | Nodes' CPU (s) | Steady (k/s) |
 | --- | --- | --- | --- | --- | --- |

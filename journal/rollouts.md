@@ -14,7 +14,7 @@ late start: lone starts have a median of 3.2 s and a p99 of 14.3 s. The p99 targ
 
 ## The seeded herd
 
-It worked first time. Killing two nodes doubled the median download, to 0.83 s, and 47 of 800 instances compiled more than
+It worked first time. The herd and the two deaths together doubled the median download, to 0.83 s, and 47 of 800 instances compiled more than
 100 routines before their pack was in. Turns kept what they published from mattering: 8,151 entries in all.
 
 ## Fetches of variants filled the links
