@@ -78,6 +78,7 @@ availability (an earlier schedule, at f3b257a).
   stays and a file with the last commit's number, and a test cuts and changes each kind of file throughout.
 - The first run of a million schedules stopped at seed 890102, through a fault of the check: it looked
   for convergence 140 ms after a late publish had arrived. 9cde8b3 counts from the last arrival.
+  A second run was cut off without a result, and a third, at 83292f1, passed.
 
 ## What remains
 
