@@ -58,3 +58,10 @@ SHA-256 and AES-GCM only get the processor's instructions from C2, so their thre
 
 No method but the executor's own loop has more than 2% of the profile. Half of what is left is the host compiling and
 collecting, which the floor pays too. A JDK that can store compiled host code would remove most of it; Java 17 cannot.
+
+## Still open: a small service can start worse when warm
+
+Small Tidegauge has 95 ms of compiling to save. In three pairs of starts the warm one lost 0.74, 1.28 and 1.35 s, and the
+cache-free one 0.79, 0.92 and 0.91 s. Fetching costs about what it saves. The two bad starts also had 115 ms more of C2, which is
+about one more compile of the executor's loop, and ran at half speed meanwhile. Our guess is that with code arriving all at once the
+loop is compiled before it has seen every kind of branch. Running each opcode once at start-up is the thing to try.
