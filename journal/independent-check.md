@@ -25,7 +25,7 @@ its catch-up is hard to expose. The ambush builds a majority that lacks saved en
 
 ## Runs
 
-Local runs were on 20 shared cores at a machine load of 50 to 120. "Default" is all steps of the
+Local runs were on 20 shared cores, and from 10b54b8 on 12, at a machine load of 18 to 120. "Default" is all steps of the
 command. The harness was not yet committed for the first three.
 
 | Product | Run | Result |
@@ -49,6 +49,10 @@ command. The harness was not yet committed for the first three.
 | 10b54b8 | 3, 5 and 7 nodes, seeds 1, 2 and 3, default | Passed; slowest feeds 1,373, 537 and 1,736 ms |
 | 10b54b8 | seed 4, as above; `cut-networks.sh`, 3 nodes | Passed; slowest feeds 229 and 920 ms |
 | 2674960 | `faults record`, 3 nodes, two emptied in turn, one past the load's time | Passed; its packs took 69 ms at most |
+| 52a5438 | 3, 5 and 7 nodes, seeds 1, 2 and 3; seed 4; `cut-networks.sh` | All passed; slowest feed 1,093 ms |
+| 52a5438 | Virtual machines as at 835f1da: the same sizes, load and faults | All three passed; slowest feed 1,607 ms |
+| 52a5438 | At the same time, a virtual machine for each node; 3, 5 and 7 nodes | All three passed; slowest feed 1,600 ms |
+| 52a5438 | Control on those machines: 3 nodes whose fsync does nothing | Failed, as it must; see finding 6 |
 
 ## Findings
 
@@ -63,14 +67,21 @@ command. The harness was not yet committed for the first three.
    and then waited there for a fixed second: 2,047 ms, for 9 of 132,919 deliveries. The recorder was not
    stalled. Half of the time was a slow boot on a starved machine, but other failovers took up to 1.47 s.
    Fixed in f76839f, which hedges sooner. Such a node still says 200 to `/ready`.
-4. **Open: a node that has just recovered is slow with its first pack.** Replacing a virtual machine took
+4. **A node that has just recovered is slow with its first pack.** Replacing a virtual machine took
    80 s, not the 35 s planned for, so the audit began before the new nodes ran: a mistake in the plan. They
    were ready for its last 4 to 7 s, and delivered no pack of a 7,000-entry build in that time (six cold
    JVMs on four cores). They answered every fetch by name, and `status` then showed equal counts on all
-   nodes. So nothing points to a loss, but the audit of those nodes' packs is still owed.
-5. **Open: a cold cluster can miss the 2 s.** In the first 3 s of a new cluster, with 15 node JVMs on 10
+   nodes. 6adae49 made `/ready` wait for the packs, but listed the builds at the start, when a new disk has none.
+   Reading it showed that, and 0736c16 fixed it. At 52a5438 the replaced machine passed its audit, 7 to 15 s after its
+   nodes said ready, and their packs began to arrive within 0.6 s. The replacement took 38 s that time.
+5. **A cold cluster missed the 2 s.** In the first 3 s of a new cluster, with 15 node JVMs on 10
    cores, 6 of 288,381 deliveries took up to 2,061 ms. The local miss of 2,144 ms was also at the start.
-   Both predate f76839f, and the virtual machines have not been run since.
+   Both predate f76839f, and no run has missed since. The slowest delivery since took 1,736 ms, so the margin on
+   starved machines is thin, and one run on the virtual machines does not prove the miss gone.
+6. **Open: when every store is damaged at once, the nodes form a new cluster unasked.** In the control, power loss
+   damaged the stores. Each node set its own aside, and they became ready with nothing, and said "absent". That takes disks
+   that lie about syncs or a loss of all disks, so no promise is broken, and instances only start cold. But the table of faults says
+   that nodes wait for an operator after the loss of a majority, and here they knew of the damage and did not.
 
 ## Faults of the check itself
 
@@ -95,6 +106,9 @@ command. The harness was not yet committed for the first three.
 | f76839f, "excuse a starved client" | No test or rule is weaker. What it excuses is inside the client, which gives up later; the checker keeps its own clock and its 2 s. `PublishAttempt` still has its own fixed bound, on which "saved" rests. It adds one test, and shortens an untimed warm-up of a benchmark. |
 | `MixedFleetIT` waits for the pack | It has waited since its first commit, a434c6a, so there is no earlier version to compare with. Waiting is weaker than not waiting would be on one point: the last instance shows that it takes the pack, not that it does so while requests race with it. Outputs lose nothing, as the 13 instances before it do race, with every answer checked. |
 | 288a26c, the same test | No assertion is weaker. The wait got a limit of 30 s, and canaries run longer. It also turns off the host's C2 for these instances, so this test no longer sees that compiler; `lab faults` does. |
+| d334c69, the fuzzer's oracle | As strict. The comparison is unchanged, and the flag only keeps a hot oracle behaving like a fresh JVM. Seeds 27010, 34551, 87299 and 95992 pass at 1195196, each alone. That shows the product right on them; a lone program does not heat the oracle. |
+
+The second model's own change, 7a18e19, was reviewed by a model that did not write it, and found as strict.
 
 ## The 200 ms of a start
 
@@ -103,13 +117,16 @@ came after 305 ms (271-399) and the first code after 329 ms. Against the seven b
 later for the response, and 91 to 120 ms for the code. The slowest single start took 579 ms, which is 274 ms past the
 cache-free median and 180 ms past the slowest cache-free start. So the promise is shown for medians, not for each start.
 
+At 52a5438, on a virtual machine of its own that was slower, cache-free took 420 ms (298-498). The medians were 145 to
+188 ms later for the response, and 139 to 182 ms for the code. The slowest start took 1,063 ms, with a cache that died in
+the middle of the pack. The delay is CPU time, so a core a little slower still would miss the 200 ms in the median too.
+
 A wrong guess: that the delay grows with the build, since hashing shares the guest's core. With the class path padded
 from 16 to 32 and 80 MB, a silent cache delayed the first answer of `replay` by 98, 51 and 67 ms (medians of five). The first
 answer need not wait for the hash. The first code was not timed there.
 
 ## Not done
 
-- No more than three machines could be had for nodes, so in the clusters of 5 and 7 a minority always failed
-  together. Partitions between their single nodes are untried outside the simulation.
-- Power loss was injected three times, with one sound audit of the nodes that were not replaced. No node with its
-  fsync removed was run to show that this would catch it.
+- No check has a large crowd of followers, whose polls are spaced by up to 400 ms.
+- With a machine for each node, most faults still hit a fixed minority together. One partition cut off two single nodes.
+- Nothing times the 0.7 s in which a cut-off node refuses a read.
