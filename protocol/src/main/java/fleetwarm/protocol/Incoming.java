@@ -28,6 +28,11 @@ public final class Incoming {
     return request;
   }
 
+  /** The number of the key under which segments must be sealed for this client. */
+  public int key() {
+    return key;
+  }
+
   /** The body of the response. */
   public byte[] answer(Answer answer) {
     ByteWriter out = new ByteWriter();

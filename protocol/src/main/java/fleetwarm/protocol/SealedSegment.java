@@ -23,7 +23,8 @@ public final class SealedSegment {
     return frames[0].length;
   }
 
-  byte[] frame(int key) {
+  /** The caller must not change it. */
+  public byte[] frame(int key) {
     return frames[key];
   }
 }

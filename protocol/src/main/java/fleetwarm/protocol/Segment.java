@@ -40,8 +40,14 @@ public final class Segment {
   }
 
   static Segment of(Hash fingerprint, long previous, byte[] claims, byte[] entries, int level) {
-    ByteWriter named = new ByteWriter().unsigned(previous).bytes(claims).raw(entries);
-    fingerprint.write(named);
+    return of(fingerprint, previous, previous, claims, entries, level);
+  }
+
+  /** {@code history} is the chain before it, also where it starts a new catalog. */
+  static Segment of(
+      Hash fingerprint, long previous, long history, byte[] claims, byte[] entries, int level) {
+    ByteWriter named = new ByteWriter().unsigned(previous).unsigned(history);
+    fingerprint.write(named.bytes(claims).raw(entries));
     ByteWriter out = new ByteWriter();
     fingerprint.write(out);
     out.unsigned(previous).unsigned(Hash.of(named.toByteArray()).prefix() | 1);

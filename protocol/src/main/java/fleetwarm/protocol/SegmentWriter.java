@@ -33,6 +33,7 @@ public final class SegmentWriter {
   private Section parts = new Section();
   private Section entries = new Section();
   private long chain;
+  private long history;
 
   public SegmentWriter(Hash fingerprint) {
     this(fingerprint, DEFLATE_LEVEL);
@@ -41,6 +42,16 @@ public final class SegmentWriter {
   SegmentWriter(Hash fingerprint, int deflateLevel) {
     this.fingerprint = fingerprint;
     this.deflateLevel = deflateLevel;
+  }
+
+  /**
+   * Goes on after a segment whose writer is gone. The reader starts a new catalog, and chain values
+   * still stand for all that came before.
+   */
+  public static SegmentWriter after(Hash fingerprint, long chain) {
+    SegmentWriter writer = new SegmentWriter(fingerprint);
+    writer.history = chain;
+    return writer;
   }
 
   /**
@@ -128,9 +139,11 @@ public final class SegmentWriter {
     }
     byte[] claimSection = claims.appendTo(new ByteWriter()).toByteArray();
     byte[] entrySection = entries.appendTo(parts.appendTo(new ByteWriter())).toByteArray();
-    Segment segment = Segment.of(fingerprint, chain, claimSection, entrySection, deflateLevel);
+    Segment segment =
+        Segment.of(fingerprint, chain, history, claimSection, entrySection, deflateLevel);
     finished.add(segment);
     chain = segment.chain();
+    history = chain;
     claims = new Section();
     parts = new Section();
     entries = new Section();

@@ -71,14 +71,10 @@ final class Intake {
       freeBytes = store.freeBytes();
       nextLookMs = host.nowMs() + FREE_SPACE_INTERVAL_MS;
     }
-    if (build.bytes() >= quotas.buildBytes()) {
-      return full("the build has reached its quota of " + quotas.buildBytes() + " bytes");
-    }
-    if (store.bytes() >= quotas.diskBytes()) {
-      return full("the node has reached its quota of " + quotas.diskBytes() + " bytes");
-    }
-    if (freeBytes < Quotas.RESERVE_BYTES) {
-      return full("the node's file system has only " + freeBytes + " bytes free");
+    String why = quotas.whyBuildIsFull(build);
+    why = why != null ? why : quotas.whyNodeIsFull(store.bytes(), freeBytes);
+    if (why != null) {
+      return full(why);
     }
     return store.isBacklogged() ? new Refused(Reason.BUSY, "the disk is behind") : null;
   }

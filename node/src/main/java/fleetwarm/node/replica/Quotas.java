@@ -1,5 +1,8 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.node.store.Build;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sizes past which a node refuses publishes. It still pulls, and drops nothing.
  *
@@ -9,6 +12,24 @@ package fleetwarm.node.replica;
 public record Quotas(long buildBytes, long diskBytes) {
   public static final Quotas STANDARD = new Quotas(2L << 30, 20L << 30);
 
-  /** Room that is kept free on the file system, for pulling and for RocksDB's compactions. */
-  static final long RESERVE_BYTES = 128 << 20;
+  /** Room that is kept free on the file system: for pulling, for compactions and for packs. */
+  public static final long RESERVE_BYTES = 512 << 20;
+
+  /** Why a node that stores so much takes no entry of any build, or null if it has room. */
+  public @Nullable String whyNodeIsFull(long storedBytes, long freeBytes) {
+    if (storedBytes >= diskBytes) {
+      return "the node has reached its quota of " + diskBytes + " bytes";
+    }
+    return freeBytes < RESERVE_BYTES
+        ? "the node's file system has less than " + RESERVE_BYTES + " bytes free"
+        : null;
+  }
+
+  /** Why the build takes no more entries, or null if it has room. */
+  public @Nullable String whyBuildIsFull(Build build) {
+    return build.bytes() < buildBytes
+        ? null
+        : "the build %.16s has reached its quota of %s bytes"
+            .formatted(build.id().fingerprint(), buildBytes);
+  }
 }

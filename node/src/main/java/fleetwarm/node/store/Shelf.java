@@ -7,6 +7,7 @@ import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Shelf {
   /** Records of the log up to number {@code end}; {@code isLast} if it goes no further. */
   public record Page(List<LogRecord> records, long end, boolean isLast) {}
+
+  private static final int MAX_LISTINGS = 16_384;
 
   private final Disk disk;
   private final Map<Hash, Build> builds = new ConcurrentHashMap<>();
@@ -91,31 +94,43 @@ public final class Shelf {
     return new Page(records, reading.end, reading.size < maxNames);
   }
 
+  /** The numbers of the first {@code limit} records of a build after one, up to {@code end}. */
+  public List<Long> sequences(BuildId build, long after, long end, int limit) {
+    List<Long> sequences = new ArrayList<>();
+    disk.scan(
+        Keys.records(build),
+        Keys.record(build, after + 1),
+        (key, value) ->
+            Keys.sequenceOf(key) <= end
+                && sequences.add(Keys.sequenceOf(key))
+                && sequences.size() < limit);
+    return sequences;
+  }
+
+  /** The names in one record; none if its build has been retired. */
+  public List<Hash> namesAt(long sequence) {
+    byte[] record = disk.get(Keys.log(sequence));
+    return record == null ? List.of() : LogRecord.read(new ByteReader(record)).names();
+  }
+
   /** The names of a build's entries in the records after {@code after}, up to {@code end}. */
   public List<Hash> namesBetween(BuildId build, long after, long end) {
     List<Hash> names = new ArrayList<>();
     for (long sequence : sequences(build, after, end)) {
-      byte[] record = disk.get(Keys.log(sequence));
-      if (record != null) {
-        names.addAll(LogRecord.read(new ByteReader(record)).names());
-      }
+      names.addAll(namesAt(sequence));
     }
     return names;
   }
 
   List<Long> sequences(BuildId build, long after, long end) {
-    List<Long> sequences = new ArrayList<>();
-    disk.scan(
-        Keys.records(build),
-        Keys.record(build, after + 1),
-        (key, value) -> Keys.sequenceOf(key) <= end && sequences.add(Keys.sequenceOf(key)));
-    return sequences;
+    return sequences(build, after, end, Integer.MAX_VALUE);
   }
 
+  /** Of a routine with very many entries, only the latest are listed, here and below. */
   public List<Listing> listings(BuildId build, String routine) {
     List<Listing> listings = new ArrayList<>();
     byte[] prefix = Keys.listings(build, routine);
-    disk.scan(prefix, prefix, (key, value) -> listings.add(Listing.decode(key, value)));
+    disk.scan(prefix, prefix, (key, value) -> collect(listings, Listing.decode(key, value)));
     return listings;
   }
 
@@ -142,8 +157,16 @@ public final class Shelf {
             routine.end();
             routine.prefix = prefix;
           }
-          return routine.listings.add(Listing.decode(key, value));
+          return collect(routine.listings, Listing.decode(key, value));
         });
     routine.end();
+  }
+
+  private static boolean collect(List<Listing> listings, Listing next) {
+    if (listings.size() == MAX_LISTINGS) {
+      listings.sort(Comparator.comparingLong(Listing::arrival));
+      listings.subList(0, MAX_LISTINGS / 2).clear();
+    }
+    return listings.add(next);
   }
 }
