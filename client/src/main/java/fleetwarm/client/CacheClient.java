@@ -6,7 +6,7 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.Part;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ public final class CacheClient implements AutoCloseable {
 
   private final Config config;
   private final long publisherId = ThreadLocalRandom.current().nextLong();
-  private final Tally tally;
+  private final Meters meters;
   private final Inbox inbox;
   private final Follower follower;
   private final Publisher publisher;
@@ -45,8 +45,8 @@ public final class CacheClient implements AutoCloseable {
   private CacheClient(Config config, Receiver receiver, Resolver resolver) {
     Network network = new Network(config.addresses(), config.key(), resolver);
     this.config = config;
-    tally = network.tally;
-    inbox = new Inbox(receiver, publisherId, tally);
+    meters = network.meters;
+    inbox = new Inbox(receiver, publisherId, meters);
     follower = new Follower(config, network, inbox);
     publisher = new Publisher(config, network);
     variants = new VariantFetcher(config, network, inbox);
@@ -80,7 +80,7 @@ public final class CacheClient implements AutoCloseable {
     try {
       List<Hash> partHashes = new ArrayList<>(parts.size());
       for (List<byte[]> claims : parts) {
-        Chunk part = pool.intern(Chunk.of(Part.encode(claims)));
+        Chunk part = pool.intern(Chunk.of(PartChunk.encode(claims)));
         chunks.add(part);
         partHashes.add(part.hash());
       }
@@ -91,7 +91,7 @@ public final class CacheClient implements AutoCloseable {
     } catch (MalformedException pastALimit) {
       entry = null;
     }
-    Publication publication = new Publication(tally, entry, chunks);
+    Publication publication = new Publication(meters, entry, chunks);
     if (entry != null && Outbox.fitsOneRequest(chunks)) {
       publisher.add(publication);
     } else {
@@ -113,7 +113,7 @@ public final class CacheClient implements AutoCloseable {
   }
 
   public Counters counters() {
-    return tally.snapshot();
+    return meters.snapshot();
   }
 
   /**

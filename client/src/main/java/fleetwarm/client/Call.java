@@ -136,7 +136,7 @@ final class Call implements Runnable {
   void fail(Exception cause) {
     if (!abort()) {
       if (!(cause instanceof IOException)) {
-        link.network.tally.malformed.incrementAndGet();
+        link.network.meters.malformed.incrementAndGet();
       }
       note(
           cause instanceof UnknownHostException
@@ -294,6 +294,6 @@ final class Call implements Runnable {
 
   private void note(String cause) {
     problem = cause;
-    link.network.tally.problem = problem();
+    link.network.meters.problem = problem();
   }
 }

@@ -92,7 +92,7 @@ final class Follower implements Runnable {
     try {
       call = ask();
     } catch (IOException nobodyAnswered) {
-      network.tally.problem = String.valueOf(nobodyAnswered.getMessage());
+      network.meters.problem = String.valueOf(nobodyAnswered.getMessage());
       inbox.reachable(false);
       return moveOn(PROBE_WIDTH);
     }
@@ -136,7 +136,7 @@ final class Follower implements Runnable {
       }
       return race.run(request(0), Answer.Segments.class);
     } finally {
-      network.tally.requests.addAndGet(race.asked());
+      network.meters.requests.addAndGet(race.asked());
     }
   }
 
@@ -146,7 +146,7 @@ final class Follower implements Runnable {
   }
 
   private void download(Call call, Answer.Segments answer) throws IOException {
-    Tally tally = network.tally;
+    Meters meters = network.meters;
     long deadlineNs = Clock.after(DOWNLOAD_MS);
     for (byte[] nonce : answer.nonces()) {
       if (closed) {
@@ -154,7 +154,7 @@ final class Follower implements Runnable {
       }
       Segment segment = call.readSegment(nonce, Clock.earlier(Clock.after(segmentMs), deadlineNs));
       List<Received> entries = reader.read(segment);
-      (tally.bootNs == 0 ? tally.packBytes : tally.feedBytes).addAndGet(segment.bytes());
+      (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
       inbox.deliver(entries);
     }
     call.release();

@@ -10,17 +10,17 @@ import java.util.Set;
 final class Inbox {
   private final Receiver receiver;
   private final long publisher;
-  private final Tally tally;
+  private final Meters meters;
   private final long startNs = System.nanoTime();
   private final Set<Long> variants = new HashSet<>();
   private int crowd = 1;
   private boolean reachableKnown;
   private volatile boolean closed;
 
-  Inbox(Receiver receiver, long publisher, Tally tally) {
+  Inbox(Receiver receiver, long publisher, Meters meters) {
     this.receiver = receiver;
     this.publisher = publisher;
-    this.tally = tally;
+    this.meters = meters;
   }
 
   synchronized void deliver(List<Received> entries) {
@@ -31,22 +31,22 @@ final class Inbox {
       }
     }
     if (!fresh.isEmpty() && !closed) {
-      tally.received.addAndGet(fresh.size());
+      meters.received.addAndGet(fresh.size());
       receiver.received(fresh);
     }
   }
 
   synchronized void booted() {
-    if (tally.bootNs == 0 && !closed) {
-      tally.bootNs = System.nanoTime() - startNs;
+    if (meters.bootNs == 0 && !closed) {
+      meters.bootNs = System.nanoTime() - startNs;
       receiver.booted();
     }
   }
 
   synchronized void reachable(boolean reachable) {
-    if ((!reachableKnown || reachable != tally.reachable) && !closed) {
+    if ((!reachableKnown || reachable != meters.reachable) && !closed) {
       reachableKnown = true;
-      tally.reachable = reachable;
+      meters.reachable = reachable;
       receiver.reachable(reachable);
     }
   }

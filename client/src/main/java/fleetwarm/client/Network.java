@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all of one client's links share. Any thread may call it. */
 final class Network {
-  final Tally tally = new Tally();
+  final Meters meters = new Meters();
   final Resolver resolver;
 
   private final List<Address> addresses;

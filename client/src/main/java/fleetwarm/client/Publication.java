@@ -19,7 +19,7 @@ public final class Publication {
     ABANDONED
   }
 
-  private final Tally tally;
+  private final Meters meters;
   private final long startNs = System.nanoTime();
   private final @Nullable Entry entry;
   private List<Chunk> chunks;
@@ -27,11 +27,11 @@ public final class Publication {
   private long elapsedNs;
   private long epoch;
 
-  Publication(Tally tally, @Nullable Entry entry, List<Chunk> chunks) {
-    this.tally = tally;
+  Publication(Meters meters, @Nullable Entry entry, List<Chunk> chunks) {
+    this.meters = meters;
     this.entry = entry;
     this.chunks = chunks;
-    tally.queued.incrementAndGet();
+    meters.queued.incrementAndGet();
   }
 
   public synchronized State state() {
@@ -88,14 +88,14 @@ public final class Publication {
     elapsedNs = System.nanoTime() - startNs;
     chunks = List.of();
     if (outcome == State.SAVED) {
-      tally.saved.incrementAndGet();
-      tally.publishNs.addAndGet(elapsedNs);
+      meters.saved.incrementAndGet();
+      meters.publishNs.addAndGet(elapsedNs);
     } else if (outcome == State.REFUSED) {
-      tally.refused.incrementAndGet();
+      meters.refused.incrementAndGet();
     } else if (outcome == State.WITHDRAWN) {
-      tally.withdrawn.incrementAndGet();
+      meters.withdrawn.incrementAndGet();
     }
-    tally.queued.decrementAndGet();
+    meters.queued.decrementAndGet();
     notifyAll();
   }
 }

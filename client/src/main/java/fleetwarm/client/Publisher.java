@@ -19,7 +19,7 @@ final class Publisher implements Runnable {
   private static final int REPORT_DELAY_MS = 3_000;
 
   private final CacheClient.Config config;
-  private final Tally tally;
+  private final Meters meters;
   private final List<Link> links;
   private final Outbox outbox = new Outbox();
   private final Backoff backoff = new Backoff();
@@ -33,7 +33,7 @@ final class Publisher implements Runnable {
 
   Publisher(CacheClient.Config config, Network network) {
     this.config = config;
-    this.tally = network.tally;
+    this.meters = network.meters;
     this.links = network.newLinks();
   }
 
@@ -183,7 +183,7 @@ final class Publisher implements Runnable {
       }
       due = outcomes;
       outcomes = new ArrayList<>();
-      if (ended || !tally.reachable) {
+      if (ended || !meters.reachable) {
         return;
       }
     }

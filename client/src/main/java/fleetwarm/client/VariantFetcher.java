@@ -20,7 +20,7 @@ final class VariantFetcher implements Runnable {
   private static final int DEADLINE_MS = 2_000;
 
   private final CacheClient.Config config;
-  private final Tally tally;
+  private final Meters meters;
   private final Inbox inbox;
   private final List<Link> links;
   private final Queue<String> routines = new ArrayDeque<>();
@@ -30,14 +30,14 @@ final class VariantFetcher implements Runnable {
 
   VariantFetcher(CacheClient.Config config, Network network, Inbox inbox) {
     this.config = config;
-    this.tally = network.tally;
+    this.meters = network.meters;
     this.inbox = inbox;
     this.links = network.newShuffledLinks();
   }
 
   synchronized void request(String routine) {
     if (closed
-        || !tally.reachable
+        || !meters.reachable
         || routines.size() == MAX_QUEUED
         || routine.length() > Limits.ROUTINE_CHARS) {
       return;
@@ -68,7 +68,7 @@ final class VariantFetcher implements Runnable {
   }
 
   private synchronized @Nullable String next() {
-    if (closed || !tally.reachable) {
+    if (closed || !meters.reachable) {
       routines.clear();
     }
     hasThread = !routines.isEmpty();
@@ -87,7 +87,7 @@ final class VariantFetcher implements Runnable {
     } catch (IOException nobodyAnswered) {
       node = (node + 1) % links.size();
     } catch (MalformedException e) {
-      tally.malformed.incrementAndGet();
+      meters.malformed.incrementAndGet();
       node = (node + 1) % links.size();
     }
   }

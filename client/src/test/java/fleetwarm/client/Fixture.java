@@ -9,7 +9,7 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Member;
-import fleetwarm.protocol.Part;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Received;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -95,7 +95,7 @@ abstract class Fixture {
 
   static Entry store(FakeNode node, Hash build, String routine, String code, boolean inPack) {
     Chunk codeChunk = Chunk.of(bytes(code));
-    Chunk part = Chunk.of(Part.encode(PARTS.get(0)));
+    Chunk part = Chunk.of(PartChunk.encode(PARTS.get(0)));
     Entry entry =
         Entry.of(new Label(build, routine, "mix", 1, 99), codeChunk.hash(), List.of(part.hash()));
     node.store(entry, List.of(codeChunk, part), inPack);

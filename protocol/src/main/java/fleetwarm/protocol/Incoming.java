@@ -8,7 +8,7 @@ import java.util.List;
 public final class Incoming {
   private final Sealer sealer;
   private final int key;
-  private final byte[] answerContext;
+  private final byte[] body;
   private final Request request;
 
   /**
@@ -20,8 +20,8 @@ public final class Incoming {
   public Incoming(Sealer sealer, byte[] body) {
     this.sealer = sealer;
     this.key = sealer.keyOf(body);
-    this.request = Request.decode(sealer.open(Contexts.request(), body));
-    this.answerContext = Contexts.answerTo(body);
+    this.request = Request.decode(Conversation.CACHE.openQuestion(sealer, body));
+    this.body = body;
   }
 
   public Request request() {
@@ -37,7 +37,7 @@ public final class Incoming {
   public byte[] answer(Answer answer) {
     ByteWriter out = new ByteWriter();
     answer.write(out);
-    return sealer.seal(key, answerContext, out.toByteArray());
+    return Conversation.CACHE.sealAnswer(sealer, body, out.toByteArray());
   }
 
   /**

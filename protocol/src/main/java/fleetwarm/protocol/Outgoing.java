@@ -15,7 +15,7 @@ public final class Outgoing {
     ByteWriter out = new ByteWriter();
     request.write(out);
     this.sealer = sealer;
-    this.body = sealer.seal(key, Contexts.request(), out.toByteArray());
+    this.body = Conversation.CACHE.sealQuestion(sealer, key, out.toByteArray());
   }
 
   /** The body to post to {@link Request#PATH}. */
@@ -25,7 +25,7 @@ public final class Outgoing {
 
   /** Opens the first frame of the response. */
   public Answer openAnswer(byte[] frame) {
-    return Answer.decode(sealer.open(Contexts.answerTo(body), frame));
+    return Answer.decode(Conversation.CACHE.openAnswer(sealer, body, frame));
   }
 
   /** Opens a later frame, which {@link Answer.Segments} announced under this nonce. */
@@ -33,6 +33,6 @@ public final class Outgoing {
     if (!Arrays.equals(nonce, Sealer.nonce(frame))) {
       throw new SealException("the segment is not the one that the answer announced");
     }
-    return Segment.decode(sealer.open(Contexts.segment(), frame));
+    return Segment.decode(sealer.open(new byte[] {Conversation.SEGMENT}, frame));
   }
 }

@@ -102,7 +102,7 @@ public final class SegmentWriter {
     if (known != null) {
       return known;
     }
-    List<byte[]> members = Part.decode(chunks.apply(part));
+    List<byte[]> members = PartChunk.decode(chunks.apply(part));
     int[] indexes = new int[members.size()];
     for (int i = 0; i < indexes.length; i++) {
       indexes[i] = claimIndex(members.get(i));

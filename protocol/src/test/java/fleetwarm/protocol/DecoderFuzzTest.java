@@ -71,7 +71,7 @@ class DecoderFuzzTest {
 
   @Test
   void decodePart_damaged_isRefusedCleanly() {
-    fuzz(samples.chunks.get(entry.parts().get(0)), SMALL_INPUT_ALLOWANCE, Part::decode);
+    fuzz(samples.chunks.get(entry.parts().get(0)), SMALL_INPUT_ALLOWANCE, PartChunk::decode);
   }
 
   @Test
@@ -80,7 +80,7 @@ class DecoderFuzzTest {
     for (int i = 0; i < 100_000; i++) {
       bomb.unsigned(60_000).unsigned(0);
     }
-    assertThatThrownBy(() -> Part.decode(bomb.toByteArray())).hasMessageContaining("limit");
+    assertThatThrownBy(() -> PartChunk.decode(bomb.toByteArray())).hasMessageContaining("limit");
   }
 
   @Test

@@ -23,7 +23,7 @@ final class Samples {
       for (String claim : part.split(",")) {
         claims.add(claim.getBytes(UTF_8));
       }
-      hashes.add(keep(Part.encode(claims)));
+      hashes.add(keep(PartChunk.encode(claims)));
     }
     return Entry.of(new Label(BUILD, routine, "mix", 7, 42), keep(code.getBytes(UTF_8)), hashes);
   }

@@ -111,8 +111,8 @@ class SegmentTest {
   @Test
   void flush_entryAtEveryLimit_canBeRead() {
     List<byte[]> emptyClaims = Collections.nCopies(Limits.CHUNK_BYTES / 8, new byte[0]);
-    Chunk many = Chunk.of(Part.encode(emptyClaims));
-    Chunk huge = Chunk.of(Part.encode(List.of(new byte[Limits.CHUNK_BYTES - 8])));
+    Chunk many = Chunk.of(PartChunk.encode(emptyClaims));
+    Chunk huge = Chunk.of(PartChunk.encode(List.of(new byte[Limits.CHUNK_BYTES - 8])));
     Chunk code = Chunk.of(new byte[Limits.CHUNK_BYTES]);
     List.of(many, huge, code).forEach(chunk -> samples.chunks.put(chunk.hash(), chunk.bytes()));
     List<Hash> parts = new ArrayList<>(Collections.nCopies(Limits.ENTRY_PARTS - 1, many.hash()));

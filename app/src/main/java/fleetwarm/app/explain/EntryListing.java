@@ -9,7 +9,7 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.Part;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.runtime.claims.ClaimKinds;
 import fleetwarm.runtime.code.CodePrinter;
 import java.util.HashSet;
@@ -65,7 +65,7 @@ public final class EntryListing {
     ClaimKinds kinds = new ClaimKinds();
     List<String> claims =
         entry.parts().stream()
-            .flatMap(part -> Part.decode(chunk(part)).stream())
+            .flatMap(part -> PartChunk.decode(chunk(part)).stream())
             .map(claim -> kinds.read(new ByteReader(claim)).describe())
             .sorted()
             .toList();

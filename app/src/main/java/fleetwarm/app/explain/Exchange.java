@@ -2,7 +2,7 @@ package fleetwarm.app.explain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.codec.ByteWriter;
+import fleetwarm.protocol.Conversation;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Sealer;
@@ -19,10 +19,6 @@ import java.util.function.UnaryOperator;
  * an answer shows an instance's constants. An answer opens only for the question that it answers.
  */
 public final class Exchange {
-  // The first byte of a sealing context. The cache's own messages use lower numbers.
-  private static final byte QUESTION = 32;
-  private static final byte ANSWER = 33;
-
   private static final int TIMEOUT_MS = 10_000;
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
@@ -34,15 +30,15 @@ public final class Exchange {
 
   /** The instance's end. Throws {@link SealException} if the question is not authentic. */
   public byte[] answer(byte[] sealedQuestion, UnaryOperator<String> explainer) {
-    String question = new String(sealer.open(new byte[] {QUESTION}, sealedQuestion), UTF_8);
+    String question = new String(Conversation.EXPLAIN.openQuestion(sealer, sealedQuestion), UTF_8);
     byte[] answer = explainer.apply(question).getBytes(UTF_8);
-    return sealer.seal(sealer.keyOf(sealedQuestion), answerTo(sealedQuestion), answer);
+    return Conversation.EXPLAIN.sealAnswer(sealer, sealedQuestion, answer);
   }
 
   /** The operator's end. Tries each key of the key file, as the instance may have only one. */
   public String ask(String address, String question) throws IOException {
     for (int key = 0; ; key++) {
-      byte[] sealed = sealer.seal(key, new byte[] {QUESTION}, question.getBytes(UTF_8));
+      byte[] sealed = Conversation.EXPLAIN.sealQuestion(sealer, key, question.getBytes(UTF_8));
       HttpURLConnection http = post(address, sealed);
       int status = http.getResponseCode();
       if (status == HttpURLConnection.HTTP_OK) {
@@ -58,7 +54,8 @@ public final class Exchange {
   private String open(byte[] sealedQuestion, InputStream body) throws IOException {
     try (body) {
       byte[] sealedAnswer = body.readNBytes(MAX_ANSWER_BYTES);
-      return new String(sealer.open(answerTo(sealedQuestion), sealedAnswer), UTF_8);
+      return new String(
+          Conversation.EXPLAIN.openAnswer(sealer, sealedQuestion, sealedAnswer), UTF_8);
     } catch (SealException e) {
       throw new IOException("its answer is not authentic: " + e.getMessage(), e);
     }
@@ -78,9 +75,5 @@ public final class Exchange {
     http.setDoOutput(true);
     http.getOutputStream().write(body);
     return http;
-  }
-
-  private static byte[] answerTo(byte[] sealedQuestion) {
-    return new ByteWriter().u8(ANSWER).raw(Sealer.nonce(sealedQuestion)).toByteArray();
   }
 }

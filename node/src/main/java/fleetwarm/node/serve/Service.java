@@ -12,7 +12,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
-import fleetwarm.protocol.Part;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Request;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -111,7 +111,7 @@ public final class Service {
       for (Hash part : entry.parts()) {
         Chunk chunk = unchecked.remove(part);
         if (chunk != null) {
-          Part.decode(chunk.bytes());
+          PartChunk.decode(chunk.bytes());
         }
       }
     }

@@ -8,7 +8,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.Part;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
@@ -60,7 +60,7 @@ public final class Pack {
     SegmentWriter writer = new SegmentWriter(fingerprint);
     for (Published entry : entries) {
       Label label = new Label(fingerprint, entry.name(), "", 0, 0);
-      List<Hash> parts = entry.parts().stream().map(part -> store(Part.encode(part))).toList();
+      List<Hash> parts = entry.parts().stream().map(part -> store(PartChunk.encode(part))).toList();
       writer.add(
           Entry.of(label, store(entry.payload()), parts),
           hash -> Objects.requireNonNull(chunks.get(hash)));

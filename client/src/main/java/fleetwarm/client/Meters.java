@@ -3,7 +3,7 @@ package fleetwarm.client;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The live numbers behind {@link Counters}. Any thread may touch them. */
-final class Tally {
+final class Meters {
   final AtomicLong received = new AtomicLong();
   final AtomicLong malformed = new AtomicLong();
   final AtomicLong packBytes = new AtomicLong();

@@ -11,11 +11,11 @@ import java.util.List;
  * A list of opaque claims as the bytes of one chunk. Each claim leaves out the prefix that it
  * shares with the one before.
  */
-public final class Part {
+public final class PartChunk {
   /** What a claim counts towards the size limit beside its bytes, so empty ones are bounded too. */
   private static final int CLAIM_OVERHEAD = 8;
 
-  private Part() {}
+  private PartChunk() {}
 
   public static byte[] encode(List<byte[]> claims) {
     ByteWriter out = new ByteWriter().unsigned(claims.size());
