@@ -1,6 +1,6 @@
 package fleetwarm.app;
 
-import fleetwarm.app.classpath.Build;
+import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.explain.EntryListing;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.protocol.Answer;
@@ -72,7 +72,7 @@ final class InspectCommand {
       return build;
     }
     if (classPath != null && build == null) {
-      return Hash.wrap(Build.read(classPath).fingerprint());
+      return Hash.wrap(BuildClasses.read(classPath).fingerprint());
     }
     throw new UsageException("name the build, with either -cp PATH or --build FINGERPRINT");
   }

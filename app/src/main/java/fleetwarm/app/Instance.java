@@ -1,6 +1,6 @@
 package fleetwarm.app;
 
-import fleetwarm.app.classpath.Build;
+import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.app.replay.Replay;
 import fleetwarm.app.requests.Handler;
@@ -88,7 +88,8 @@ final class Instance extends Thread {
       Runtime.getRuntime().addShutdownHook(new OnSignal());
       loop = newLoop();
       InstanceClasses source =
-          new InstanceClasses(Build.read(options.classPath), new PluginPath(options.pluginPath));
+          new InstanceClasses(
+              BuildClasses.read(options.classPath), new PluginPath(options.pluginPath));
       classes = source;
       Guest guest =
           new Guest(source, new Host(options.properties, System.getenv(), output.out, output.err));

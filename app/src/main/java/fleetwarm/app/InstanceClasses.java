@@ -1,6 +1,6 @@
 package fleetwarm.app;
 
-import fleetwarm.app.classpath.Build;
+import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.protocol.Hash;
 import fleetwarm.runtime.ClassSource;
@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives the runtime its classes, and any thread the fingerprint of those in the build. */
 public final class InstanceClasses implements ClassSource, Supplier<Hash> {
-  private final Build build;
+  private final BuildClasses build;
   private final PluginPath plugins;
   private @Nullable Hash fingerprint;
 
-  public InstanceClasses(Build build, PluginPath plugins) {
+  public InstanceClasses(BuildClasses build, PluginPath plugins) {
     this.build = build;
     this.plugins = plugins;
   }

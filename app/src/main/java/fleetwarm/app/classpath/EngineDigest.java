@@ -18,7 +18,7 @@ public final class EngineDigest {
 
   /** Run by Maven, with the engine's class path and the folder of its resources. */
   public static void main(String[] arguments) throws IOException {
-    byte[] digest = Build.read(arguments[0]).digest(new ByteWriter());
+    byte[] digest = BuildClasses.read(arguments[0]).digest(new ByteWriter());
     Files.write(Path.of(arguments[1], RESOURCE), digest);
   }
 

@@ -3,7 +3,7 @@ package fleetwarm.lab.baselines;
 import fleetwarm.app.GuestOutput;
 import fleetwarm.app.InstanceClasses;
 import fleetwarm.app.StatisticsFile;
-import fleetwarm.app.classpath.Build;
+import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.app.replay.Replay;
 import fleetwarm.app.requests.Handler;
@@ -68,7 +68,7 @@ public final class BaselineInstance extends Thread {
   private void replay() throws IOException, InterruptedException {
     InstanceClasses classes =
         new InstanceClasses(
-            Build.read(required("-cp")), new PluginPath(options.get("--plugin-path")));
+            BuildClasses.read(required("-cp")), new PluginPath(options.get("--plugin-path")));
     Guest guest = new Guest(classes, new Host(settings, System.getenv(), output.out, output.err));
     LocalPack pack = options.containsKey("--pack") ? new LocalPack(read("--pack")) : null;
     Recorder recorder = options.containsKey("--record") ? new Recorder(pack) : null;

@@ -19,7 +19,7 @@ import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class BuildTest {
+class BuildClassesTest {
   @TempDir Path temp;
   private int files;
 
@@ -44,7 +44,7 @@ class BuildTest {
 
   @Test
   void fingerprint_anyDifference_differs() throws IOException {
-    Build build = read(jar("A.class", "ab", "B.class", "c"));
+    BuildClasses build = read(jar("A.class", "ab", "B.class", "c"));
     assertThat(
             Arrays.asList(
                     build.fingerprint(new byte[] {1}, "17"),
@@ -84,7 +84,7 @@ class BuildTest {
   void read_moreEntriesThanPlainZipHolds_findsAll() throws IOException {
     String[] entries = new String[2 * 66_000];
     Arrays.setAll(entries, i -> i % 2 == 0 ? "C" + i / 2 + ".class" : "body" + i / 2);
-    Build build = read(save(zip(ZipEntry.STORED, entries)));
+    BuildClasses build = read(save(zip(ZipEntry.STORED, entries)));
     assertThat(build.classBytes("C0")).asString(UTF_8).isEqualTo("body0");
     assertThat(build.classBytes("C65999")).asString(UTF_8).isEqualTo("body65999");
   }
@@ -142,8 +142,8 @@ class BuildTest {
     assertThat(plugins.classBytes("../Outside")).isNull();
   }
 
-  private static Build read(Object classPath) throws IOException {
-    return Build.read(classPath.toString());
+  private static BuildClasses read(Object classPath) throws IOException {
+    return BuildClasses.read(classPath.toString());
   }
 
   private Path jar(String... namesAndBodies) throws IOException {

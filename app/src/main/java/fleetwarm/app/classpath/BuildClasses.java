@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  * The classes of a class path, read once and kept in memory. What is loaded is therefore what was
  * fingerprinted, whatever happens to the files afterwards.
  */
-public final class Build {
+public final class BuildClasses {
   private final Map<String, byte[]> classes;
 
-  private Build(Map<String, byte[]> classes) {
+  private BuildClasses(Map<String, byte[]> classes) {
     this.classes = classes;
   }
 
   /** Reads a class path. Of two classes with one name, the first on the path is the build's. */
-  public static Build read(String classPath) throws IOException {
+  public static BuildClasses read(String classPath) throws IOException {
     Map<String, byte[]> classes = new HashMap<>();
     for (File entry : SearchPath.entries(classPath)) {
       Map<String, byte[]> found = readEntry(entry);
@@ -35,7 +35,7 @@ public final class Build {
         classes.putAll(found);
       }
     }
-    return new Build(classes);
+    return new BuildClasses(classes);
   }
 
   private static Map<String, byte[]> readEntry(File entry) throws IOException {
