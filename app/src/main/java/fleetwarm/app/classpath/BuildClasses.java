@@ -7,8 +7,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,36 +19,51 @@ import org.jspecify.annotations.Nullable;
  * fingerprinted, whatever happens to the files afterwards.
  */
 public final class BuildClasses {
-  private final Map<String, byte[]> classes;
+  private Map<String, byte[]> classes = new HashMap<>();
+  private final Set<File> filesRead = new HashSet<>();
 
-  private BuildClasses(Map<String, byte[]> classes) {
-    this.classes = classes;
-  }
+  private BuildClasses() {}
 
   /** Reads a class path. Of two classes with one name, the first on the path is the build's. */
   public static BuildClasses read(String classPath) throws IOException {
-    Map<String, byte[]> classes = new HashMap<>();
+    BuildClasses build = new BuildClasses();
     for (File entry : SearchPath.entries(classPath)) {
-      Map<String, byte[]> found = readEntry(entry);
-      if (found.size() > classes.size()) {
-        found.putAll(classes);
-        classes = found;
-      } else {
-        found.keySet().removeAll(classes.keySet());
-        classes.putAll(found);
+      if (!entry.exists()) {
+        throw new IOException("the class path names " + entry + ", which does not exist");
       }
+      build.add(new Place(entry, Place.Origin.COMMAND_LINE));
     }
-    return new BuildClasses(classes);
+    return build;
   }
 
-  private static Map<String, byte[]> readEntry(File entry) throws IOException {
-    if (!entry.exists()) {
-      throw new IOException("the class path names " + entry + ", which does not exist");
+  private void add(Place place) throws IOException {
+    Place.Contents contents = readOnce(place);
+    if (contents == null) {
+      return;
     }
+    Map<String, byte[]> found = contents.classes();
+    if (found.size() > classes.size()) {
+      found.putAll(classes);
+      classes = found;
+    } else {
+      found.keySet().removeAll(classes.keySet());
+      classes.putAll(found);
+    }
+    for (Place next : contents.next()) {
+      add(next);
+    }
+  }
+
+  private Place.@Nullable Contents readOnce(Place place) throws IOException {
+    File file = place.file();
     try {
-      return entry.isDirectory() ? ClassFolder.read(entry) : ClassJar.read(entry);
+      boolean folder = place.isFolder();
+      if (!(folder || place.isJar()) || !filesRead.add(file)) {
+        return null;
+      }
+      return folder ? new Place.Contents(ClassFolder.read(file), List.of()) : ClassJar.read(file);
     } catch (IOException e) {
-      throw new IOException("cannot read " + entry + " on the class path: " + e.getMessage(), e);
+      throw new IOException("cannot read " + file + " on the class path: " + e.getMessage(), e);
     }
   }
 

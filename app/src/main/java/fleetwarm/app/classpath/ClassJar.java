@@ -2,11 +2,13 @@ package fleetwarm.app.classpath;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.jar.JarFile;
 import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -20,7 +22,7 @@ import java.util.zip.ZipException;
  * on a cold JVM that costs over half as much again as inflating does. Every class is checked
  * against its CRC, so a jar that is being overwritten is refused.
  */
-final class ClassJar {
+final class ClassJar implements Closeable {
   // Signatures, and the sizes of the records' fixed parts, from PKWARE's APPNOTE.TXT.
   private static final long END = 0x06054b50;
   private static final long ZIP64_END = 0x06064b50;
@@ -40,7 +42,7 @@ final class ClassJar {
 
   private final RandomAccessFile file;
   private final long fileLength;
-  private final Inflater inflater;
+  private final Inflater inflater = new Inflater(/* nowrap= */ true);
   private final CRC32 checksum = new CRC32();
 
   // The part of the file last read. Entries mostly lie in order, so one read serves many.
@@ -51,22 +53,33 @@ final class ClassJar {
   /** Where the archive starts in the file: a jar may have a start-up script in front. */
   private long archiveStart;
 
-  private ClassJar(RandomAccessFile file, Inflater inflater) throws IOException {
-    this.file = file;
+  private byte[] manifest = {};
+
+  private ClassJar(File jar) throws IOException {
+    this.file = new RandomAccessFile(jar, "r");
     this.fileLength = file.length();
-    this.inflater = inflater;
   }
 
-  /** Returns every class in {@code jar}, by internal name. */
-  static Map<String, byte[]> read(File jar) throws IOException {
-    Inflater inflater = new Inflater(/* nowrap= */ true);
-    try (RandomAccessFile file = new RandomAccessFile(jar, "r")) {
-      return new ClassJar(file, inflater).readClasses();
+  /** Returns the classes of {@code jar} as its manifest presents them. */
+  static Place.Contents read(File jar) throws IOException {
+    try (ClassJar reader = new ClassJar(jar)) {
+      Map<String, byte[]> classes = reader.readClasses();
+      return JarManifest.apply(reader.manifest, jar, classes);
     } catch (IndexOutOfBoundsException e) {
       throw new IOException("the jar's directory is damaged", e);
-    } finally {
-      inflater.end();
     }
+  }
+
+  static boolean isJar(File file) throws IOException {
+    try (ClassJar reader = new ClassJar(file)) {
+      return reader.findEndRecord() >= 0;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    inflater.end();
+    file.close();
   }
 
   private Map<String, byte[]> readClasses() throws IOException {
@@ -79,7 +92,8 @@ final class ClassJar {
     return classes;
   }
 
-  private byte[] readDirectory() throws IOException {
+  /** Returns its index in the window, or -1. */
+  private int findEndRecord() throws IOException {
     int tailBytes = MAX_COMMENT_BYTES + END_BYTES + ZIP64_LOCATOR_BYTES + ZIP64_END_BYTES;
     int tailLength = (int) Math.min(fileLength, tailBytes);
     slideTo(fileLength - tailLength, tailLength);
@@ -87,6 +101,11 @@ final class ClassJar {
     while (end >= 0 && !isEndRecord(end)) {
       end--;
     }
+    return Math.max(end, -1);
+  }
+
+  private byte[] readDirectory() throws IOException {
+    int end = findEndRecord();
     if (end < 0) {
       throw new ZipException("it is not a jar, or it is cut short");
     }
@@ -116,7 +135,8 @@ final class ClassJar {
   }
 
   /**
-   * Reads the entry listed at {@code at} if it is a class, and returns where the next is listed.
+   * Reads the entry listed at {@code at} if it is a class or the manifest, and returns where the
+   * next is listed.
    */
   private int readEntry(byte[] directory, int at, Map<String, byte[]> classes) throws IOException {
     if (u32(directory, at) != DIRECTORY_ENTRY) {
@@ -126,7 +146,8 @@ final class ClassJar {
     int extra = at + DIRECTORY_ENTRY_BYTES + nameLength;
     int extraEnd = extra + u16(directory, at + 30);
     String name = new String(directory, at + DIRECTORY_ENTRY_BYTES, nameLength, UTF_8);
-    if (name.endsWith(ClassFolder.SUFFIX)) {
+    boolean isClass = name.endsWith(ClassFolder.SUFFIX);
+    if (isClass || name.equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
       long[] place = {u32(directory, at + 24), u32(directory, at + 20), u32(directory, at + 42)};
       widen(place, directory, extra, extraEnd);
       byte[] bytes = unpack(name, u16(directory, at + 10), place[0], place[1], place[2]);
@@ -135,7 +156,11 @@ final class ClassJar {
       if (checksum.getValue() != u32(directory, at + 16)) {
         throw damaged(name);
       }
-      classes.put(ClassFolder.withoutSuffix(name), bytes);
+      if (isClass) {
+        classes.put(ClassFolder.withoutSuffix(name), bytes);
+      } else {
+        manifest = bytes;
+      }
     }
     return extraEnd + u16(directory, at + 32);
   }

@@ -3,8 +3,10 @@ package fleetwarm.app.classpath;
 import java.io.File;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PluginPath {
   private final List<File> entries;
-  private final Map<File, Map<String, byte[]>> jars = new HashMap<>();
+  private final Map<File, Place.Contents> jars = new HashMap<>();
 
-  public PluginPath(@Nullable String path) {
+  public PluginPath(@Nullable String path) throws IOException {
     this.entries = path == null ? List.of() : SearchPath.entries(path);
   }
 
@@ -24,29 +26,44 @@ public final class PluginPath {
     if (internalName.indexOf('.') >= 0) {
       return null;
     }
-    for (File entry : entries) {
-      try {
-        byte[] bytes = search(entry, internalName);
-        if (bytes != null) {
-          return bytes;
-        }
-      } catch (IOException e) {
-        throw new IOException("cannot read " + entry + " on the plugin path: " + e.getMessage(), e);
+    Set<File> searched = new HashSet<>();
+    for (int i = 0; i < entries.size(); i++) {
+      if (!jars.containsKey(entries.get(i))) {
+        // A link that has appeared since the start is resolved once, like those that were there.
+        entries.set(i, entries.get(i).getCanonicalFile());
+      }
+      Place place = new Place(entries.get(i), Place.Origin.COMMAND_LINE);
+      byte[] bytes = search(place, internalName, searched);
+      if (bytes != null) {
+        return bytes;
       }
     }
     return null;
   }
 
-  private byte @Nullable [] search(File entry, String internalName) throws IOException {
-    Map<String, byte[]> jar = jars.get(entry);
-    if (jar == null && entry.isFile()) {
-      jar = ClassJar.read(entry);
-      jars.put(entry, jar);
+  private byte @Nullable [] search(Place place, String internalName, Set<File> searched)
+      throws IOException {
+    Place.Contents jar = jars.get(place.file());
+    try {
+      if (jar == null && place.isJar()) {
+        jar = ClassJar.read(place.file());
+        jars.put(place.file(), jar);
+      }
+      if (jar == null) {
+        File file = new File(place.file(), internalName + ClassFolder.SUFFIX);
+        return place.isFolder() && file.isFile() ? ClassFolder.readClass(file) : null;
+      }
+    } catch (IOException e) {
+      String what = "cannot read " + place.file() + " on the plugin path: ";
+      throw new IOException(what + e.getMessage(), e);
     }
-    if (jar != null) {
-      return jar.get(internalName);
+    if (!searched.add(place.file())) {
+      return null; // Manifests may name each other.
     }
-    File file = new File(entry, internalName + ClassFolder.SUFFIX);
-    return file.isFile() ? ClassFolder.readClass(file) : null;
+    byte[] bytes = jar.classes().get(internalName);
+    for (int i = 0; bytes == null && i < jar.next().size(); i++) {
+      bytes = search(jar.next().get(i), internalName, searched);
+    }
+    return bytes;
   }
 }

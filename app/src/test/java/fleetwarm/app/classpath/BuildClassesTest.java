@@ -11,6 +11,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.zip.CRC32;
@@ -18,6 +19,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BuildClassesTest {
   @TempDir Path temp;
@@ -140,6 +143,26 @@ class BuildClassesTest {
     assertThat(plugins.classBytes("Late")).asString(UTF_8).isEqualTo("late");
     assertThat(plugins.classBytes("J")).asString(UTF_8).isEqualTo("jarred");
     assertThat(plugins.classBytes("../Outside")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"current, true", "current/j.jar, true", "current/*, true", "current, false"})
+  void pluginPath_linkTurnedByDeploy_staysWithItsRelease(String path, boolean linkedAtStart)
+      throws IOException {
+    for (String release : List.of("one", "two")) {
+      Path folder = Files.createDirectory(temp.resolve(release));
+      Files.writeString(folder.resolve("A.class"), release);
+      Jars.write(folder.resolve("j.jar"), "A.class", release);
+    }
+    Path link = temp.resolve("current");
+    PluginPath early = new PluginPath(temp + "/" + path);
+    Files.createSymbolicLink(link, Path.of("one"));
+    assertThat(early.classBytes("Other")).isNull();
+    PluginPath plugins = linkedAtStart ? new PluginPath(temp + "/" + path) : early;
+    Files.delete(link);
+    Files.createSymbolicLink(link, Path.of("two"));
+
+    assertThat(plugins.classBytes("A")).asString(UTF_8).isEqualTo("one");
   }
 
   private static BuildClasses read(Object classPath) throws IOException {
