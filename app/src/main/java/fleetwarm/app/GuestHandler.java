@@ -4,9 +4,12 @@ import fleetwarm.app.explain.Exchange;
 import fleetwarm.app.requests.Handler;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.protocol.SealException;
+import fleetwarm.runtime.Escaped;
 import fleetwarm.runtime.Service;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a guest service and its tiering, if it has any, behind a request loop. */
@@ -14,6 +17,7 @@ final class GuestHandler implements Handler {
   private final Service service;
   private final @Nullable Tiering tiering;
   private final CacheOptions cache;
+  private final AtomicLong failures = new AtomicLong();
   private @Nullable Exchange exchange;
 
   GuestHandler(Service service, @Nullable Tiering tiering, CacheOptions cache) {
@@ -23,8 +27,13 @@ final class GuestHandler implements Handler {
   }
 
   @Override
-  public String handle(String request) {
-    return service.handle(request);
+  public String handle(String request) throws Failure {
+    try {
+      return service.answer(request);
+    } catch (Escaped escaped) {
+      failures.incrementAndGet();
+      throw new Failure(escaped.response(), String.valueOf(escaped.getMessage()));
+    }
   }
 
   @Override
@@ -34,7 +43,10 @@ final class GuestHandler implements Handler {
 
   @Override
   public Map<String, ? extends Number> statistics() {
-    return tiering == null ? Map.of() : tiering.statistics();
+    Map<String, Number> all =
+        new LinkedHashMap<>(tiering == null ? Map.of() : tiering.statistics());
+    all.put("requests_failed", failures.get());
+    return all;
   }
 
   @Override

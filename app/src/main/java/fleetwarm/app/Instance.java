@@ -38,6 +38,9 @@ final class Instance extends Thread {
   private volatile @Nullable RequestLoop loop;
   private volatile @Nullable Tiering tiering;
 
+  /** Set once a service is initialized. */
+  private volatile @Nullable Handler handler;
+
   /** Keeps a signal's clean-up apart from the wiring, and from the clean-up at a normal exit. */
   private final Object lifecycle = new Object();
 
@@ -67,8 +70,9 @@ final class Instance extends Thread {
       if (requests == null) {
         return guest.runMain(options.className, options.programArguments);
       }
-      Handler handler = new GuestHandler(guest.service(options.className), tiering, options.cache);
-      requests.run(handler);
+      Handler service = new GuestHandler(guest.service(options.className), tiering, options.cache);
+      handler = service;
+      requests.run(service);
       return 0;
     } catch (GuestExit exit) {
       return exit.status();
@@ -134,7 +138,7 @@ final class Instance extends Thread {
       InstanceClasses source = classes;
       try {
         if (file != null && source != null) {
-          StatisticsFile.write(file, source.get(), tiers == null ? Map.of() : tiers.statistics());
+          StatisticsFile.write(file, source.get(), statistics());
         }
         return true;
       } catch (IOException e) {
@@ -142,6 +146,15 @@ final class Instance extends Thread {
         return false;
       }
     }
+  }
+
+  private Map<String, ? extends Number> statistics() {
+    Handler service = handler;
+    if (service != null) {
+      return service.statistics();
+    }
+    Tiering tiers = tiering;
+    return tiers == null ? Map.of() : tiers.statistics();
   }
 
   private final class Waker implements Runnable {

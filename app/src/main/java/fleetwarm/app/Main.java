@@ -50,14 +50,7 @@ public final class Main {
     }
   }
 
-  /** Escapes control characters, so that a guest's names and literals cannot act on a terminal. */
   private static void print(String text) {
-    StringBuilder plain = new StringBuilder();
-    for (int i = 0; i < text.length(); i++) {
-      char next = text.charAt(i);
-      boolean control = Character.isISOControl(next) && next != '\n';
-      plain.append(control ? "\\x%02x".formatted((int) next) : next);
-    }
-    System.out.writeBytes(plain.toString().getBytes(UTF_8));
+    System.out.writeBytes(PlainText.lines(text).getBytes(UTF_8));
   }
 }

@@ -17,13 +17,22 @@ public final class Service {
 
   /** Returns the response, or "! " and the class name of a throwable that escaped. */
   public String handle(String request) {
+    try {
+      return answer(request);
+    } catch (Escaped escaped) {
+      return escaped.response();
+    }
+  }
+
+  /** For a caller that must tell a failure from a response that only looks like one. */
+  public String answer(String request) throws Escaped {
     Frame frame = machine.frameAt(0);
     frame.refs[0] = request;
     try {
       machine.call(handle, frame);
       return String.valueOf(frame.result);
     } catch (Thrown thrown) {
-      return "! " + thrown.throwable.module;
+      throw new Escaped(thrown.throwable);
     }
   }
 }

@@ -42,7 +42,7 @@ public final class Replay implements RequestLoop {
       if (request != null) {
         handler.work();
         // Not println, whose writer and encoder are a tenth of a short request.
-        byte[] response = handler.handle(request).getBytes(UTF_8);
+        byte[] response = answer(handler, request).getBytes(UTF_8);
         out.write(response, 0, response.length);
         out.write('\n');
       } else if (out.checkError()) { // Which also flushes.
@@ -54,6 +54,14 @@ public final class Replay implements RequestLoop {
       } else {
         workUntilInput(handler);
       }
+    }
+  }
+
+  private static String answer(Handler handler, String request) {
+    try {
+      return handler.handle(request);
+    } catch (Handler.Failure failure) {
+      return failure.response;
     }
   }
 

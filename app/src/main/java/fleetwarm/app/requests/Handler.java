@@ -5,7 +5,7 @@ import java.util.Map;
 /** A guest service and its instance, as a {@link RequestLoop} sees them. Guest thread only. */
 public interface Handler {
   /** Returns the response line. */
-  String handle(String request);
+  String handle(String request) throws Failure;
 
   /** Does one short slice of the instance's own work, and says whether more is waiting. */
   boolean work();
@@ -15,6 +15,17 @@ public interface Handler {
 
   /** Answers an operator's sealed question. A question that is not authentic throws. */
   byte[] explain(byte[] sealedQuestion) throws Refusal;
+
+  /** A throwable escaped the service. The message describes it, for a log. */
+  final class Failure extends Exception {
+    /** The line that stands in for the response. */
+    public final String response;
+
+    public Failure(String response, String description) {
+      super(description, null, false, false);
+      this.response = response;
+    }
+  }
 
   /** Why a question got no answer, in words that are safe to show to anybody. */
   final class Refusal extends Exception {

@@ -19,11 +19,15 @@ final class Connection {
   /** Longer than load balancers keep an idle connection, so that they are the ones to close it. */
   static final long IDLE_LIMIT_NS = 620_000_000_000L;
 
+  /** Enough for the largest request, and no endless turn for a client that never pauses. */
+  private static final int MAX_READS_A_TURN = 64;
+
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
 
   private final SocketChannel channel;
   private final SelectionKey key;
   private final Endpoints endpoints;
+  private final BusyClock busy;
 
   /** The request that is arriving. */
   private @Nullable RequestParser parser;
@@ -33,14 +37,18 @@ final class Connection {
   /** Input that came behind the request whose response is unsent. */
   private @Nullable ByteBuffer unparsed;
 
-  private boolean answeredAny;
+  private long answered;
   private boolean closing;
   private long deadlineNs = System.nanoTime() + IDLE_LIMIT_NS;
 
-  Connection(SelectionKey key, Endpoints endpoints) {
+  /** When the last turn ended, by the busy clock. */
+  private long servedNs;
+
+  Connection(SelectionKey key, Endpoints endpoints, BusyClock busy) {
     this.channel = (SocketChannel) key.channel();
     this.key = key;
     this.endpoints = endpoints;
+    this.busy = busy;
   }
 
   /**
@@ -50,16 +58,29 @@ final class Connection {
    * @param keepOpen false once the server is stopping
    */
   void onReady(ByteBuffer scratch, boolean keepOpen) throws IOException {
+    deadlineNs += busy.keptWaitingNs(servedNs);
+    // The next turn may come only after every other client's request, so take all that is there.
+    int reads = 1;
+    while (transfer(scratch, keepOpen) && reads < MAX_READS_A_TURN) {
+      reads++;
+    }
+    servedNs = busy.nowNs();
+  }
+
+  /** Writes or reads once. Returns true if more of the same request may be waiting. */
+  private boolean transfer(ByteBuffer scratch, boolean keepOpen) throws IOException {
     ByteBuffer input;
     if (unsent != null) {
       write(unsent);
       input = unparsed;
     } else if (channel.read(scratch.clear()) < 0) {
       close();
-      return;
+      return false;
     } else {
       input = scratch.flip();
     }
+    boolean filled = input != null && input.remaining() == scratch.capacity();
+    long answeredBefore = answered;
     while (input != null && input.hasRemaining() && unsent == null && !closing) {
       consume(input, keepOpen);
     }
@@ -67,6 +88,7 @@ final class Connection {
         input == null || !input.hasRemaining() || closing
             ? null
             : ByteBuffer.allocate(input.remaining()).put(input).flip();
+    return filled && answered == answeredBefore && unsent == null;
   }
 
   private void consume(ByteBuffer input, boolean keepOpen) throws IOException {
@@ -99,7 +121,7 @@ final class Connection {
 
   private void respond(Response response, boolean keepAlive, boolean withBody) throws IOException {
     parser = null;
-    answeredAny = true;
+    answered++;
     closing = !keepAlive;
     deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
     write(response.encode(keepAlive, withBody));
@@ -120,7 +142,7 @@ final class Connection {
 
   /** Whether a client is owed a response, or has connected to ask for its first. */
   boolean busy() {
-    return parser != null || unsent != null || !answeredAny;
+    return parser != null || unsent != null || answered == 0;
   }
 
   boolean overdue(long nowNs) {

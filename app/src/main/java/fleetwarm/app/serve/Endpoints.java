@@ -2,14 +2,21 @@ package fleetwarm.app.serve;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.app.PlainText;
 import fleetwarm.app.requests.Handler;
+import java.io.PrintStream;
 
 /** What each path of {@code serve} answers. */
 final class Endpoints {
+  /** A message may quote a whole request. */
+  private static final int MAX_LOGGED_CHARS = 500;
+
   private final Handler handler;
+  private final PrintStream log;
   private final Metrics metrics = new Metrics();
 
-  Endpoints(Handler handler) {
+  Endpoints(Handler handler, PrintStream log) {
+    this.log = log;
     this.handler = handler;
   }
 
@@ -29,9 +36,16 @@ final class Endpoints {
   private Response handle(byte[] body) {
     long startNs = System.nanoTime();
     handler.work();
-    String response = handler.handle(new String(body, UTF_8));
-    metrics.record(System.nanoTime() - startNs);
-    return Response.text(Response.OK, response);
+    try {
+      return Response.text(Response.OK, handler.handle(new String(body, UTF_8)));
+    } catch (Handler.Failure failure) {
+      String what = String.valueOf(failure.getMessage());
+      String start = what.substring(0, Math.min(what.length(), MAX_LOGGED_CHARS));
+      log.println("fleetwarm: a request failed: " + PlainText.line(start));
+      return Response.text("500 Internal Server Error", failure.response);
+    } finally {
+      metrics.record(System.nanoTime() - startNs);
+    }
   }
 
   private Response explain(byte[] question) {

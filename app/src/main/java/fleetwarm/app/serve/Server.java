@@ -35,6 +35,7 @@ public final class Server implements RequestLoop {
   private final SelectionKey accepting;
   private final PrintStream log;
   private final ByteBuffer scratch = ByteBuffer.allocate(32 << 10);
+  private final BusyClock busy = new BusyClock();
   private volatile boolean stopping;
   private long heldBytes;
   private long lastSweepNs = System.nanoTime();
@@ -54,7 +55,7 @@ public final class Server implements RequestLoop {
 
   @Override
   public void run(Handler handler) throws IOException {
-    Endpoints endpoints = new Endpoints(handler);
+    Endpoints endpoints = new Endpoints(handler, log);
     InetSocketAddress address = address();
     log.println("fleetwarm: serving on " + address.getHostString() + ":" + address.getPort());
     try {
@@ -102,13 +103,15 @@ public final class Server implements RequestLoop {
   }
 
   private void poll(Endpoints endpoints, long waitMs) throws IOException {
+    long startNs = System.nanoTime();
     if (waitMs == 0) {
       selector.selectNow();
     } else {
       selector.select(waitMs);
     }
-    // Taken before the guest runs, so that its slowness is never held against a client.
+    // The sweep judges by this time, after which a client's bytes may have come unseen.
     long polledNs = System.nanoTime();
+    busy.polled(startNs, polledNs);
     Set<SelectionKey> ready = selector.selectedKeys();
     for (SelectionKey key : ready) {
       if (key.attachment() instanceof Connection client) {
@@ -145,7 +148,7 @@ public final class Server implements RequestLoop {
         }
         SelectionKey key =
             channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-        key.attach(new Connection(key, endpoints));
+        key.attach(new Connection(key, endpoints, busy));
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       }
     } catch (IOException e) {

@@ -2,13 +2,23 @@ package fleetwarm.app.requests;
 
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
-/** Answers a request with itself in brackets, and works off {@code slices}. */
+/**
+ * Answers a request with itself in brackets, slowly if it is "sleep MS", and works off {@code
+ * slices}.
+ */
 public final class EchoHandler implements Handler {
   public final AtomicInteger slices = new AtomicInteger();
 
   @Override
   public String handle(String request) {
+    if (request.startsWith("sleep ")) {
+      long endNs = System.nanoTime() + Long.parseLong(request.substring(6)) * 1_000_000;
+      while (System.nanoTime() < endNs) {
+        LockSupport.parkNanos(endNs - System.nanoTime());
+      }
+    }
     return "[" + request + "]";
   }
 

@@ -154,6 +154,28 @@ class ServerTest {
   }
 
   @Test
+  void run_guestBusyPastTheLimit_keepsPromptUploadAndDropsSilentOne() throws Exception {
+    String body = "x".repeat(RequestParser.MAX_BODY_BYTES);
+    String head = POST + "Expect: 100-continue\r\nContent-Length: " + body.length() + "\r\n\r\n";
+    Socket prompt = connect();
+    Socket silent = connect();
+    for (Socket socket : List.of(prompt, silent)) {
+      send(socket, head);
+      assertThat(receive(socket)).isEqualTo("100 ");
+    }
+    Socket slow = connect();
+    send(slow, post("first") + post("sleep 11000"));
+    assertThat(receive(slow)).isEqualTo("200 [first]");
+
+    // The end of the body is held back, as a full window would, until the guest is done.
+    send(prompt, body.substring(0, 1000));
+    assertThat(receive(slow)).isEqualTo("200 [sleep 11000]");
+    assertThat(silent.getInputStream().read()).isEqualTo(-1);
+    send(prompt, body.substring(1000));
+    assertThat(receive(prompt)).isEqualTo("200 [" + body + "]");
+  }
+
+  @Test
   void stop_requestHalfSent_isStillAnswered() throws Exception {
     handler.giveWork(server);
     Socket socket = connect();

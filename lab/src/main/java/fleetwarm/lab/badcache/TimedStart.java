@@ -9,6 +9,7 @@ import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
@@ -87,7 +88,9 @@ record TimedStart(double firstResponseMs, double firstCodeMs) {
   }
 
   private static String read(URLConnection connection) throws IOException {
-    try (InputStream in = connection.getInputStream()) {
+    HttpURLConnection http = (HttpURLConnection) connection;
+    boolean thrown = http.getResponseCode() == HttpURLConnection.HTTP_INTERNAL_ERROR;
+    try (InputStream in = thrown ? http.getErrorStream() : http.getInputStream()) {
       return new String(in.readAllBytes(), UTF_8);
     }
   }

@@ -26,6 +26,8 @@ class CommandLineIT {
         public static String handle(String request) throws Exception {
           switch (request) {
             case "throw": throw new IllegalStateException("as asked");
+            case "throw lines": throw new IllegalStateException("a\\nb");
+            case "mimic": return "! java.lang.Error";
             case "null": return null;
             case "exit": System.out.print("bye"); System.exit(7); return "";
             case "spin": System.out.println("spinning"); while (true) {}
@@ -131,6 +133,21 @@ class CommandLineIT {
     assertThat(serve.terminate())
         .isEqualTo(new Result(143, "", "fleetwarm: serving on " + address + "\n"));
     assertThat(box.stat("serve.json", "published_saved")).isZero();
+  }
+
+  @Test
+  void serve_throwableEscapes_is500LoggedAndCounted() throws Exception {
+    Running serve = box.start("serve -cp classes --listen 127.0.0.1:0 --stats failed.json Echo");
+    String address = serve.address();
+    String[] withStatus = {"--no-fail", "-w", " %{http_code}", "--data-binary", "throw lines"};
+    assertThat(box.curl(address + "/handle", withStatus))
+        .isEqualTo("! java.lang.IllegalStateException 500");
+    assertThat(box.curl(address + "/handle", "-d", "mimic")).isEqualTo("! java.lang.Error");
+    assertThat(box.metric(address, "requests_failed")).isEqualTo(1);
+
+    assertThat(serve.terminate().err())
+        .endsWith("\nfleetwarm: a request failed: java.lang.IllegalStateException: a\\x0ab\n");
+    assertThat(box.stat("failed.json", "requests_failed")).isEqualTo(1);
   }
 
   @Test
