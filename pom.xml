@@ -12,6 +12,7 @@
     <module>claims</module>
     <module>protocol</module>
     <module>client</module>
+    <module>sharing</module>
     <module>node</module>
     <module>runtime</module>
     <module>optimizer</module>

@@ -1,0 +1,43 @@
+package fleetwarm.sharing;
+
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * What became of entries. The machine writes it; another thread may read figures a little stale.
+ */
+final class Counts {
+  long received;
+  long installedFromCache;
+  long claimsCovered;
+  long waiting;
+  long invalidated;
+  long discardedForExits;
+  long withdrawn;
+
+  private final Map<String, Long> refusals = new LinkedHashMap<>();
+
+  /** Counts a refused entry under a reason in camel case, such as the class of its false claim. */
+  synchronized void refuse(String reason) {
+    refusals.put(reason, refusals.getOrDefault(reason, 0L) + 1);
+  }
+
+  synchronized void addTo(Map<String, Number> statistics) {
+    long rejected = 0;
+    for (long count : refusals.values()) {
+      rejected += count;
+    }
+    statistics.put("entries_received", received);
+    statistics.put("installed_from_cache", installedFromCache);
+    statistics.put("claims_covered", claimsCovered);
+    statistics.put("waiting", waiting);
+    statistics.put("invalidated", invalidated);
+    statistics.put("discarded_for_exits", discardedForExits);
+    statistics.put("rejected", rejected);
+    for (Map.Entry<String, Long> refusal : refusals.entrySet()) {
+      String words = refusal.getKey().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
+      statistics.put("rejected" + words, refusal.getValue());
+    }
+  }
+}

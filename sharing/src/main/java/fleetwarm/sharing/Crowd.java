@@ -1,0 +1,64 @@
+package fleetwarm.sharing;
+
+/**
+ * The instances that run this build now, and this one's place among them. Each draws a lot for
+ * every routine. The lowest lots have their turn at once, and the number who have had it doubles
+ * with every round, so some instance always steps in and none needs a lease.
+ */
+final class Crowd {
+  /** Lots are drawn evenly from zero up to this. */
+  static final int LOTS = Integer.MAX_VALUE;
+
+  /** About so many instances have their turn at once. */
+  private static final double FIRST = 2;
+
+  /** Time enough for a publish to come round by the feed. */
+  private static final double ROUND_NS = 1e9;
+
+  private int size;
+  private boolean cacheAway;
+  private long sinceNs;
+
+  Crowd(int size, long nowNs) {
+    this.size = size;
+    this.sinceNs = nowNs;
+  }
+
+  /** The number of instances, this one included, or 0 while the cache is not heard. */
+  int size() {
+    return size;
+  }
+
+  boolean isCacheAway() {
+    return cacheAway;
+  }
+
+  /** Takes the cache's latest count, or 0 if it does not answer. */
+  void hear(int instances, long nowNs) {
+    if (size == 0) {
+      sinceNs = nowNs;
+    }
+    cacheAway = instances == 0;
+    size = instances;
+  }
+
+  /** About how many instances have drawn a lower lot. */
+  double ahead(int lot) {
+    return Math.max(0, size - 1.0) * lot / LOTS;
+  }
+
+  /** When a lot has its turn. Rounds count from when the cache was last found, at the earliest. */
+  long turnNs(int lot, long fromNs) {
+    return afterRounds(Math.max(1, ahead(lot) / FIRST), fromNs);
+  }
+
+  /** The same with nobody sharing the first turn, which divides work among as few as two. */
+  long soleTurnNs(int lot, long fromNs) {
+    return afterRounds(1 + ahead(lot), fromNs);
+  }
+
+  private long afterRounds(double growth, long fromNs) {
+    long startNs = fromNs - sinceNs > 0 ? fromNs : sinceNs;
+    return startNs + (long) (ROUND_NS * Math.log(growth) / Math.log(2));
+  }
+}

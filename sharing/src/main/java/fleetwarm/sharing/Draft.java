@@ -1,0 +1,21 @@
+package fleetwarm.sharing;
+
+import fleetwarm.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * Code that was compiled here, on its way to the cache. It is encoded only if it is sent.
+ *
+ * @param hotness hotter routines come first in a pack
+ * @param grade see {@link Grade}
+ */
+public record Draft(String routine, long hotness, int grade, Compiled<?> code) {
+  /** The entry's code chunk: the grade in one byte, and then the runtime's own bytes. */
+  public byte[] payload() {
+    return new ByteWriter().u8(grade).raw(code.encode()).toByteArray();
+  }
+
+  public List<List<byte[]>> parts() {
+    return code.claims().parts();
+  }
+}

@@ -1,0 +1,102 @@
+package fleetwarm.sharing;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when drafts are sent: once the boot pack is in and this instance's turn has come, so that a
+ * crowd which compiles the same routines publishes each only a few times. They wait in the
+ * transport's outbox, so they go out even if the machine's thread never comes back.
+ */
+final class Drafts {
+  /** How long a draft waits if the machine never gets to look at the boot pack. */
+  private static final long UNHEARD_NS = 2_000_000_000L;
+
+  /** While the cache is away. When it is back, turns start again. */
+  private static final long AWAY_NS = 3_600_000_000_000L;
+
+  /** A slot's latest draft. */
+  static final class Ref {
+    final Transport.Parcel parcel;
+    final int grade;
+    private final int lot;
+    private final long neededNs;
+
+    private Ref(Transport.Parcel parcel, int grade, int lot, long neededNs) {
+      this.parcel = parcel;
+      this.grade = grade;
+      this.lot = lot;
+      this.neededNs = neededNs;
+    }
+  }
+
+  private final @Nullable Transport transport;
+  private final Crowd crowd;
+  private final Counts counts;
+
+  /** Includes some that are no longer pending, until it has doubled. */
+  private final List<Ref> pending = new ArrayList<>();
+
+  private int pruneAt = 1;
+  private int timedFor;
+
+  Drafts(@Nullable Transport transport, Crowd crowd, Counts counts) {
+    this.transport = transport;
+    this.crowd = crowd;
+    this.counts = counts;
+  }
+
+  /** Replaces a slot's draft. One that was compiled on behalf of the others has had its turn. */
+  void add(Slot<?> slot, Draft draft, boolean hasHadTurn, long nowNs) {
+    if (transport == null) {
+      return;
+    }
+    withdraw(slot);
+    int lot = hasHadTurn ? 0 : slot.lot;
+    Transport.Parcel parcel = transport.publish(draft, dueNs(lot, slot.neededNs, nowNs));
+    slot.draft = new Ref(parcel, draft.grade(), lot, slot.neededNs);
+    if (pending.size() >= pruneAt) {
+      prune();
+    }
+    pending.add(slot.draft);
+  }
+
+  void withdraw(Slot<?> slot) {
+    Ref draft = slot.draft;
+    if (draft != null && draft.parcel.isPending()) {
+      draft.parcel.withdraw();
+      counts.withdrawn++;
+    }
+  }
+
+  /** Times the drafts anew, unless the crowd is much as it was. */
+  void crowdChanged(long nowNs) {
+    int size = crowd.size();
+    if (size <= 2 * timedFor && timedFor <= 2 * size && size > 0) {
+      return;
+    }
+    timedFor = size;
+    prune();
+    for (Ref draft : pending) {
+      draft.parcel.sendAt(dueNs(draft.lot, draft.neededNs, nowNs));
+    }
+  }
+
+  private long dueNs(int lot, long neededNs, long nowNs) {
+    return crowd.size() > 0
+        ? crowd.turnNs(lot, neededNs)
+        : nowNs + (crowd.isCacheAway() ? AWAY_NS : UNHEARD_NS);
+  }
+
+  private void prune() {
+    int kept = 0;
+    for (int i = 0; i < pending.size(); i++) {
+      if (pending.get(i).parcel.isPending()) {
+        pending.set(kept++, pending.get(i));
+      }
+    }
+    pending.subList(kept, pending.size()).clear();
+    pruneAt = 2 * kept + 1;
+  }
+}

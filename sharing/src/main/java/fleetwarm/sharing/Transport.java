@@ -1,0 +1,49 @@
+package fleetwarm.sharing;
+
+import java.util.Map;
+
+/** The way to the cache. No method but {@link #save} and {@link #close} waits for the network. */
+public interface Transport {
+  /** A draft in the transport's outbox. */
+  interface Parcel {
+    /** For a transport that saves a draft at once. */
+    Parcel SAVED = new Saved();
+
+    /** Moves the time from which it may be sent, either way. */
+    void sendAt(long notBeforeNs);
+
+    /** Takes it back, unless it has gone. */
+    void withdraw();
+
+    /** Tells whether it is neither saved nor given up. */
+    boolean isPending();
+
+    boolean isSaved();
+  }
+
+  /** Starts to fill the inbox. Called once. */
+  void start(Inbox inbox);
+
+  /** Keeps a draft until the given time, and then tries until it is saved. */
+  Parcel publish(Draft draft, long notBeforeNs);
+
+  /** Asks for a routine's variants, whether or not they have been delivered before. */
+  default void requestVariants(String routine) {}
+
+  /** Tells the cache whether a variant was of use here. */
+  default void report(long variant, boolean useful) {}
+
+  /** Tells the cache what share of this instance's work, from 0 to 1, runs in saved code. */
+  default void reportSeeded(double share) {}
+
+  /** Any thread may call this. */
+  default void addStatistics(Map<String, Number> statistics) {}
+
+  /** Sends all drafts and waits until they are saved. Returns why they are not, or "". */
+  default String save(long timeoutMs) throws InterruptedException {
+    return "";
+  }
+
+  /** Sends all drafts, and saves what it can within its deadlines. Any thread may call this. */
+  default void close() {}
+}

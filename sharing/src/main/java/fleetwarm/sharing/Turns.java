@@ -1,0 +1,45 @@
+package fleetwarm.sharing;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decides who compiles a routine, and when. A lone instance compiles as a cache-free one. */
+final class Turns {
+  /** How long a hot routine waits for a crowd's code. The promise is 200 ms. */
+  private static final long WAIT_NS = 180_000_000;
+
+  /** In a smaller crowd, waiting for the others saves less than it costs. */
+  private static final int CROWD_TO_WAIT_FOR = 16;
+
+  /** Higher lots never compile for the others, however long it takes. */
+  private static final int LAST_EARLY_LOT = Crowd.LOTS / 4;
+
+  private final Crowd crowd;
+
+  Turns(Crowd crowd) {
+    this.crowd = crowd;
+  }
+
+  @Nullable Turn whenWarm(Slot<?> slot, long nowNs) {
+    return slot.grade == Grade.FULL && goesFirst(slot, nowNs) && !slot.hasChecked()
+        ? new Turn(nowNs, crowd.size(), slot.lot, Grade.EARLY)
+        : null;
+  }
+
+  Turn whenHot(Slot<?> slot, long nowNs) {
+    if (goesFirst(slot, nowNs)) {
+      return new Turn(nowNs, crowd.size(), slot.lot, slot.grade);
+    }
+    long waitNs = crowd.size() >= CROWD_TO_WAIT_FOR ? WAIT_NS : 0;
+    return new Turn(nowNs + waitNs, 1, slot.lot, slot.grade);
+  }
+
+  Turn toSeed(Slot<?> slot) {
+    return new Turn(crowd.soleTurnNs(slot.lot, slot.neededNs), 1, slot.lot, slot.grade);
+  }
+
+  private boolean goesFirst(Slot<?> slot, long nowNs) {
+    return crowd.size() > 1
+        && slot.lot < LAST_EARLY_LOT
+        && nowNs - crowd.turnNs(slot.lot, slot.neededNs) >= 0;
+  }
+}
