@@ -58,7 +58,10 @@ final class CallParser {
             Objects.requireNonNull(facts.dependOnEntry(host, host.pool().ownerIndex(poolIndex)));
     Routine target;
     if (!named.isInterface() && (resolved.is(ACC_PRIVATE | ACC_FINAL) || named.is(ACC_FINAL))) {
-      target = resolved;
+      target = named.dispatch.select(resolved);
+      if (target == null) {
+        return call(start, Op.CALL_VIRTUAL, resolved);
+      }
     } else {
       GuestModule exact = types.exactType(start, receiver);
       if (exact != null) {

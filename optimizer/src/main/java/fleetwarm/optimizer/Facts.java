@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
 
 /**
  * The optimizer's only way to learn about the process. Each method answers and records the claim
@@ -70,8 +71,16 @@ final class Facts {
     Object entry = module.pool().peek(index);
     if (entry instanceof GuestModule named) {
       dependOnBytes(named);
-    } else if (entry instanceof Field
-        || (entry instanceof Routine && !module.pool().isSite(index))) {
+    } else if (entry instanceof Routine site && module.pool().isSite(index)) {
+      dependOnBytes(site.module);
+    } else if (entry instanceof Field || entry instanceof Routine) {
+      if (entry instanceof Field field
+          ? field.isPrivate() && field.module != module
+          : entry instanceof Routine routine
+              && routine.is(Opcodes.ACC_PRIVATE)
+              && routine.module != module) {
+        dependOnModule(module.pool().nestHost()); // It lists who may share private members.
+      }
       // The class that the reference names covers the supertype that declares the member.
       return dependOnEntry(module, module.pool().ownerIndex(index)) == null ? null : entry;
     }
@@ -166,8 +175,8 @@ final class Facts {
   /** Returns what a call on any instance of {@code context} runs, if that is one routine. */
   @Nullable Routine dependOnSoleTarget(GuestModule context, Routine resolved) {
     // The hierarchy does not list strings, boxes and arrays under their library supertypes.
-    List<GuestModule> subtypes = context.isLibrary() ? List.of() : context.liveSubtypes();
-    Routine target = subtypes.isEmpty() ? null : subtypes.get(0).dispatch.select(resolved);
+    GuestModule first = context.isLibrary() ? null : context.liveSubtype(0);
+    Routine target = first == null ? null : first.dispatch.select(resolved);
     if (target == null) {
       return null;
     }

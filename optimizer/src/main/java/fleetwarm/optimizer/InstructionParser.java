@@ -93,7 +93,9 @@ final class InstructionParser {
       case LDC -> constant(path, index, entry);
       case GETSTATIC, PUTSTATIC, GETFIELD, PUTFIELD -> {
         Field field = (Field) entry;
-        if (field.isStatic() != (opcode <= PUTSTATIC)) {
+        boolean write = opcode == PUTSTATIC || opcode == PUTFIELD;
+        if (field.isStatic() != (opcode <= PUTSTATIC)
+            || (write && field.refusesWritesFrom(scope.routine.module))) {
           return leave(path, Op.HAND_OVER);
         } else if (field.isStatic()) {
           staticField(path, opcode, field);

@@ -68,7 +68,12 @@ class GuestTest {
     Programs programs = program("Helper.help();");
     Files.delete(folder.resolve("Helper.class"));
 
-    assertStops(programs, "Main", "the class Helper is missing" + WANTED);
+    assertThat(programs.interpreted("Main").err())
+        .isEqualTo(
+            """
+            Exception in thread "main" java.lang.NoClassDefFoundError: Helper
+            Caused by: java.lang.ClassNotFoundException: Helper
+            """);
     assertStops(programs, "Helper", "the class Helper is not on the class path");
   }
 

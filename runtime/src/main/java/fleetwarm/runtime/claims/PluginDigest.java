@@ -8,7 +8,7 @@ import fleetwarm.runtime.model.Modules;
 import java.util.Arrays;
 import java.util.HexFormat;
 
-/** The guest has loaded a plugin of this name, from exactly these bytes. */
+/** The guest has loaded a plugin of this name, from exactly these bytes, and never missed it. */
 public final class PluginDigest extends ModuleClaim {
   static final int KIND = 7;
 
@@ -26,7 +26,8 @@ public final class PluginDigest extends ModuleClaim {
       watch.on(world.pluginsFact());
       return Verdict.NOT_YET;
     }
-    return Arrays.equals(digestOf(found), digest) ? Verdict.HOLDS : Verdict.BROKEN;
+    boolean same = Arrays.equals(digestOf(found), digest) && !world.wasUnresolved(module);
+    return same ? Verdict.HOLDS : Verdict.BROKEN;
   }
 
   private byte[] digestOf(GuestModule found) {
@@ -51,6 +52,9 @@ public final class PluginDigest extends ModuleClaim {
   @Override
   public String observed(Modules world) {
     GuestModule found = world.find(module);
+    if (world.wasUnresolved(module)) {
+      return "the plugin " + shown(module) + " was missing or refused when a routine needed it";
+    }
     return found == null
         ? "the plugin " + shown(module) + " is not loaded"
         : withDigest(digestOf(found));

@@ -44,13 +44,14 @@ public final class SoleTarget extends ModuleClaim {
     if (resolved == null) {
       return context;
     }
-    for (GuestModule subtype : context.liveSubtypes()) {
-      Routine target = subtype.dispatch.select(resolved);
-      if (target == null || !target.module.name.equals(declarer)) {
-        return subtype;
-      }
+    GuestModule first = context.liveSubtype(0);
+    if (first == null) {
+      return null;
     }
-    return null;
+    Routine target = first.dispatch.select(resolved);
+    return target == null || !target.module.name.equals(declarer)
+        ? first
+        : context.dispatch.dissenter(resolved);
   }
 
   @Override

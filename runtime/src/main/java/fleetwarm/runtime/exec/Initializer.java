@@ -1,6 +1,7 @@
 package fleetwarm.runtime.exec;
 
 import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Routine;
 
 /** Module initialization for one thread, as in JLS 12.4.2. */
@@ -21,6 +22,13 @@ final class Initializer {
     }
     if (module.state() != GuestModule.State.LOADED) {
       return;
+    }
+    if (module.needsVerification()) {
+      try {
+        machine.modules.verify(module);
+      } catch (LinkException e) {
+        throw machine.throwables.make(e);
+      }
     }
     machine.modules.beginInitialization(module);
     try {

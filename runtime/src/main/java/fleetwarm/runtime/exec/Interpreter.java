@@ -77,8 +77,11 @@ final class Interpreter {
     return handler >= 0;
   }
 
-  /** Returns the guest's exception for a check that {@link StackLoop} left to the host. */
+  /** Returns the guest's exception for a failed link, or a check that was left to the host. */
   private Thrown fault(Routine routine, Frame frame, RuntimeException e) {
+    if (e instanceof LinkException link && link.error != null) {
+      return machine.throwables.make(link);
+    }
     int opcode = Body.opcode(routine.body().instructions[frame.pc]);
     boolean array =
         (opcode >= IALOAD && opcode <= SALOAD) || (opcode >= IASTORE && opcode <= SASTORE);
@@ -120,7 +123,7 @@ final class Interpreter {
               : opcode == RETURN ? 0 : frame.prims[sp - (opcode == IRETURN ? 1 : 2)];
         }
         case GETSTATIC, PUTSTATIC, GETFIELD, PUTFIELD ->
-            instructions.field(opcode, pool.get(operand), frame);
+            instructions.field(opcode, pool.get(operand), routine.module, frame);
         case LOOKUPSWITCH -> {
           JumpTable table = body.tables[operand];
           int index = table.indexOf((int) frame.prims[--frame.sp]);

@@ -99,10 +99,12 @@ public final class Machine {
     }
     try {
       return routine.nativeCode().call(frame);
-    } catch (Thrown | LinkException e) {
+    } catch (Thrown e) {
       throw e;
+    } catch (LinkException e) {
+      throw throwables.make(e);
     } catch (RuntimeException | OutOfMemoryError e) {
-      throw throwables.translate(e);
+      throw throwables.translate(e, routine);
     }
   }
 
@@ -110,14 +112,9 @@ public final class Machine {
   public Routine select(Routine resolved, GuestModule receiver) {
     Routine target = receiver.dispatch.selectCached(resolved);
     if (target == null) {
-      throw noTarget(resolved, receiver);
+      throw throwables.make(receiver.dispatch.refusal(resolved));
     }
     return target;
-  }
-
-  private Thrown noTarget(Routine resolved, GuestModule receiver) {
-    return throwables.make(
-        "IncompatibleClassChangeError", receiver + " has no single implementation of " + resolved);
   }
 
   /** Makes a virtual call whose receiver and arguments are in {@code frame}. */

@@ -34,10 +34,13 @@ final class PoolInstructions {
   }
 
   /** Resolves and checks a field, which {@link StackLoop} can then access, and writes a static. */
-  void field(int opcode, Object entry, Frame frame) {
+  void field(int opcode, Object entry, GuestModule user, Frame frame) {
     Field field = (Field) entry;
     if (field.isStatic() != (opcode <= PUTSTATIC)) {
       throw incompatible(field);
+    }
+    if ((opcode == PUTSTATIC || opcode == PUTFIELD) && field.refusesWritesFrom(user)) {
+      throw machine.throwables.make("IllegalAccessError", user + " writes the final " + field);
     }
     if (field.isStatic()) {
       machine.initialize(field.module, frame.depth);

@@ -109,7 +109,9 @@ final class StackLoop {
           sp += Kinds.slots(field.kind);
         }
         case GETFIELD, PUTFIELD -> {
-          if (!(pool.resolved(operand) instanceof Field field) || field.isStatic()) {
+          if (!(pool.resolved(operand) instanceof Field field)
+              || field.isStatic()
+              || (opcode == PUTFIELD && field.refusesWritesFrom(routine.module))) {
             return false;
           }
           sp =

@@ -3,7 +3,10 @@ package fleetwarm.runtime.exec;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
+import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Routine;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,28 @@ public final class Throwables {
     GuestObject throwable = new GuestObject(type);
     throwable.refs[field("message").index] = message;
     throwable.refs[field("cause").index] = cause;
+    // The constructors of these two give a cause even where it is null.
+    if (type.name.equals("java/lang/ClassNotFoundException")
+        || type.name.equals("java/lang/ExceptionInInitializerError")) {
+      throwable.prims[field("causeGiven").index] = 1;
+    }
     return new Thrown(throwable);
   }
 
-  /** Makes the library's nearest counterpart of a host exception. */
-  Thrown translate(Throwable host) {
+  /** Makes the guest's error for a failure to link, or throws the failure if it stops the guest. */
+  Thrown make(LinkException failure) {
+    String missing = failure.missingClass;
+    if (failure.error == null) {
+      throw failure;
+    } else if (missing == null) {
+      return make(failure.error, failure.getMessage());
+    }
+    Thrown cause = make("ClassNotFoundException", missing.replace('/', '.'));
+    return make(modules.require("java/lang/" + failure.error), missing, cause.throwable);
+  }
+
+  /** Makes the library's nearest counterpart of the host exception that a native has thrown. */
+  Thrown translate(Throwable host, Routine thrower) {
     for (Class<?> type = host.getClass(); ; type = type.getSuperclass()) {
       GuestModule counterpart = modules.peek(type.getName().replace('.', '/'));
       if (counterpart != null && counterpart.isLibrary()) {
@@ -42,11 +62,18 @@ public final class Throwables {
                 || host instanceof ArrayStoreException
                 || host instanceof ClassCastException;
         if (host instanceof ArithmeticException && host.getMessage() == null) {
-          return make(counterpart, "/ by zero", null);
+          return make(counterpart, arithmeticMessage(thrower), null);
         }
         return make(counterpart, unsteady ? null : host.getMessage(), null);
       }
     }
+  }
+
+  private static String arithmeticMessage(Routine thrower) {
+    if (!thrower.name.endsWith("Exact")) {
+      return "/ by zero";
+    }
+    return thrower.resultKind == Kinds.WIDE ? "long overflow" : "integer overflow";
   }
 
   public Object nonNull(@Nullable Object value) {

@@ -72,9 +72,7 @@ final class ClassNative implements Native {
   private @Nullable GuestModule load(String className) {
     String internalName = className.replace('.', '/');
     GuestModule type = modules.load(internalName);
-    if (type == null
-        && className.startsWith("java.")
-        && ClassLoader.getPlatformClassLoader().getResource(internalName + ".class") != null) {
+    if (type == null && StockLibrary.hasClass(internalName)) {
       return modules.require(internalName);
     }
     return type;
@@ -121,6 +119,9 @@ final class ClassNative implements Native {
     if (parameters != null && machine.heap.length(parameters) > 0) {
       throw new LinkException(
           "the method java.lang.Class.getDeclaredConstructor with parameter types is not supported");
+    }
+    if (type.needsVerification()) {
+      modules.verify(type);
     }
     if (type.declaredRoutine("<init>", "()V") == null
         || (type.hostValued && Primitive.ofBox(type.name) != null)) {

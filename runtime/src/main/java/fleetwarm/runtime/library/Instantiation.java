@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.*;
 
 import fleetwarm.runtime.exec.Machine;
 import fleetwarm.runtime.exec.Thrown;
+import fleetwarm.runtime.model.Access;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
@@ -66,15 +67,7 @@ final class Instantiation implements Native {
   }
 
   private boolean isAccessible(Routine constructor) {
-    GuestModule type = constructor.module;
-    if (constructor.is(ACC_PRIVATE)) {
-      return type.pool().nestHost().equals(machine.modules.require(caller).pool().nestHost());
-    }
-    return (constructor.is(ACC_PUBLIC) && type.is(ACC_PUBLIC))
-        || packageOf(type.name).equals(packageOf(caller));
-  }
-
-  private static String packageOf(String className) {
-    return className.substring(0, className.lastIndexOf('/') + 1);
+    GuestModule user = machine.modules.require(caller);
+    return Access.allowsConstruction(user, constructor);
   }
 }

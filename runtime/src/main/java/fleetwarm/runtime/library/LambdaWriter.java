@@ -2,6 +2,7 @@ package fleetwarm.runtime.library;
 
 import static org.objectweb.asm.Opcodes.*;
 
+import fleetwarm.runtime.model.LinkException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,13 @@ final class LambdaWriter {
     signatures.add((Type) site.argument(0));
     if (site.argumentCount() > 3) {
       readExtras((Integer) site.argument(3));
+    }
+    for (String name : interfaces) {
+      if (!site.module.modules.require(name).isInterface()) {
+        throw new LinkException(
+            "BootstrapMethodError",
+            "a lambda implements " + name.replace('/', '.') + ", which is a class");
+      }
     }
     writer = new SiteWriter(site, interfaces.toArray(new String[0]));
   }

@@ -2,10 +2,18 @@ package fleetwarm.runtime.library;
 
 import fleetwarm.runtime.model.ConstantPool;
 import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Resolver;
+import fleetwarm.runtime.model.Routine;
+import java.util.ArrayList;
+import java.util.List;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
-/** One {@code invokedynamic} entry of a constant pool, with its bootstrap method's arguments. */
+/** One {@code invokedynamic} site, with its bootstrap method's arguments. */
 final class Site {
   /** The static routine that a site calls in the class written for it. */
   static final String ENTRY = "site$";
@@ -27,7 +35,7 @@ final class Site {
     this.index = index;
     this.pool = module.pool();
     this.reader = pool.reader;
-    int item = reader.getItem(index);
+    int item = reader.getItem(pool.entryIndex(index));
     this.name = pool.text(follow(item + 2));
     this.descriptor = pool.text(follow(item + 2) + 2);
     int at = pool.attribute("BootstrapMethods") + 2;
@@ -42,6 +50,44 @@ final class Site {
   /** Returns the offset of the pool entry whose index stands at {@code offset}. */
   private int follow(int offset) {
     return reader.getItem(reader.readUnsignedShort(offset));
+  }
+
+  /**
+   * Resolves the methods and types that the site names, so that a method reference fails where it
+   * is made and not where it is called. Returns the modules among them.
+   */
+  List<GuestModule> resolve() {
+    List<GuestModule> named = new ArrayList<>();
+    for (int i = 0; i < argumentCount(); i++) {
+      Object argument = argument(i);
+      if (argument instanceof Handle handle && handle.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
+        int method = reader.readUnsignedShort(follow(entry + 4 + 2 * i) + 1);
+        Routine target = (Routine) pool.get(method);
+        named.add((GuestModule) pool.get(pool.ownerIndex(method)));
+        resolveTypes(Type.getType(handle.getDesc()), named);
+        if (target.isStatic() != (handle.getTag() == Opcodes.H_INVOKESTATIC)) {
+          throw new LinkException("IncompatibleClassChangeError", target.toString());
+        }
+      } else if (argument instanceof Type type) {
+        resolveTypes(type, named);
+      }
+    }
+    resolveTypes(Type.getType(descriptor), named);
+    return named;
+  }
+
+  /** Leaves out the library's types: one that it lacks does no harm until it is used. */
+  private void resolveTypes(Type type, List<GuestModule> named) {
+    if (type.getSort() == Type.METHOD) {
+      for (Type parameter : type.getArgumentTypes()) {
+        resolveTypes(parameter, named);
+      }
+      resolveTypes(type.getReturnType(), named);
+    } else if (type.getSort() == Type.ARRAY) {
+      resolveTypes(type.getElementType(), named);
+    } else if (type.getSort() == Type.OBJECT && !type.getInternalName().startsWith("java")) {
+      named.add(Resolver.type(module, type.getInternalName()));
+    }
   }
 
   boolean isConcatenation() {

@@ -18,7 +18,6 @@ final class SiteWriter {
     name = site.className();
     // For a version that needs frames, ASM would compute stack sizes from them.
     writer.visit(V1_5, ACC_FINAL | ACC_SYNTHETIC, name, null, OBJECT, interfaces);
-    writer.visitNestHost(site.module.pool().nestHost());
   }
 
   void field(int access, String fieldName, String descriptor) {

@@ -12,6 +12,7 @@ import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,16 @@ public final class StandardLibrary implements Library {
   public byte @Nullable [] classFile(String name) {
     String bytes = ClassFiles.find(name);
     return bytes == null ? null : bytes.getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  @Override
+  public boolean omits(String name) {
+    return StockLibrary.hasClass(name);
+  }
+
+  @Override
+  public boolean omits(GuestModule module, String name, String descriptor) {
+    return StockLibrary.hasMember(module.toString(), name, descriptor);
   }
 
   @Override
@@ -132,10 +143,12 @@ public final class StandardLibrary implements Library {
   }
 
   @Override
+  public List<GuestModule> resolveSite(GuestModule module, int index) {
+    return new Site(module, index).resolve();
+  }
+
+  @Override
   public byte[] siteClassFile(GuestModule module, int index) {
-    if (module.isArray() || !module.pool().isSite(index)) {
-      throw new IllegalArgumentException("no site");
-    }
     Site site = new Site(module, index);
     return switch (site.bootstrap) {
       case "java/lang/invoke/LambdaMetafactory.metafactory",
@@ -185,6 +198,6 @@ public final class StandardLibrary implements Library {
   }
 
   static LinkException unimplemented(String key) {
-    return new LinkException("the library declares the native " + key + " but lacks its code");
+    return LinkException.unsupported("the method " + key);
   }
 }

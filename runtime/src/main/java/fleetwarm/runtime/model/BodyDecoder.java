@@ -21,6 +21,8 @@ final class BodyDecoder {
   private static final int WIDE = 196;
   private static final int GOTO_W = 200;
 
+  private static final int MAX_OPERAND = Integer.MAX_VALUE >> 8;
+
   /** From the order int, long, float, double, reference to the opcode that moves that size. */
   private static final int[] BY_SIZE = {0, 1, 0, 1, 4};
 
@@ -113,10 +115,18 @@ final class BodyDecoder {
           emit(IRETURN + BY_SIZE[opcode - IRETURN], 0);
       case GETSTATIC, PUTSTATIC, GETFIELD, PUTFIELD, NEW, ANEWARRAY, CHECKCAST, INSTANCEOF ->
           emit(opcode, u16());
-      case INVOKEVIRTUAL, INVOKESPECIAL, INVOKESTATIC -> emit(opcode, u16());
-      case INVOKEINTERFACE, INVOKEDYNAMIC -> {
-        emit(opcode == INVOKEINTERFACE ? INVOKEVIRTUAL : INVOKESTATIC, u16());
+      case INVOKEVIRTUAL, INVOKESTATIC -> emit(opcode, u16());
+      case INVOKEINTERFACE -> {
+        emit(INVOKEVIRTUAL, u16());
         at += 2;
+      }
+      case INVOKESPECIAL, INVOKEDYNAMIC -> {
+        int operand = routine.module.pool().operand(start + offset);
+        if (operand > MAX_OPERAND) {
+          throw LinkException.unsupported("a class file of more than 8 MB");
+        }
+        emit(opcode == INVOKESPECIAL ? opcode : INVOKESTATIC, operand);
+        at += opcode == INVOKESPECIAL ? 2 : 4;
       }
       case NEWARRAY -> emit(opcode, u8());
       case MULTIANEWARRAY -> emit(opcode, u16() | u8() << 16);

@@ -4,12 +4,22 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
 
 /**
  * A module's constant pool, resolved entry by entry on first use. Resolving loads modules but
- * initializes none, and throws {@link LinkException} if something is missing.
+ * initializes none, and throws {@link LinkException} if something is missing or does not fit.
+ *
+ * <p>Two kinds of instruction mean more than their entry says: a super call, and a site that makes
+ * an object, as each such site has a class of its own. They get an index past the pool's end, made
+ * from their offset in the class file.
  */
 public final class ConstantPool {
   private static final int INTEGER = 3;
@@ -28,9 +38,15 @@ public final class ConstantPool {
 
   public final ClassReader reader;
 
+  final byte[] bytes;
+
   private final GuestModule module;
-  private final byte[] bytes;
   private final @Nullable Object[] resolved;
+
+  /** What the indexes past the pool's end mean, and why a class's entry failed. */
+  private final Map<Integer, Object> links = new ConcurrentHashMap<>();
+
+  private final Map<String, Set<String>> classLists = new HashMap<>();
 
   /** The offset of the class's own attributes, after its routines. */
   int attributesOffset;
@@ -50,8 +66,27 @@ public final class ConstantPool {
    * Primitive}. Guest thread only, since it may load a plugin.
    */
   public Object get(int index) {
-    Object entry = resolved[index];
+    Object entry = known(index);
     return entry != null ? entry : resolve(index);
+  }
+
+  private @Nullable Object known(int index) {
+    return index < resolved.length ? resolved[index] : links.get(index);
+  }
+
+  /** Returns the index for the {@code invokespecial} or {@code invokedynamic} at an offset. */
+  int operand(int offset) {
+    int index = reader.readUnsignedShort(offset + 1);
+    boolean plain =
+        reader.readByte(offset) == Opcodes.INVOKESPECIAL
+            ? text(nameAndType(index)).equals("<init>")
+            : text(nameAndType(index) + 2).endsWith(")Ljava/lang/String;");
+    return plain ? index : resolved.length + offset;
+  }
+
+  /** Returns the index of the class file's entry that an {@link #operand} stands for. */
+  public int entryIndex(int index) {
+    return index < resolved.length ? index : reader.readUnsignedShort(index - resolved.length + 1);
   }
 
   /** Returns an entry only if it has been resolved. */
@@ -61,17 +96,26 @@ public final class ConstantPool {
 
   /** Does what {@link #get} does, or returns null where that would fail or load a plugin. */
   public @Nullable Object peek(int index) {
-    Object entry = resolved[index];
+    Object entry = known(index);
     return entry != null ? entry : module.modules.peek(this, index);
   }
 
   /** Returns the index of the class that a field or method reference names. */
   public int ownerIndex(int memberIndex) {
-    return reader.readUnsignedShort(reader.getItem(memberIndex));
+    return reader.readUnsignedShort(reader.getItem(entryIndex(memberIndex)));
   }
 
+  /** Tells whether an index, which may be any number, stands for an {@code invokedynamic} site. */
   public boolean isSite(int index) {
-    return tag(index) == INVOKE_DYNAMIC;
+    int offset = index - resolved.length;
+    if (index <= 0 || offset > bytes.length - 3) {
+      return false;
+    }
+    int entry = entryIndex(index);
+    return (offset < 0 || reader.readByte(offset) == Opcodes.INVOKEDYNAMIC)
+        && entry < resolved.length
+        && reader.getItem(entry) != 0
+        && tag(entry) == INVOKE_DYNAMIC;
   }
 
   public int size() {
@@ -137,6 +181,20 @@ public final class ConstantPool {
     return attribute == 0 ? module.name : className(reader.readUnsignedShort(attribute));
   }
 
+  /** Returns the names in an attribute that lists classes. There are none if it is absent. */
+  synchronized Set<String> classList(String attributeName) {
+    Set<String> names = classLists.get(attributeName);
+    if (names == null) {
+      names = new HashSet<>();
+      int at = attribute(attributeName);
+      for (int i = at == 0 ? 0 : reader.readUnsignedShort(at); i > 0; i--) {
+        names.add(className(reader.readUnsignedShort(at + 2 * i)));
+      }
+      classLists.put(attributeName, names);
+    }
+    return names;
+  }
+
   String className(int index) {
     return text(reader.getItem(index));
   }
@@ -147,10 +205,13 @@ public final class ConstantPool {
 
   Object resolve(int index) {
     synchronized (module.modules) {
-      Object entry = resolved[index];
-      if (entry == null) {
+      Object entry = known(index);
+      if (entry == null && index < resolved.length) {
         entry = read(index, reader.getItem(index));
         resolved[index] = entry;
+      } else if (entry == null) {
+        entry = isSite(index) ? module.modules.library.linkSite(module, index) : superCall(index);
+        links.put(index, entry);
       }
       return entry;
     }
@@ -160,55 +221,57 @@ public final class ConstantPool {
     return switch (tag(index)) {
       case INTEGER, FLOAT -> new Primitive(reader.readInt(offset), Kinds.NARROW);
       case LONG, DOUBLE -> new Primitive(reader.readLong(offset), Kinds.WIDE);
-      case CLASS -> module.modules.require(text(offset));
+      case CLASS -> type(index, text(offset));
       case STRING -> new Literal(module.modules, text(offset));
-      case FIELD, METHOD, INTERFACE_METHOD -> member(index, offset);
+      case FIELD, METHOD, INTERFACE_METHOD -> member(index);
       case INVOKE_DYNAMIC -> module.modules.library.linkSite(module, index);
       default -> throw new LinkException(module + " uses a kind of constant that is not supported");
     };
   }
 
-  private Object member(int index, int offset) {
+  /** A reference that has failed fails again, whatever has been put on the plugin path since. */
+  private GuestModule type(int index, String name) {
+    if (!links.isEmpty() && links.get(index) instanceof LinkException earlier) {
+      throw earlier;
+    }
+    try {
+      return Resolver.type(module, name);
+    } catch (LinkException e) {
+      if (module.modules.noteFailure(name, e)) {
+        links.put(index, e);
+      }
+      throw e;
+    }
+  }
+
+  private Object member(int index) {
     if (tag(ownerIndex(index)) != CLASS) {
       throw new LinkException("the class file of " + module + " is damaged");
     }
     GuestModule owner = (GuestModule) get(ownerIndex(index));
-    int nameAndType = reader.getItem(reader.readUnsignedShort(offset + 2));
-    Field own =
-        owner == module && tag(index) == FIELD
-            ? module.ownField(reader.readInt(nameAndType))
-            : null;
-    if (own != null) {
-      return own;
+    int nameAndType = nameAndType(index);
+    if (tag(index) != FIELD) {
+      return Resolver.method(
+          module, owner, text(nameAndType), text(nameAndType + 2), tag(index) == INTERFACE_METHOD);
     }
-    String name = text(nameAndType);
-    String descriptor = text(nameAndType + 2);
-    boolean field = tag(index) == FIELD;
-    Object member =
-        field
-            ? findField(owner, name, descriptor)
-            : owner.dispatch.resolve(
-                module.modules.library.linkedName(owner, name, module), descriptor);
-    if (member == null) {
-      String what =
-          field ? "field " + owner + "." + name : "method " + owner + "." + name + descriptor;
-      throw new LinkException(
-          "the " + what + (owner.isLibrary() ? " is not supported" : " is missing"));
-    }
-    return member;
+    Field own = owner == module ? module.ownField(reader.readInt(nameAndType)) : null;
+    return own != null
+        ? own
+        : Resolver.field(module, owner, text(nameAndType), text(nameAndType + 2));
   }
 
-  private static @Nullable Field findField(GuestModule owner, String name, String descriptor) {
-    Field field = owner.declaredField(name);
-    if (field != null && field.descriptor.equals(descriptor)) {
-      return field;
+  /** The search starts at the direct superclass, whichever class javac found the method in. */
+  private Routine superCall(int index) {
+    Routine named = (Routine) get(entryIndex(index));
+    GuestModule start = (GuestModule) get(ownerIndex(index));
+    GuestModule superclass = module.superclass;
+    if (superclass != null && !start.isInterface() && superclass.isSubtypeOf(start)) {
+      start = superclass;
     }
-    for (GuestModule implemented : owner.interfaces) {
-      field = findField(implemented, name, descriptor);
-      if (field != null) {
-        return field;
-      }
-    }
-    return owner.superclass == null ? null : findField(owner.superclass, name, descriptor);
+    return named.isStatic() ? named : start.dispatch.selectSpecial(named);
+  }
+
+  private int nameAndType(int index) {
+    return reader.getItem(reader.readUnsignedShort(reader.getItem(index) + 2));
   }
 }

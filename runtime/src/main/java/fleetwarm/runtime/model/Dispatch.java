@@ -7,7 +7,9 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,29 +26,50 @@ public final class Dispatch {
 
   private int misses;
 
+  // Both under the lock of the modules.
+  private final Map<String, Routine> standIns = new HashMap<>();
+
+  /** For each call, how many of the live subtypes, from the first on, select the same routine. */
+  private final Map<Routine, Integer> agreeing = new HashMap<>();
+
   Dispatch(GuestModule module) {
     this.module = module;
   }
 
-  /** Finds the routine that a reference to this module names. */
+  /**
+   * Finds the routine that a reference to this module names. For a method that is inherited from or
+   * by an interface it is an abstract stand-in that belongs to this module, because the type that a
+   * call names decides what the call checks.
+   */
   public @Nullable Routine resolve(String name, String descriptor) {
-    if (name.equals("<init>")) {
-      return module.declaredRoutine(name, descriptor);
+    Routine declared = module.declaredRoutine(name, descriptor);
+    if (declared != null || name.equals("<init>")) {
+      return declared;
     }
-    for (GuestModule owner = module; owner != null; owner = owner.superclass) {
-      Routine declared = owner.declaredRoutine(name, descriptor);
-      if (declared != null) {
+    for (GuestModule owner = module.superclass; owner != null; owner = owner.superclass) {
+      declared = owner.declaredRoutine(name, descriptor);
+      if (declared != null && !module.isInterface()) {
         return declared;
       }
     }
-    List<Routine> inherited = mostSpecific(name, descriptor);
-    List<Routine> defaults = withoutAbstract(inherited);
-    return defaults.size() == 1 ? defaults.get(0) : inherited.isEmpty() ? null : inherited.get(0);
+    boolean ofObject = declared != null && declared.is(ACC_PUBLIC);
+    return ofObject || !mostSpecific(name, descriptor).isEmpty() ? standIn(name, descriptor) : null;
+  }
+
+  private Routine standIn(String name, String descriptor) {
+    synchronized (module.modules) {
+      Routine standIn = standIns.get(name + descriptor);
+      if (standIn == null) {
+        standIn = new Routine(module, ACC_PUBLIC | ACC_ABSTRACT, name, descriptor, 0);
+        standIns.put(name + descriptor, standIn);
+      }
+      return standIn;
+    }
   }
 
   /**
    * Returns what a call of {@code resolved} runs on an instance of this module. An abstract result
-   * means an {@code AbstractMethodError}, and null an {@code IncompatibleClassChangeError}.
+   * means an {@code AbstractMethodError}, and null the error of {@link #refusal}.
    */
   public @Nullable Routine select(Routine resolved) {
     if (!module.isSubtypeOf(resolved.module)) {
@@ -55,18 +78,74 @@ public final class Dispatch {
     if (resolved.is(ACC_PRIVATE)) {
       return resolved;
     }
+    Routine override = override(resolved);
+    if (override == null) {
+      return fromInterfaces(resolved);
+    }
+    return resolved.module.isInterface() && !override.is(ACC_PUBLIC) ? null : override;
+  }
+
+  /** Says why {@link #select} found nothing. */
+  public LinkException refusal(Routine resolved) {
+    Routine override = module.isSubtypeOf(resolved.module) ? override(resolved) : null;
+    return override != null
+        ? new LinkException(LinkException.ILLEGAL_ACCESS, override + " is not public")
+        : new LinkException(
+            LinkException.INCOMPATIBLE, module + " has no single implementation of " + resolved);
+  }
+
+  /** Returns what a super call runs whose search starts at this module. */
+  Routine selectSpecial(Routine resolved) {
+    for (GuestModule owner = module; owner != null; owner = owner.superclass) {
+      Routine declared = owner.declaredRoutine(resolved.name, resolved.descriptor);
+      if (declared != null
+          && !declared.isStatic()
+          && (owner == module || !module.isInterface() || declared.is(ACC_PUBLIC))) {
+        return declared;
+      }
+    }
+    Routine inherited = fromInterfaces(resolved);
+    if (inherited == null) {
+      throw refusal(resolved);
+    }
+    return inherited;
+  }
+
+  private @Nullable Routine override(Routine resolved) {
     for (GuestModule owner = module; owner != null; owner = owner.superclass) {
       Routine declared = owner.declaredRoutine(resolved.name, resolved.descriptor);
       if (declared != null && overrides(declared, resolved)) {
         return declared;
       }
     }
+    return null;
+  }
+
+  private @Nullable Routine fromInterfaces(Routine resolved) {
     List<Routine> inherited = mostSpecific(resolved.name, resolved.descriptor);
     List<Routine> defaults = withoutAbstract(inherited);
     if (defaults.isEmpty()) {
       return inherited.isEmpty() ? null : inherited.get(0);
     }
     return defaults.size() == 1 ? defaults.get(0) : null;
+  }
+
+  /**
+   * Returns a live subtype on whose instances a call runs something else than on those of the
+   * first, or null. Each subtype is looked at once, however often this is asked.
+   */
+  public @Nullable GuestModule dissenter(Routine resolved) {
+    synchronized (module.modules) {
+      GuestModule first = module.liveSubtype(0);
+      Routine target = first == null ? null : first.dispatch.select(resolved);
+      int count = agreeing.getOrDefault(resolved, 0);
+      GuestModule next = module.liveSubtype(count);
+      while (next != null && next.dispatch.select(resolved) == target) {
+        next = module.liveSubtype(++count);
+      }
+      agreeing.put(resolved, count);
+      return next;
+    }
   }
 
   /** Does what {@link #select} does, quickly. Guest thread only. */
@@ -93,7 +172,7 @@ public final class Dispatch {
     if (lower.is(ACC_PRIVATE | ACC_STATIC) || upper.is(ACC_PRIVATE | ACC_STATIC)) {
       return false;
     }
-    if (upper.is(ACC_PUBLIC | ACC_PROTECTED) || packageOf(lower).equals(packageOf(upper))) {
+    if (upper.is(ACC_PUBLIC | ACC_PROTECTED) || Access.samePackage(lower.module, upper.module)) {
       return true;
     }
     // A package-private method can be overridden from outside through one that widens it.
@@ -106,10 +185,6 @@ public final class Dispatch {
       }
     }
     return false;
-  }
-
-  private static String packageOf(Routine routine) {
-    return routine.module.name.substring(0, routine.module.name.lastIndexOf('/') + 1);
   }
 
   /** Returns the interfaces' declarations that no subinterface among them declares again. */

@@ -26,7 +26,8 @@ public final class Field {
   /** Whatever the optimizer keeps about this field. Compile thread only. */
   public @Nullable Object optimizerState;
 
-  private final int access;
+  final int access;
+
   private long prim;
   private @Nullable Object ref;
   private boolean written;
@@ -54,6 +55,15 @@ public final class Field {
 
   public boolean isFinal() {
     return (access & Opcodes.ACC_FINAL) != 0;
+  }
+
+  public boolean isPrivate() {
+    return (access & Opcodes.ACC_PRIVATE) != 0;
+  }
+
+  /** Tells whether {@code writer} was compiled when this field was not yet final. */
+  public boolean refusesWritesFrom(GuestModule writer) {
+    return writer != module && isFinal();
   }
 
   public long prim() {

@@ -49,11 +49,18 @@ public final class GuestModule {
   int refFields;
   List<Plugin> plugins = List.of();
 
+  /** The final methods of this class and its superclasses. */
+  List<Routine> finalRoutines = List.of();
+
+  /** For the class of an {@code invokedynamic} site, the module that holds the site. */
+  @Nullable GuestModule siteHost;
+
   /** This module and all of its supertypes. */
   final GuestModule[] ancestors;
 
   State state = State.LOADED;
   @Nullable GuestModule arrayType;
+  @Nullable GuestModule nestHost;
 
   private final int access;
   private final List<GuestModule> liveSubtypes = new ArrayList<>();
@@ -110,6 +117,16 @@ public final class GuestModule {
   /** Returns the plugins whose bytes shape this module: its own, and those of its supertypes. */
   public List<Plugin> plugins() {
     return plugins;
+  }
+
+  /** Returns the module whose access rights this one has. */
+  GuestModule principal() {
+    return siteHost != null ? siteHost : this;
+  }
+
+  /** Tells whether this is a plugin or extends one. Nothing verifies the rest of a build. */
+  public boolean needsVerification() {
+    return !plugins.isEmpty() && siteHost == null && !isArray();
   }
 
   /** Tells whether any of the given access flags is set. */
@@ -175,14 +192,16 @@ public final class GuestModule {
     return name.equals(className) || (superclass != null && superclass.extendsNamed(className));
   }
 
-  /** Tells whether initializing this module might run guest code, or intern a string constant. */
+  /**
+   * Tells whether initializing this module might fail, run guest code, or intern a string constant.
+   */
   public boolean mayRunInitializer() {
     for (GuestModule ancestor : ancestors) {
       if (ancestor.initializer() != null || ancestor.hasStringConstant()) {
         return true;
       }
     }
-    return false;
+    return needsVerification();
   }
 
   private boolean hasStringConstant() {
@@ -249,12 +268,15 @@ public final class GuestModule {
     return isLibrary() ? modules.bridge(this, routineName, descriptor) : null;
   }
 
-  /** Returns the subtypes, this one included, that may have instances by now. */
-  public synchronized List<GuestModule> liveSubtypes() {
-    return new ArrayList<>(liveSubtypes);
+  /**
+   * Returns one of the subtypes, this one included, that may have instances by now, or null past
+   * the last. The list only grows at its end.
+   */
+  public synchronized @Nullable GuestModule liveSubtype(int position) {
+    return position < liveSubtypes.size() ? liveSubtypes.get(position) : null;
   }
 
-  /** Changes when {@link #liveSubtypes} grows. Guest thread only. */
+  /** Changes when there is another {@link #liveSubtype}. Guest thread only. */
   public Fact subtypesFact() {
     if (subtypesFact == null) {
       subtypesFact = new Fact();

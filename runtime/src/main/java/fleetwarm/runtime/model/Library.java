@@ -1,5 +1,6 @@
 package fleetwarm.runtime.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 public interface Library {
   /** Returns the class file of a library module, or null if the library has none of that name. */
   byte @Nullable [] classFile(String name);
+
+  /** Tells whether the stock JVM's library has a class, of which this one has no class file. */
+  boolean omits(String name);
+
+  /** Tells whether the stock JVM's class of this name passes on a member that this one lacks. */
+  boolean omits(GuestModule module, String name, String descriptor);
 
   /**
    * Tells whether the instances of a library module are objects of the host's class of the same
@@ -32,9 +39,12 @@ public interface Library {
   /**
    * Returns the static routine that an {@code invokedynamic} site calls.
    *
-   * @param index the site's index in the constant pool of {@code module}
+   * @param index the site's {@link ConstantPool#operand} in {@code module}
    */
   Routine linkSite(GuestModule module, int index);
+
+  /** Resolves all that a site names, as its first use does, and returns the modules among it. */
+  List<GuestModule> resolveSite(GuestModule module, int index);
 
   /** Writes the class file named by {@link Modules#siteModuleName}, such as a lambda's class. */
   byte[] siteClassFile(GuestModule module, int index);

@@ -1,8 +1,44 @@
 package fleetwarm.runtime.model;
 
-/** A module or member is missing, damaged or outside what guest programs may use. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A module or member cannot be loaded or linked. Where the stock JVM would fail too, the guest gets
+ * the same error. Otherwise this runtime lacks something, or the build is damaged, and the guest
+ * stops.
+ */
 public final class LinkException extends RuntimeException {
+  static final String INCOMPATIBLE = "IncompatibleClassChangeError";
+  static final String ILLEGAL_ACCESS = "IllegalAccessError";
+  static final String NO_CLASS = "NoClassDefFoundError";
+
+  /** The simple name of the {@code LinkageError} that the guest gets, or null if it stops. */
+  public final @Nullable String error;
+
+  /** The internal name of the class that was found nowhere, if that is the problem. */
+  public final @Nullable String missingClass;
+
+  /** Makes a failure that stops the guest. */
   public LinkException(String message) {
+    this(null, message, null);
+  }
+
+  /** Makes a failure that the guest can catch. */
+  public LinkException(String error, String message) {
+    this(error, message, null);
+  }
+
+  private LinkException(@Nullable String error, String message, @Nullable String missingClass) {
     super(message, null, false, false);
+    this.error = error;
+    this.missingClass = missingClass;
+  }
+
+  static LinkException missingClass(String name) {
+    return new LinkException(NO_CLASS, "the class " + name.replace('/', '.') + " is missing", name);
+  }
+
+  public static LinkException unsupported(String what) {
+    return new LinkException(what + " is not supported");
   }
 }

@@ -69,7 +69,7 @@ public final class LinkedCode {
     return switch (symbol.kind()) {
       case NULL, MODULE -> module;
       case FIELD, STATIC_VALUE -> module.declaredField(symbol.name());
-      case ROUTINE -> module.declaredRoutine(symbol.name(), symbol.descriptor());
+      case ROUTINE -> module.dispatch.resolve(symbol.name(), symbol.descriptor());
       case LITERAL -> poolEntry(module, symbol) instanceof Literal literal ? literal : null;
       case SITE -> poolEntry(module, symbol) instanceof Routine site ? site : null;
     };

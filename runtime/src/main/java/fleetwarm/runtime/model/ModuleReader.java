@@ -30,31 +30,40 @@ final class ModuleReader {
       }
       ClassReader reader = new ClassReader(bytes);
       if (reader.readInt(0) != MAGIC) {
-        throw new LinkException(file + " is damaged");
+        throw damaged(file, origin);
       }
       String declared = reader.readClass(reader.header + 2, modules.textBuffer);
       if (!declared.equals(name)) {
-        throw new LinkException(file + " holds " + declared.replace('/', '.') + " instead");
+        throw new LinkException(
+            LinkException.NO_CLASS, file + " holds " + declared.replace('/', '.') + " instead");
+      }
+      GuestModule[] interfaces = new GuestModule[reader.readUnsignedShort(reader.header + 6)];
+      for (int i = 0; i < interfaces.length; i++) {
+        String named = reader.readClass(reader.header + 8 + 2 * i, modules.textBuffer);
+        interfaces[i] = Derivation.checkInterface(name, modules.require(named));
       }
       String parent = reader.readClass(reader.header + 4, modules.textBuffer);
       GuestModule superclass = name.equals("java/lang/Object") ? null : modules.require(parent);
-      GuestModule[] interfaces = new GuestModule[reader.readUnsignedShort(reader.header + 6)];
-      for (int i = 0; i < interfaces.length; i++) {
-        interfaces[i] =
-            modules.require(reader.readClass(reader.header + 8 + 2 * i, modules.textBuffer));
-      }
       GuestModule module =
           new GuestModule(modules, name, origin, reader.getAccess(), superclass, interfaces);
       if (new ModuleReader(module, reader, bytes).readMembers() != bytes.length) {
-        throw new LinkException(file + " is damaged");
+        throw damaged(file, origin);
       }
+      Derivation.check(module);
       return module;
     } catch (LinkException e) {
       throw e;
     } catch (RuntimeException e) {
       // ASM documents no particular exception for bad input.
-      throw new LinkException(file + " is damaged");
+      throw damaged(file, origin);
     }
+  }
+
+  /** A damaged build cannot be served. A plugin's file may be one that is still being copied. */
+  private static LinkException damaged(String file, GuestModule.Origin origin) {
+    return origin == GuestModule.Origin.PLUGIN
+        ? new LinkException("ClassFormatError", file + " is damaged")
+        : new LinkException(file + " is damaged");
   }
 
   /** Returns the offset at which the class file should end. */

@@ -37,6 +37,8 @@ public final class Modules {
   private final Map<String, String> interned = new HashMap<>();
   private final Map<String, Fact> initializationFacts = new HashMap<>();
   private final Fact pluginsFact = new Fact();
+  private final Set<@Nullable String> unresolved = new HashSet<>();
+  private @Nullable Verifier verifier;
   private @Nullable GuestModule stringType;
   private boolean peeking;
   private int dispatchHashes;
@@ -68,11 +70,59 @@ public final class Modules {
 
   public GuestModule require(String name) {
     GuestModule module = load(name);
-    if (module == null) {
-      String problem = name.startsWith("java/") ? " is not supported" : " is missing";
-      throw new LinkException("the class " + name.replace('/', '.') + problem);
+    if (module != null) {
+      return module;
     }
-    return module;
+    String element = elementName(name);
+    throw element.startsWith("java/") || library.omits(element)
+        ? LinkException.unsupported("the class " + element.replace('/', '.'))
+        : LinkException.missingClass(element);
+  }
+
+  private static String elementName(String name) {
+    return name.startsWith("[") && name.endsWith(";")
+        ? name.substring(name.indexOf('L') + 1, name.length() - 1)
+        : name;
+  }
+
+  /** Does what {@link #load} does, or returns null where the guest's own use of it would fail. */
+  synchronized @Nullable GuestModule loadIfSound(String name) {
+    try {
+      return require(name);
+    } catch (LinkException e) {
+      if (!noteFailure(name, e)) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /**
+   * Notes that a reference to a class could not be resolved, and tells whether that is final. It is
+   * not if this was only a peek.
+   */
+  synchronized boolean noteFailure(String name, LinkException failure) {
+    if (!peeking && !loaded.containsKey(elementName(name))) {
+      unresolved.add(elementName(name));
+      unresolved.add(failure.missingClass);
+    }
+    return !peeking;
+  }
+
+  /**
+   * Tells whether some reference found no sound class of this name. That reference fails for good,
+   * even if a plugin has appeared since.
+   */
+  public synchronized boolean wasUnresolved(String name) {
+    return unresolved.contains(name);
+  }
+
+  /** Verifies a module and its supertypes as the stock JVM does. Guest thread only. */
+  public void verify(GuestModule module) {
+    if (verifier == null) {
+      verifier = new Verifier(this);
+    }
+    verifier.verify(module);
   }
 
   /** Loads a module, or returns null where that would fail or load a plugin. */
@@ -110,7 +160,8 @@ public final class Modules {
       return module;
     }
     if (!loading.add(name)) {
-      throw new LinkException("the class " + name.replace('/', '.') + " is its own supertype");
+      throw new LinkException(
+          "ClassCircularityError", "the class " + name.replace('/', '.') + " is its own supertype");
     }
     try {
       module = name.startsWith("[") ? defineArray(name) : defineClass(name);
@@ -161,16 +212,23 @@ public final class Modules {
     if (host == null) {
       return null;
     }
-    byte[] bytes;
+    int index;
     try {
-      bytes =
-          library.siteClassFile(
-              host, Integer.parseInt(name, mark + SITE_MARK.length(), name.length(), 10));
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      index = Integer.parseInt(name, mark + SITE_MARK.length(), name.length(), 10);
+    } catch (NumberFormatException e) {
       return null;
     }
-    GuestModule site = ModuleReader.read(this, name, Origin.BUILD, bytes);
+    if (host.isArray() || !host.pool().isSite(index)) {
+      return null;
+    }
+    List<GuestModule> named = library.resolveSite(host, index);
+    GuestModule site =
+        ModuleReader.read(this, name, Origin.BUILD, library.siteClassFile(host, index));
+    site.siteHost = host;
     site.dependOn(host.plugins());
+    for (GuestModule module : named) {
+      site.dependOn(module.plugins());
+    }
     return site;
   }
 
@@ -300,7 +358,7 @@ public final class Modules {
     return bridged.get(key);
   }
 
-  int nextDispatchHash() {
+  synchronized int nextDispatchHash() {
     dispatchHashes += 0x9E3779B9;
     return dispatchHashes >>> 16;
   }

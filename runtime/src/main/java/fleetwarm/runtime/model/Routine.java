@@ -30,7 +30,8 @@ public final class Routine {
   /** Spreads routines over the dispatch tables. It never reaches a guest or an entry. */
   final int dispatchHash;
 
-  private final int access;
+  final int access;
+
   private final int codeOffset;
   private @Nullable Body body;
   private @Nullable Native nativeCode;
@@ -119,7 +120,8 @@ public final class Routine {
     Native bound = nativeCode;
     if (bound == null) {
       if (!module.isLibrary()) {
-        throw new LinkException("the native method " + this + " is not supported");
+        throw new LinkException(
+            "UnsatisfiedLinkError", "the native method " + this + " has no code");
       }
       bound = module.modules.library.bind(this);
       nativeCode = bound;
