@@ -6,6 +6,7 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class CacheAdmin implements AutoCloseable {
   /** What one address said: its status, or else the problem. */
   public record NodeAnswer(Address address, @Nullable NodeStatus status, String problem) {}
+
+  /** The highest epoch among a majority, and whether that majority has ruled out old disks. */
+  private record Raised(long epoch, boolean confirmed) {}
 
   private final List<Link> links;
   private final long timeoutMs;
@@ -64,11 +68,22 @@ public final class CacheAdmin implements AutoCloseable {
     return answers;
   }
 
-  /** Drops a build's entries, and returns its new epoch once a majority has stored that. */
+  /**
+   * Drops a build's entries, and returns its new epoch once a majority has stored that. If that
+   * majority may be on old disks, and so may not know the last epoch, it drops them and then
+   * throws.
+   */
   public long retire(Hash fingerprint) throws IOException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
-    long next = raiseEpoch(fingerprint, 0, deadlineNs) + 1;
-    return raiseEpoch(fingerprint, next, deadlineNs);
+    long halfwayNs = Clock.after(timeoutMs / 2);
+    Raised before = raiseEpoch(new Request.Retire(fingerprint, 0), halfwayNs);
+    Raised after = raiseEpoch(new Request.Retire(fingerprint, before.epoch() + 1), deadlineNs);
+    if (!before.confirmed() || !after.confirmed()) {
+      throw new IOException(
+          "the entries are dropped, but the nodes that answered cannot rule out an old disk; "
+              + "retire the build again when the missing members are back or replaced");
+    }
+    return after.epoch();
   }
 
   @Override
@@ -101,25 +116,29 @@ public final class CacheAdmin implements AutoCloseable {
     }
   }
 
-  /** Returns the highest epoch among a majority that has reached at least {@code epoch}. */
-  private long raiseEpoch(Hash fingerprint, long epoch, long deadlineNs)
+  /** Waits for a confirmed majority, or else for all that answer in time. */
+  private Raised raiseEpoch(Request.Retire request, long deadlineNs)
       throws IOException, InterruptedException {
-    long attemptNs = Clock.earlier(deadlineNs, Clock.after(Limits.ATTEMPT_MS));
-    Broadcast broadcast = new Broadcast(links, new Request.Retire(fingerprint, epoch), attemptNs);
-    Quorum quorum = new Quorum();
+    Broadcast broadcast = new Broadcast(links, request, deadlineNs);
+    Quorum all = new Quorum();
+    Quorum confirmed = new Quorum();
     List<Call> others = new ArrayList<>(broadcast.calls());
-    long highest = epoch;
+    long highest = request.epoch();
+    boolean hasMajority = false;
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED
-          && event.call().answer() instanceof Answer.Acknowledged ack
-          && ack.epoch() >= epoch
-          && Clock.msUntil(attemptNs) > 0) {
+          && event.call().answer() instanceof Receipt receipt
+          && receipt.epoch() >= request.epoch()) {
         others.remove(event.call());
-        highest = Math.max(highest, ack.epoch());
-        if (quorum.add(ack.member(), epoch)) {
-          return highest;
+        highest = Math.max(highest, receipt.epoch());
+        hasMajority |= all.add(receipt);
+        if (receipt.confirmed() && confirmed.add(receipt)) {
+          return new Raised(highest, true);
         }
       }
+    }
+    if (hasMajority) {
+      return new Raised(highest, false);
     }
     List<String> problems = new ArrayList<>();
     for (Call call : others) {

@@ -4,55 +4,58 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to save a batch of entries: the whole rule for when a publish counts as saved. It
- * does no I/O and is handed the time, so a simulation can drive it as the client does. Send {@link
- * #request} to every address, and pass each outcome to {@link #answered} or {@link #failed}.
- * Nothing carries over from one attempt to the next. It belongs to one thread at a time.
+ * One attempt to save a batch of entries in one epoch: the whole rule for when a publish counts as
+ * saved. It does no I/O and knows no clock, so it may take as long as its caller cares to wait.
+ * Send {@link #request} to every address, and pass each outcome to {@link #answered} or {@link
+ * #failed}. Only the {@link #epoch} carries over to the next attempt. It belongs to one thread at a
+ * time.
  */
 public final class PublishAttempt {
   public enum State {
+    /** No majority yet. An attempt that is given up in this state has failed. */
     PENDING,
     SAVED,
+    /** The build is in another epoch, as after a retirement. Try again at once, in that one. */
+    OTHER_EPOCH,
     /** No majority this time; another attempt may succeed. */
     FAILED,
     /** No majority, and so many nodes are full or reject the batch that there can be none. */
     REFUSED
   }
 
-  /** A node asks for missing chunks once, and again if a retirement drops those it had. */
-  private static final int MAX_ROUNDS = 3;
-
   private final Hash fingerprint;
   private final List<Entry> entries;
   private final Map<Hash, Chunk> chunks;
-  private final long deadlineNs;
-  private final int[] rounds;
-  private final Quorum quorum = new Quorum();
+  private final long named;
+  private final boolean[] sentParts;
+  private final Map<Long, Quorum> quorums = new HashMap<>();
   private int unfinished;
   private int refusals;
-  private boolean saved;
+  private boolean decided;
   private long epoch;
 
   /**
    * @param entries at least one, all of one build
    * @param chunks every chunk that they name
-   * @param nowNs a monotonic clock, read before any request is sent
+   * @param epoch that of the last attempt for this build, or 0
    */
-  public PublishAttempt(List<Entry> entries, Map<Hash, Chunk> chunks, int addresses, long nowNs) {
+  public PublishAttempt(List<Entry> entries, Map<Hash, Chunk> chunks, int addresses, long epoch) {
     this.fingerprint = entries.get(0).label().fingerprint();
     this.entries = entries;
     this.chunks = chunks;
-    this.deadlineNs = nowNs + Limits.ATTEMPT_MS * 1_000_000L;
-    this.rounds = new int[addresses];
+    this.named = epoch;
+    this.epoch = epoch;
+    this.sentParts = new boolean[addresses];
     this.unfinished = addresses;
   }
 
@@ -61,19 +64,13 @@ public final class PublishAttempt {
     return requestWith(List.of());
   }
 
-  /**
-   * Takes an answer, and returns the next request for that address if there is one.
-   *
-   * @param nowNs read after the answer arrived
-   */
-  public Request.@Nullable Publish answered(int address, Answer answer, long nowNs) {
-    if (answer instanceof Answer.Published published && nowNs - deadlineNs < 0) {
+  /** Takes an answer, and returns the next request for that address if there is one. */
+  public Request.@Nullable Publish answered(int address, Answer answer) {
+    if (answer instanceof Answer.Published published) {
       if (published.missing().isEmpty()) {
-        if (!saved && quorum.add(published.member(), published.epoch())) {
-          saved = true;
-          epoch = published.epoch();
-        }
-      } else if (++rounds[address] < MAX_ROUNDS) {
+        count(published.receipt());
+      } else if (!sentParts[address]) {
+        sentParts[address] = true;
         return requestWith(published.missing());
       }
     } else if (answer instanceof Answer.Refused refused
@@ -84,26 +81,36 @@ public final class PublishAttempt {
     return null;
   }
 
+  /** A majority settles the epoch, even a lower one: the cluster may be a new one. */
+  private void count(Receipt receipt) {
+    if (decided) {
+      return;
+    }
+    Quorum quorum = quorums.get(receipt.epoch());
+    if (quorum == null) {
+      quorum = new Quorum();
+      quorums.put(receipt.epoch(), quorum);
+    }
+    decided = quorum.add(receipt);
+    epoch = decided ? receipt.epoch() : Math.max(epoch, receipt.epoch());
+  }
+
   /** Notes that one address will give no answer. */
   public void failed() {
     unfinished--;
   }
 
-  public State state(long nowNs) {
-    if (saved) {
-      return State.SAVED;
+  public State state() {
+    if (decided) {
+      return epoch == named ? State.SAVED : State.OTHER_EPOCH;
     }
-    if (2 * refusals > rounds.length) {
+    if (2 * refusals > sentParts.length) {
       return State.REFUSED;
     }
-    return unfinished > 0 && nowNs - deadlineNs < 0 ? State.PENDING : State.FAILED;
+    return unfinished > 0 ? State.PENDING : State.FAILED;
   }
 
-  public long deadlineNs() {
-    return deadlineNs;
-  }
-
-  /** The epoch in which the batch was saved. */
+  /** The epoch in which the batch was saved, and which the next attempt should name. */
   public long epoch() {
     return epoch;
   }
@@ -116,7 +123,7 @@ public final class PublishAttempt {
     for (Hash hash : missing) {
       include(hash, sent);
     }
-    return new Request.Publish(fingerprint, entries, new ArrayList<>(sent.values()));
+    return new Request.Publish(fingerprint, named, entries, new ArrayList<>(sent.values()));
   }
 
   private void include(Hash hash, Map<Hash, Chunk> sent) {

@@ -24,6 +24,7 @@ final class Publisher implements Runnable {
   private final Outbox outbox = new Outbox();
   private final Backoff backoff = new Backoff();
   private List<Request.Outcome> outcomes = new ArrayList<>();
+  private long epoch;
   private long reportNs;
   private long retryNs = System.nanoTime();
   private int batchLimit = MAX_BATCH;
@@ -133,7 +134,11 @@ final class Publisher implements Runnable {
       return;
     }
     PublishAttempt attempt = attempt(batch);
-    PublishAttempt.State state = attempt.state(System.nanoTime());
+    PublishAttempt.State state = attempt.state();
+    epoch = attempt.epoch();
+    if (state == PublishAttempt.State.OTHER_EPOCH) {
+      return;
+    }
     boolean saved = state == PublishAttempt.State.SAVED;
     if (saved || state == PublishAttempt.State.REFUSED) {
       for (Publication publication : batch.publications()) {
@@ -154,9 +159,9 @@ final class Publisher implements Runnable {
 
   private PublishAttempt attempt(Outbox.Batch batch) throws InterruptedException {
     PublishAttempt attempt =
-        new PublishAttempt(batch.entries(), batch.chunks(), links.size(), System.nanoTime());
-    Broadcast broadcast = new Broadcast(links, attempt.request(), attempt.deadlineNs());
-    while (attempt.state(System.nanoTime()) == PublishAttempt.State.PENDING) {
+        new PublishAttempt(batch.entries(), batch.chunks(), links.size(), epoch);
+    Broadcast broadcast = new Broadcast(links, attempt.request(), Clock.after(Limits.ATTEMPT_MS));
+    while (attempt.state() == PublishAttempt.State.PENDING) {
       Call.Event event = broadcast.next();
       if (event == null) {
         break;
@@ -166,7 +171,7 @@ final class Publisher implements Runnable {
         attempt.failed();
         continue;
       }
-      Request more = attempt.answered(call.link.index, call.answer(), System.nanoTime());
+      Request more = attempt.answered(call.link.index, call.answer());
       if (more != null) {
         broadcast.send(call.link, more);
       }

@@ -1,28 +1,44 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Receipt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Counts acknowledgements until distinct members of one cluster, in one epoch, are a majority. */
+/**
+ * Counts receipts until distinct members of one cluster are a majority. A receipt stops counting
+ * when another shows that its member has a later incarnation. That one may have caught up before
+ * the others had stored anything, so the receipt no longer stands for a copy.
+ */
 public final class Quorum {
-  private record Vote(Member member, long epoch) {}
+  private final List<Receipt> receipts = new ArrayList<>();
 
-  private final List<Vote> votes = new ArrayList<>();
-
-  /** Returns whether this acknowledgement is one of a majority. */
-  public boolean add(Member member, long epoch) {
-    votes.add(new Vote(member, epoch));
+  /** Returns whether the receipts of this one's cluster are a majority now. */
+  public boolean add(Receipt added) {
+    receipts.add(added);
     Set<Integer> members = new HashSet<>();
-    for (Vote vote : votes) {
-      if (vote.epoch == epoch
-          && vote.member.cluster() == member.cluster()
-          && vote.member.clusterSize() == member.clusterSize()) {
-        members.add(vote.member.index());
+    for (Receipt receipt : receipts) {
+      if (isSameCluster(receipt.member(), added.member()) && !isOutdated(receipt)) {
+        members.add(receipt.member().index());
       }
     }
-    return members.size() >= member.majority();
+    return members.size() >= added.member().majority();
+  }
+
+  private boolean isOutdated(Receipt receipt) {
+    int index = receipt.member().index();
+    for (Receipt other : receipts) {
+      if (isSameCluster(other.member(), receipt.member())
+          && other.incarnationOf(index) > receipt.incarnationOf(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isSameCluster(Member one, Member other) {
+    return one.cluster() == other.cluster() && one.clusterSize() == other.clusterSize();
   }
 }

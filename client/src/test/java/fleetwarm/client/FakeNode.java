@@ -11,6 +11,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.SealedSegment;
@@ -176,6 +177,9 @@ final class FakeNode implements AutoCloseable {
     } else if (fault == Fault.FULL) {
       return new Answer.Refused(Answer.Reason.FULL, "the disk is full");
     } else if (request instanceof Request.Publish publish) {
+      if (publish.epoch() != epoch) {
+        return new Answer.Published(receipt(), List.of());
+      }
       List<Hash> sent = publish.chunks().stream().map(Chunk::hash).toList();
       List<Hash> missing =
           named(publish.entries())
@@ -184,7 +188,7 @@ final class FakeNode implements AutoCloseable {
       if (missing.isEmpty()) {
         publish.entries().forEach(entry -> store(entry, publish.chunks(), true));
       }
-      return new Answer.Published(member, epoch, missing);
+      return new Answer.Published(receipt(), missing);
     } else if (request instanceof Request.FetchRoutine fetch) {
       return found(entries.stream().filter(e -> e.label().routine().equals(fetch.routine())));
     } else if (request instanceof Request.FetchName fetch) {
@@ -193,8 +197,13 @@ final class FakeNode implements AutoCloseable {
       return new NodeStatus(member, true, "ready", 0, 0, List.of(), List.of());
     } else if (request instanceof Request.Retire retire) {
       epoch = Math.max(epoch, retire.epoch());
+      return receipt();
     }
     return new Answer.Acknowledged(member, epoch);
+  }
+
+  private Receipt receipt() {
+    return new Receipt(member, epoch, List.of(), true);
   }
 
   private Answer found(Stream<Entry> matches) {

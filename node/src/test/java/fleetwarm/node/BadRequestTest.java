@@ -31,7 +31,8 @@ class BadRequestTest {
   private static final Chunk CODE = Chunk.of(new byte[] {(byte) 0xFF});
   private static final Label LABEL = new Label(BUILD, "r", "", 1, 1);
   private static final Entry ENTRY = Entry.of(LABEL, CODE.hash(), List.of());
-  private static final Request PUBLISH = new Request.Publish(BUILD, List.of(ENTRY), List.of(CODE));
+  private static final Request PUBLISH =
+      new Request.Publish(BUILD, 0, List.of(ENTRY), List.of(CODE));
 
   private LocalCluster cluster;
   private Address node;
@@ -96,13 +97,13 @@ class BadRequestTest {
   @Test
   void publish_partThatIsNone_isInvalid() throws IOException {
     Entry entry = Entry.of(LABEL, CODE.hash(), List.of(CODE.hash()));
-    assertInvalid(new Request.Publish(BUILD, List.of(entry), List.of(CODE)));
+    assertInvalid(new Request.Publish(BUILD, 0, List.of(entry), List.of(CODE)));
   }
 
   @Test
   void publish_chunkNotSent_acknowledgesAndStoresNoEntry() throws IOException {
     Answer answer =
-        Wire.ask(node, cluster.key, new Request.Publish(BUILD, List.of(ENTRY), List.of()));
+        Wire.ask(node, cluster.key, new Request.Publish(BUILD, 0, List.of(ENTRY), List.of()));
     assertThat(((Answer.Published) answer).missing()).containsExactly(CODE.hash());
     Answer found = Wire.ask(node, cluster.key, new Request.FetchName(BUILD, ENTRY.name()));
     assertThat(((Answer.Found) found).entries()).isEmpty();

@@ -17,6 +17,7 @@ public sealed interface Answer
         Answer.Segments,
         Answer.Found,
         Answer.Acknowledged,
+        Receipt,
         NodeStatus {
   void write(ByteWriter out);
 
@@ -31,6 +32,7 @@ public sealed interface Answer
           case Segments.KIND -> Segments.read(in);
           case Found.KIND -> Found.read(in);
           case Acknowledged.KIND -> new Acknowledged(Member.read(in), in.unsigned());
+          case Receipt.KIND -> Receipt.read(in);
           case NodeStatus.KIND -> NodeStatus.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
@@ -65,22 +67,21 @@ public sealed interface Answer
   }
 
   /**
-   * With nothing {@code missing}, acknowledges that every entry of the request and all their chunks
-   * are fsynced under the build's {@code epoch}. Otherwise it acknowledges nothing, and the client
-   * sends the same entries again with their code and those chunks.
+   * With a receipt for the epoch that the request named, and nothing {@code missing}, acknowledges
+   * that every entry and all their chunks are fsynced. Otherwise nothing was stored, and the client
+   * sends the entries again, in the other epoch or with those chunks.
    */
-  record Published(Member member, long epoch, List<Hash> missing) implements Answer {
+  record Published(Receipt receipt, List<Hash> missing) implements Answer {
     static final int KIND = 2;
 
     static Published read(ByteReader in) {
-      return new Published(
-          Member.read(in), in.unsigned(), Fields.readHashes(in, Limits.MESSAGE_CHUNKS));
+      return new Published(Receipt.read(in), Fields.readHashes(in, Limits.MESSAGE_CHUNKS));
     }
 
     @Override
     public void write(ByteWriter out) {
-      member.write(out.u8(KIND));
-      Fields.writeHashes(out.unsigned(epoch), missing);
+      receipt.writeFields(out.u8(KIND));
+      Fields.writeHashes(out, missing);
     }
   }
 
@@ -182,7 +183,7 @@ public sealed interface Answer
     }
   }
 
-  /** The request is done, and the build is in this {@code epoch}. */
+  /** The report is taken, and the build is in this {@code epoch}. */
   record Acknowledged(Member member, long epoch) implements Answer {
     static final int KIND = 5;
 

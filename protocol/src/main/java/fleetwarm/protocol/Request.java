@@ -36,11 +36,13 @@ public sealed interface Request {
   }
 
   /**
-   * Stores entries of one build; answered by {@link Answer.Published}. The first request carries
-   * their code only, and a second one the parts that the node said it lacks.
+   * Stores entries of one build, but only while it is in this {@code epoch}: a request that was
+   * held up or recorded cannot undo a retirement. It is answered by {@link Answer.Published}. The
+   * first request carries the entries' code only, and a second one the parts that the node lacks.
    */
-  record Publish(Hash fingerprint, List<Entry> entries, List<Chunk> chunks) implements Request {
-    static final int KIND = 1;
+  record Publish(Hash fingerprint, long epoch, List<Entry> entries, List<Chunk> chunks)
+      implements Request {
+    static final int KIND = 8;
 
     public Publish {
       for (Entry entry : entries) {
@@ -51,13 +53,14 @@ public sealed interface Request {
     }
 
     static Publish read(ByteReader in) {
-      return new Publish(Hash.read(in), Fields.readEntries(in), Fields.readChunks(in));
+      return new Publish(
+          Hash.read(in), in.unsigned(), Fields.readEntries(in), Fields.readChunks(in));
     }
 
     @Override
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
-      Fields.writeEntries(out, entries);
+      Fields.writeEntries(out.unsigned(epoch), entries);
       Fields.writeChunks(out, chunks);
     }
   }
@@ -152,11 +155,11 @@ public sealed interface Request {
   }
 
   /**
-   * Raises a build's epoch to {@code epoch} if it is lower, which drops its entries; answered by
-   * {@link Answer.Acknowledged} once that is durable. Epochs start at 0, so 0 only asks.
+   * Raises a build's epoch to {@code epoch} if it is lower, which drops its entries; answered by a
+   * {@link Receipt} once that is durable. Epochs start at 0, so 0 only asks.
    */
   record Retire(Hash fingerprint, long epoch) implements Request {
-    static final int KIND = 7;
+    static final int KIND = 9;
 
     @Override
     public void write(ByteWriter out) {

@@ -34,7 +34,7 @@ class DecoderFuzzTest {
   void decodeRequest_damaged_isRefusedCleanly() {
     for (Request request :
         List.of(
-            new Request.Publish(BUILD, List.of(entry), chunks),
+            new Request.Publish(BUILD, 2, List.of(entry), chunks),
             new Request.Follow(BUILD, "mix", new Cursor(-1, new byte[] {1, 2}), 500),
             new Request.FetchRoutine(BUILD, "f", "mix", 16),
             new Request.FetchName(BUILD, entry.name()),
@@ -52,7 +52,8 @@ class DecoderFuzzTest {
     for (Answer answer :
         List.of(
             new Answer.Refused(Answer.Reason.FULL, "full"),
-            new Answer.Published(member, 1, entry.parts()),
+            new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),
+            new Receipt(member, 1, List.of(5L << 32, 7L), true),
             new Answer.Segments(new byte[] {1}, 4, 60, List.of(new byte[Sealer.NONCE_BYTES])),
             new Answer.Found(List.of(entry), chunks, true),
             new Answer.Acknowledged(member, 2))) {

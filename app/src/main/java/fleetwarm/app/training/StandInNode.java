@@ -10,6 +10,7 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
@@ -87,7 +88,8 @@ final class StandInNode {
 
   private byte[] answer(Incoming incoming) throws InterruptedException {
     if (incoming.request() instanceof Request.Publish publish) {
-      return incoming.answer(new Answer.Published(MEMBER, 0, store(publish)));
+      return incoming.answer(
+          new Answer.Published(new Receipt(MEMBER, 0, List.of(1L), true), store(publish)));
     }
     if (!(incoming.request() instanceof Request.Follow follow)) {
       return incoming.answer(new Answer.Acknowledged(MEMBER, 0));

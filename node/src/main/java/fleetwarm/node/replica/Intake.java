@@ -10,7 +10,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
-import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Stores what clients publish, and acknowledges it once it is durable. */
@@ -37,9 +38,14 @@ final class Intake {
     nextLookMs = host.nowMs();
   }
 
-  void publish(Request.Publish publish, Member member, Consumer<Answer> reply) {
+  /** A receipt is made when it is sent, so that it names the incarnations known by then. */
+  void publish(Request.Publish publish, LongFunction<Receipt> receipts, Consumer<Answer> reply) {
     Build build = store.build(publish.fingerprint());
     BuildId id = build.id();
+    if (publish.epoch() != id.epoch()) {
+      reply.accept(new Answer.Published(receipts.apply(id.epoch()), List.of()));
+      return;
+    }
     List<Entry> lacking = new ArrayList<>(publish.entries());
     lacking.removeIf(entry -> store.hasEntry(id, entry.name()));
     Refused refusal = lacking.isEmpty() ? null : refusal(build);
@@ -55,15 +61,15 @@ final class Intake {
             .filter(hash -> !sent.containsKey(hash))
             .limit(Limits.MESSAGE_CHUNKS)
             .toList();
-    Answer answer = new Answer.Published(member, id.epoch(), missing);
+    Runnable answer = () -> reply.accept(new Answer.Published(receipts.apply(id.epoch()), missing));
     if (!missing.isEmpty()) {
       // Nothing is stored yet: half a publish could fill the quota that the other half needs.
-      reply.accept(answer);
+      answer.run();
       return;
     }
     needed.forEach(hash -> store.putChunk(id, Objects.requireNonNull(sent.get(hash))));
     store.putEntries(id, lacking);
-    store.whenDurable(() -> reply.accept(answer));
+    store.whenDurable(answer);
   }
 
   private @Nullable Refused refusal(Build build) {

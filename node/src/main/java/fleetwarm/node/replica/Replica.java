@@ -7,6 +7,7 @@ import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,7 +79,7 @@ public final class Replica {
 
   public void publish(Request.Publish publish, Consumer<Answer> reply) {
     if (isReadyElse(reply)) {
-      intake.publish(publish, member(), reply);
+      intake.publish(publish, this::receipt, reply);
     }
   }
 
@@ -88,8 +89,12 @@ public final class Replica {
     } else if (isReadyElse(reply)) {
       store.raiseEpoch(new BuildId(retire.fingerprint(), retire.epoch()));
       long epoch = store.build(retire.fingerprint()).id().epoch();
-      store.whenDurable(() -> reply.accept(new Answer.Acknowledged(member(), epoch)));
+      store.whenDurable(() -> reply.accept(receipt(epoch)));
     }
+  }
+
+  private Receipt receipt(long epoch) {
+    return new Receipt(member(), epoch, List.of(), true);
   }
 
   /** Gives a view that holds every entry saved before this call, or refuses within a second. */

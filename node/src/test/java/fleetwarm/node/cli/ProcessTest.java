@@ -91,7 +91,7 @@ class ProcessTest {
     new Random(number).nextBytes(bytes);
     Chunk code = Chunk.of(bytes);
     Entry entry = Entry.of(new Label(TestInstance.BUILD, "r", "", 1, 1), code.hash(), List.of());
-    Request publish = new Request.Publish(TestInstance.BUILD, List.of(entry), List.of(code));
+    Request publish = new Request.Publish(TestInstance.BUILD, 0, List.of(entry), List.of(code));
     assertThat(Wire.ask(address, key(), publish)).isInstanceOf(Answer.Published.class);
     return entry;
   }

@@ -194,9 +194,7 @@ final class Schedule {
     }
     PublishAttempt attempt = writers.publish();
     world.runFor(200);
-    check(
-        attempt.state(world.nowMs() * 1_000_000) == PublishAttempt.State.SAVED,
-        () -> "a majority does not save");
+    check(attempt.state() == PublishAttempt.State.SAVED, () -> "a majority does not save");
     int expected = readers.answers() + up.size();
     up.forEach(readers::read);
     for (long waitedMs = 0; readers.answers() < expected; waitedMs += 50) {

@@ -10,6 +10,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class Writers {
   private final List<SimNode> addresses;
   private final Map<Hash, Chunk> chunks = new HashMap<>();
   private final List<Entry> made = new ArrayList<>();
+  private final Map<Hash, Long> epochs = new HashMap<>();
   private long lastArrivalMs;
 
   Writers(World world, List<SimNode> nodes, Promises promises) {
@@ -52,9 +54,21 @@ final class Writers {
     Entry old = world.anyOf(made);
     boolean again = old.label().fingerprint().equals(build) && world.chance(0.4);
     List<Entry> entries = again ? List.of(old, entry) : List.of(entry);
-    PublishAttempt attempt = new PublishAttempt(entries, chunks, addresses.size(), nowNs());
+    return attempt(
+        entries,
+        rough
+            ? epochs.getOrDefault(build, 0L)
+            : addresses.get(0).inspect().build(build).id().epoch());
+  }
+
+  private PublishAttempt attempt(List<Entry> entries, long epoch) {
+    PublishAttempt attempt = new PublishAttempt(entries, chunks, addresses.size(), epoch);
+    entries.forEach(
+        entry -> promises.onOffered(new BuildId(entry.label().fingerprint(), epoch), entry));
+    long deadlineMs =
+        world.bug == Bug.UNBOUNDED_ATTEMPT ? Long.MAX_VALUE : world.nowMs() + Limits.ATTEMPT_MS;
     for (int address = 0; address < addresses.size(); address++) {
-      send(attempt, address, attempt.request());
+      send(attempt, address, attempt.request(), deadlineMs);
     }
     return attempt;
   }
@@ -65,31 +79,35 @@ final class Writers {
     return chunk.hash();
   }
 
-  private void send(PublishAttempt attempt, int address, Request.Publish request) {
+  private void send(PublishAttempt attempt, int address, Request.Publish request, long deadlineMs) {
     SimNode node = addresses.get(address);
     Consumer<Answer> reply =
         answer -> {
-          carry(() -> hear(attempt, address, request, answer));
+          carry(
+              () -> {
+                if (world.nowMs() < deadlineMs) {
+                  hear(attempt, address, request, answer, deadlineMs);
+                }
+              });
           if (answer instanceof Answer.Published published && published.missing().isEmpty()) {
             onAcknowledged.accept(node);
           }
         };
-    carry(
-        () ->
-            node.run(
-                () -> {
-                  BuildId build = node.store.build(request.fingerprint()).id();
-                  request.entries().forEach(entry -> promises.onOffered(build, entry));
-                  node.replica.publish(request, reply);
-                }));
+    carry(() -> node.run(() -> node.replica.publish(request, reply)));
   }
 
-  private void hear(PublishAttempt attempt, int address, Request.Publish request, Answer answer) {
-    boolean wasSaved = attempt.state(nowNs()) == PublishAttempt.State.SAVED;
-    Request.Publish more = attempt.answered(address, asHeard(address, answer), nowNs());
+  private void hear(
+      PublishAttempt attempt,
+      int address,
+      Request.Publish request,
+      Answer answer,
+      long deadlineMs) {
+    boolean wasSaved = attempt.state() == PublishAttempt.State.SAVED;
+    Request.Publish more = attempt.answered(address, asHeard(address, answer));
+    epochs.put(request.fingerprint(), attempt.epoch());
     if (more != null) {
-      send(attempt, address, more);
-    } else if (!wasSaved && attempt.state(nowNs()) == PublishAttempt.State.SAVED) {
+      send(attempt, address, more, deadlineMs);
+    } else if (!wasSaved && attempt.state() == PublishAttempt.State.SAVED) {
       for (Entry entry : request.entries()) {
         world.trace("saved " + entry + " in epoch " + attempt.epoch());
         promises.onSaved(entry, attempt.epoch());
@@ -99,8 +117,11 @@ final class Writers {
 
   private Answer asHeard(int address, Answer answer) {
     if (world.bug == Bug.COUNT_A_NODE_TWICE && answer instanceof Answer.Published told) {
-      Member byAddress = new Member(told.member().cluster(), told.member().clusterSize(), address);
-      return new Answer.Published(byAddress, told.epoch(), told.missing());
+      Receipt receipt = told.receipt();
+      Member byAddress =
+          new Member(receipt.member().cluster(), receipt.member().clusterSize(), address);
+      return new Answer.Published(
+          new Receipt(byAddress, receipt.epoch(), List.of(), true), told.missing());
     }
     return answer;
   }
@@ -116,9 +137,7 @@ final class Writers {
     long deadlineMs = world.nowMs() + Limits.ATTEMPT_MS;
     Consumer<Answer> hear =
         answer -> {
-          if (answer instanceof Answer.Acknowledged done
-              && world.nowMs() < deadlineMs
-              && quorum.add(done.member(), next.epoch())) {
+          if (answer instanceof Receipt done && world.nowMs() < deadlineMs && quorum.add(done)) {
             promises.onRetired(next);
           }
         };
@@ -146,9 +165,5 @@ final class Writers {
 
   boolean hasMessagesUnderWay() {
     return lastArrivalMs > world.nowMs();
-  }
-
-  private long nowNs() {
-    return world.bug == Bug.UNBOUNDED_ATTEMPT ? 0 : world.nowMs() * 1_000_000;
   }
 }
