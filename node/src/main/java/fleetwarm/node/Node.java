@@ -7,8 +7,11 @@ import fleetwarm.node.http.Server;
 import fleetwarm.node.replica.Host;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
+import fleetwarm.node.serve.Budgets;
 import fleetwarm.node.serve.ReplicaThread;
 import fleetwarm.node.serve.Service;
+import fleetwarm.node.serve.Spool;
+import fleetwarm.node.serve.Storeroom;
 import fleetwarm.node.serve.Workshop;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Sealer;
@@ -18,20 +21,21 @@ import java.time.InstantSource;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /** One running member of a cache cluster. */
 public final class Node implements AutoCloseable {
   private static final long PATIENCE_MS = 15_000;
 
   private final Threads threads = new Threads();
-  private final Consumer<String> log;
+  private final Logger log;
   private @Nullable RocksDisk disk;
+  private @Nullable Spool spool;
   private volatile Standing standing = Standing.FORMING;
   private long complainAtMs = nowMs() + PATIENCE_MS;
 
-  private Node(Consumer<String> log) {
+  private Node(Logger log) {
     this.log = log;
   }
 
@@ -40,7 +44,7 @@ public final class Node implements AutoCloseable {
    *
    * @throws IllegalArgumentException if the data folder is another member's or another format's
    */
-  public static Node start(Settings settings, Consumer<String> log) throws IOException {
+  public static Node start(Settings settings, Logger log) throws IOException {
     Node node = new Node(log);
     try {
       node.open(settings);
@@ -52,7 +56,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void open(Settings settings) throws IOException {
-    disk = new RocksDisk(settings.data(), threads.replica, log);
+    disk = new RocksDisk(settings.data(), threads.replica, log::warn);
     Sealer sealer = new Sealer(settings.key());
     Store store = new Store(disk);
     PeerNetwork network =
@@ -62,16 +66,26 @@ public final class Node implements AutoCloseable {
             threads.peerLoop.next(),
             threads.lookups,
             threads.replica,
-            log);
+            log::warn);
     Host host =
-        new Host(Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log);
+        new Host(
+            Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log::warn);
     Replica replica =
         new Replica(settings.members(), store, host, settings.policy(), settings.quotas());
     standing = replica.standing();
     ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
+    spool = new Spool(settings.data(), settings.quotas(), disk::freeBytes, Node::nowMs);
+    Storeroom room = new Storeroom(settings.quotas(), Budgets.STANDARD, spool);
     Workshop shop =
         new Workshop(
-            store.shelf(), sealer, replicaThread, threads.workers, threads.presses, Node::nowMs);
+            store.shelf(),
+            sealer,
+            replicaThread,
+            threads.workers,
+            threads.presses,
+            room,
+            Node::nowMs,
+            log);
     Service service = new Service(shop, this::standing, InstantSource.system());
     new Server(service, shop, this::onBug).listen(settings.listen(), threads.serverLoops);
     threads.every(Replica.TICK_MS, () -> replicaThread.withReplica(this::tick));
@@ -84,21 +98,21 @@ public final class Node implements AutoCloseable {
     if (now == Standing.READY) {
       complainAtMs = nowMs() + PATIENCE_MS;
       if (standing != now) {
-        log.accept("ready");
+        log.info("ready");
       }
     } else if (nowMs() >= complainAtMs) {
       complainAtMs = nowMs() + 4 * PATIENCE_MS;
-      log.accept("still " + now.words());
+      log.warn("still {}", now.words());
     }
     standing = now;
   }
 
-  /** A bug in one request costs that request; a failed disk stops the node. */
+  /** A bug in one request costs that request; a failed disk or a lack of memory stops the node. */
   private void onBug(Throwable cause) {
     if (cause instanceof DiskException || cause instanceof Error) {
       threads.fail(cause);
     } else {
-      log.accept("dropped a connection: " + cause);
+      log.error("dropped a connection", cause);
     }
   }
 
@@ -122,6 +136,9 @@ public final class Node implements AutoCloseable {
       if (threads.stop() && disk != null) {
         disk.close();
         disk = null;
+      }
+      if (spool != null) {
+        spool.close();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -32,7 +32,7 @@ final class Threads {
   final EventLoopGroup peerLoop = loops("peers", 1);
 
   private final ExecutorService replicaPool = pool("replica", 1);
-  private final ExecutorService workerPool = pool("worker", Math.max(2, Math.min(CORES, 6)));
+  private final ExecutorService workerPool = pool("worker", Math.max(2, Math.min(CORES, 4)));
   private final ExecutorService pressPool = pool("press", 2);
   private final ExecutorService lookupPool = pool("lookup", Members.MAX_COUNT);
   private final ScheduledThreadPoolExecutor timer =

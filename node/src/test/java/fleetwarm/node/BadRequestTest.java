@@ -60,7 +60,7 @@ class BadRequestTest {
         .startsWith("HTTP/1.1 401")
         .contains("another fleet key");
     assertThat(Wire.get(node, "/metrics"))
-        .contains("fleetwarm_node_entries 0\n", "fleetwarm_node_bad_requests_total 1\n");
+        .contains("fleetwarm_node_entries 0.0\n", "fleetwarm_node_bad_requests_total 1.0\n");
   }
 
   @Test

@@ -79,7 +79,8 @@ public final class LocalCluster implements AutoCloseable {
         new InetSocketAddress(InetAddress.getLoopbackAddress(), address(member).port());
     Policy policy = new Policy(QUARANTINE_MS, acceptLoss);
     nodes[member] =
-        Node.start(new Settings(listen, members, data(member), key, policy, quotas), log::add);
+        Node.start(
+            new Settings(listen, members, data(member), key, policy, quotas), new ListLogger(log));
   }
 
   public void stop(int... members) throws IOException {

@@ -127,7 +127,7 @@ class ServingTest {
     LocalCluster.await("ready", () -> Wire.get(cluster.address(0), "/ready").contains(" 200 "));
     LocalCluster.await(
         "a pack that nobody asked for",
-        () -> !Wire.get(cluster.address(0), "/metrics").contains("pack_memory_bytes 0\n"));
+        () -> !Wire.get(cluster.address(0), "/metrics").contains("pack_file_bytes 0.0\n"));
   }
 
   private static List<String> codesOf(TestInstance instance) {

@@ -14,8 +14,9 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -94,17 +95,17 @@ final class NodeCommand implements Callable<Integer> {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Settings settings = settings();
-    String name = "fleetwarm node " + settings.members().selfName() + ": ";
-    Consumer<String> log = line -> System.err.println(name + line);
+    Logger log = LoggerFactory.getLogger("fleetwarm node " + settings.members().selfName());
     Node node = Node.start(settings, log);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
     if (untilInputEnds) {
       new Thread(NodeCommand::exitWhenInputEnds).start();
     }
     Throwable failure = node.failure().join();
-    log.accept("stopping: " + failure.getMessage());
-    if (!(failure instanceof DiskException)) {
-      failure.printStackTrace(System.err);
+    if (failure instanceof DiskException) {
+      log.error("stopping: {}", failure.getMessage());
+    } else {
+      log.error("stopping: {}", failure.getMessage(), failure);
     }
     Runtime.getRuntime().halt(1);
     return 1;
@@ -130,11 +131,11 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** Being told to stop is no failure, so the status is 0 and not the signal's. */
-  private static void stop(Node node, Consumer<String> log) {
+  private static void stop(Node node, Logger log) {
     try {
       node.close();
     } catch (IOException e) {
-      log.accept("stopping: " + e.getMessage());
+      log.warn("stopping: {}", e.getMessage());
     }
     Runtime.getRuntime().halt(0);
   }

@@ -7,10 +7,10 @@ import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -26,7 +26,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -132,30 +131,53 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void text(HttpResponseStatus status, String text) {
-    socket
-        .eventLoop()
-        .execute(() -> write(status, TEXT, List.of(Unpooled.copiedBuffer(text, UTF_8))));
+    later(() -> write(status, TEXT, text.getBytes(UTF_8), null));
   }
 
   @Override
-  public void frames(Supplier<List<ByteBuf>> frames) {
-    socket.eventLoop().execute(() -> write(OK, BYTES, frames.get()));
+  public void frames(Supplier<byte[]> first, @Nullable Stretch rest) {
+    later(() -> write(OK, BYTES, first.get(), rest));
   }
 
-  private void write(HttpResponseStatus status, String type, List<ByteBuf> pieces) {
+  @Override
+  public boolean isAbandoned() {
+    return !socket.isOpen();
+  }
+
+  /** Netty would only log what a task throws, and leave the client waiting. */
+  private void later(Runnable task) {
+    socket
+        .eventLoop()
+        .execute(
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException | Error e) {
+                fail(e);
+              }
+            });
+  }
+
+  private void write(HttpResponseStatus status, String type, byte[] first, @Nullable Stretch rest) {
     closing |= head == null || !HttpUtil.isKeepAlive(head);
     head = null;
     release();
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
-    HttpUtil.setContentLength(response, pieces.stream().mapToLong(ByteBuf::readableBytes).sum());
+    HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);
-    var unused = socket.write(response);
-    for (ByteBuf piece : pieces) {
-      unused = socket.write(piece);
+    send(response);
+    send(Unpooled.wrappedBuffer(first));
+    if (rest != null) {
+      send(new StretchRegion(rest));
     }
-    ChannelFuture written = socket.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
-    unused = written.addListener(done -> onWritten());
+    var unused =
+        socket.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(done -> onWritten());
+  }
+
+  /** A write that fails, as for lack of direct memory, comes to {@link #exceptionCaught}. */
+  private void send(Object piece) {
+    var unused = socket.write(piece, socket.voidPromise());
   }
 
   private void onWritten() {
@@ -185,8 +207,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  private void fail(Throwable cause) {
     release();
-    var unused = context.close();
+    var unused = socket.close();
     if (!(cause instanceof IOException)) {
       onBug.accept(cause);
     }

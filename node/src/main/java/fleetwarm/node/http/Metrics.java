@@ -1,21 +1,34 @@
 package fleetwarm.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.node.serve.Fullness;
+import fleetwarm.node.serve.Gauges;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A node's figures as Prometheus text. They need no key, so they name no build and no routine. */
+/** A node's figures for Prometheus. They need no key, so they name no build and no routine. */
 final class Metrics {
   private static final String PREFIX = "fleetwarm_node_";
-  private static final double[] BUCKET_SECONDS = {0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 1, 2};
 
   /** Times one request. */
   interface Timer {
@@ -23,132 +36,115 @@ final class Metrics {
     void stop(@Nullable Reason refusal);
   }
 
-  /** The figures of one kind of request. */
-  private static final class Kind {
-    final LongAdder[] buckets = adders(BUCKET_SECONDS.length + 1);
-    final LongAdder[] refusals = adders(Reason.values().length);
-    final LongAdder totalNs = new LongAdder();
+  /** The figures of one kind of request. Each reason has its count from the start. */
+  private record Kind(DistributionDataPoint seconds, List<CounterDataPoint> refusals) {}
 
-    static LongAdder[] adders(int count) {
-      return Stream.generate(LongAdder::new).limit(count).toArray(LongAdder[]::new);
-    }
+  private final PrometheusRegistry registry = new PrometheusRegistry();
 
-    void record(long ns, @Nullable Reason refusal) {
-      int bucket = 0;
-      while (bucket < BUCKET_SECONDS.length && ns / 1e9 > BUCKET_SECONDS[bucket]) {
-        bucket++;
-      }
-      buckets[bucket].increment();
-      totalNs.add(ns);
-      if (refusal != null) {
-        refusals[refusal.ordinal()].increment();
-      }
-    }
-  }
-
-  final LongAdder badRequests = new LongAdder();
-  final LongAdder followBytes = new LongAdder();
+  final Counter badRequests =
+      counter("bad_requests_total", "Unsealed, malformed or oversized requests.");
+  final Counter followBytes = counter("follow_bytes_total", "Bytes of packs and feeds sent.");
   final AtomicInteger connections = new AtomicInteger();
 
-  private final Map<String, Kind> kinds = new ConcurrentSkipListMap<>();
+  private final Counter refusals =
+      counter("refusals_total", "Requests of clients that were refused.", "request", "reason");
+  private final Histogram seconds =
+      Histogram.builder()
+          .name(PREFIX + "request_seconds")
+          .help("Time to answer a client, sending aside.")
+          .labelNames("request")
+          .classicOnly()
+          .classicUpperBounds(0.001, 0.005, 0.025, 0.1, 0.25, 0.5, 1, 2)
+          .withoutExemplars()
+          .register(registry);
+  private final Map<String, Kind> kinds = new ConcurrentHashMap<>();
+  private final Map<String, Gauge> gauges = new HashMap<>();
+  private final long startNs = System.nanoTime();
+
+  private Counter counter(String name, String help, String... labels) {
+    Counter.Builder builder = Counter.builder().name(PREFIX + name).help(help);
+    return builder.labelNames(labels).withoutExemplars().register(registry);
+  }
 
   Timer start(Request request) {
     boolean isBoot =
         request instanceof Request.Follow follow && follow.cursor().position().length == 0;
-    String name = isBoot ? "Boot" : request.getClass().getSimpleName();
-    Kind kind = kinds.computeIfAbsent(name, key -> new Kind());
-    long startNs = System.nanoTime();
-    return refusal -> kind.record(System.nanoTime() - startNs, refusal);
+    Kind kind =
+        kinds.computeIfAbsent(isBoot ? "Boot" : request.getClass().getSimpleName(), this::newKind);
+    long beganNs = System.nanoTime();
+    return refusal -> {
+      kind.seconds().observe(secondsSince(beganNs));
+      if (refusal != null) {
+        kind.refusals().get(refusal.ordinal()).inc();
+      }
+    };
   }
 
-  String text(NodeStatus status, long packBytes) {
-    Text out = new Text();
-    out.gauge("ready", "1 once the node has caught up.", status.ready() ? 1 : 0);
-    out.gauge(
-        "builds",
-        "Builds that have entries.",
-        status.builds().stream().filter(build -> build.entries() > 0).count());
-    out.gauge(
-        "entries", "Entries stored.", status.builds().stream().mapToLong(b -> b.entries()).sum());
-    out.gauge("stored_bytes", "Entries and chunks, as the quota counts them.", status.diskBytes());
-    out.gauge("pack_memory_bytes", "Estimated heap held by packs and feeds.", packBytes);
-    out.gauge("followers", "Polls of the feed being held.", status.followers());
-    out.gauge("connections", "Open connections.", connections.get());
-    out.counter("follow_bytes_total", "Bytes of packs and feeds sent.", followBytes.sum());
-    out.counter(
-        "bad_requests_total", "Unsealed, malformed or oversized requests.", badRequests.sum());
-    out.family("peer_reachable", "gauge", "1 if the peer answered the last call.");
-    perPeer(out, status, peer -> peer.reachable() ? 1 : 0);
-    out.family("peer_lag_seconds", "gauge", "Since this node had all that the peer had.");
-    perPeer(out, status, peer -> peer.lagMs() < 0 ? Double.NaN : peer.lagMs() / 1e3);
-    out.family("request_seconds", "histogram", "Time to answer a client, sending aside.");
-    kinds.forEach((name, kind) -> histogram(out, label("request", snake(name)), kind));
-    out.family("refusals_total", "counter", "Requests of clients that were refused.");
-    kinds.forEach((name, kind) -> refusals(out, label("request", snake(name)), kind));
-    return out.toString();
+  private Kind newKind(String className) {
+    String request = className.replaceAll("(?<=.)(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
+    return new Kind(
+        seconds.labelValues(request),
+        Stream.of(Reason.values())
+            .map(reason -> refusals.labelValues(request, reason.name().toLowerCase(Locale.ROOT)))
+            .toList());
   }
 
-  private static void perPeer(
-      Text out, NodeStatus status, ToDoubleFunction<NodeStatus.Peer> value) {
-    status
-        .peers()
-        .forEach(peer -> out.sample("", label("peer", peer.name()), value.applyAsDouble(peer)));
+  synchronized String text(NodeStatus status, Gauges now) {
+    setStatus(status);
+    status.peers().forEach(this::setPeer);
+    setRoom(now);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(out, registry.scrape());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    return out.toString(UTF_8);
   }
 
-  private static void histogram(Text out, String labels, Kind kind) {
-    long count = 0;
-    for (int i = 0; i < kind.buckets.length; i++) {
-      count += kind.buckets[i].sum();
-      String bound = i < BUCKET_SECONDS.length ? String.valueOf(BUCKET_SECONDS[i]) : "+Inf";
-      out.sample("_bucket", labels + "," + label("le", bound), count);
-    }
-    out.sample("_sum", labels, kind.totalNs.sum() / 1e9);
-    out.sample("_count", labels, count);
+  private void setStatus(NodeStatus status) {
+    List<NodeStatus.Build> builds = status.builds();
+    gauge("ready", "1 once the node has caught up.").set(status.ready() ? 1 : 0);
+    gauge("builds", "Builds that have entries.")
+        .set((double) builds.stream().filter(build -> build.entries() > 0).count());
+    gauge("entries", "Entries stored.")
+        .set(builds.stream().mapToDouble(build -> (double) build.entries()).sum());
+    gauge("stored_bytes", "Entries and chunks, as the quota counts them.")
+        .set((double) status.diskBytes());
+    gauge("followers", "Polls of the feed being held.").set(status.followers());
+    gauge("connections", "Open connections.").set(connections.get());
   }
 
-  private static void refusals(Text out, String labels, Kind kind) {
-    for (Reason reason : Reason.values()) {
-      String why = label("reason", reason.name().toLowerCase(Locale.ROOT));
-      out.sample("", labels + "," + why, kind.refusals[reason.ordinal()].sum());
-    }
+  /** A peer never seen is as far behind as the process is old, so an alert on its lag fires. */
+  private void setPeer(NodeStatus.Peer peer) {
+    gauge("peer_reachable", "1 if the peer answered the last call.", "peer")
+        .labelValues(peer.name())
+        .set(peer.reachable() ? 1 : 0);
+    gauge("peer_lag_seconds", "Since this node had all that the peer had, or started.", "peer")
+        .labelValues(peer.name())
+        .set(peer.lagMs() < 0 ? secondsSince(startNs) : peer.lagMs() / 1e3);
   }
 
-  private static String snake(String name) {
-    return name.replaceAll("(?<=.)(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
+  private void setRoom(Gauges now) {
+    gauge("pack_memory_bytes", "Estimated heap held for packs and feeds.")
+        .set((double) now.packHeapBytes());
+    gauge("pack_file_bytes", "Packs and feeds on disk.").set((double) now.packFileBytes());
+    gauge("free_bytes", "Room on the data folder's file system.").set((double) now.freeBytes());
+    gauge("disk_quota_bytes", "The limit on stored_bytes.").set((double) now.diskQuotaBytes());
+    Fullness fullness = now.fullness();
+    Gauge full = gauge("full", "1 if the node or its packs lack room; the builds that do.", "what");
+    full.labelValues("node").set(fullness.node() == null ? 0 : 1);
+    full.labelValues("builds").set(fullness.builds().size());
+    full.labelValues("packs").set(fullness.packs() ? 1 : 0);
   }
 
-  private static String label(String name, String value) {
-    return name + "=\"" + value.replace("\\", "\\\\").replace("\"", "\\\"") + "\"";
+  private Gauge gauge(String name, String help, String... labels) {
+    return gauges.computeIfAbsent(
+        PREFIX + name,
+        whole -> Gauge.builder().name(whole).help(help).labelNames(labels).register(registry));
   }
 
-  /** Families of samples, one after another. */
-  private static final class Text {
-    private final StringBuilder lines = new StringBuilder();
-    private String family = "";
-
-    void gauge(String name, String help, long value) {
-      family(name, "gauge", help);
-      sample("", "", value);
-    }
-
-    void counter(String name, String help, long value) {
-      family(name, "counter", help);
-      sample("", "", value);
-    }
-
-    void family(String name, String type, String help) {
-      family = PREFIX + name;
-      lines.append("# HELP %s %s\n# TYPE %1$s %s\n".formatted(family, help, type));
-    }
-
-    void sample(String suffix, String labels, Number value) {
-      lines.append(family).append(suffix).append(labels.isEmpty() ? "" : "{" + labels + "}");
-      lines.append(' ').append(value).append('\n');
-    }
-
-    @Override
-    public String toString() {
-      return lines.toString();
-    }
+  private static double secondsSince(long ns) {
+    return (System.nanoTime() - ns) / 1e9;
   }
 }

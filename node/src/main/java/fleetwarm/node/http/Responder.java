@@ -1,9 +1,9 @@
 package fleetwarm.node.http;
 
-import io.netty.buffer.ByteBuf;
+import fleetwarm.node.serve.Stretch;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Ends one exchange. Send one answer, from any thread. */
 interface Responder {
@@ -12,6 +12,11 @@ interface Responder {
 
   void text(HttpResponseStatus status, String text);
 
-  /** Sends status 200 with a body that is made on the event loop, to spare the caller's thread. */
-  void frames(Supplier<List<ByteBuf>> frames);
+  /**
+   * Sends status 200 with a frame that is made on the event loop, to spare the caller's thread, and
+   * then the stretch, if any.
+   */
+  void frames(Supplier<byte[]> first, @Nullable Stretch rest);
+
+  boolean isAbandoned();
 }

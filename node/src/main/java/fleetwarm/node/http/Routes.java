@@ -9,26 +9,16 @@ import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.replica.PeerMessage;
 import fleetwarm.node.replica.Standing;
-import fleetwarm.node.serve.Call;
 import fleetwarm.node.serve.Service;
-import fleetwarm.node.serve.SharedSegment;
 import fleetwarm.node.serve.Workshop;
-import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
-import fleetwarm.protocol.SealedSegment;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Opens each request, and takes it to the service or the replica. */
 final class Routes {
-  private static final Answer TOO_MUCH_TO_SEND =
-      new Answer.Refused(Answer.Reason.BUSY, "too many large answers are waiting to be read");
-
   private final Service service;
   private final Workshop shop;
   private final Metrics metrics;
@@ -52,7 +42,7 @@ final class Routes {
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" ->
-            service.status(status -> responder.text(OK, metrics.text(status, service.packBytes())));
+            service.status(status -> shop.workers().execute(() -> tellMetrics(status, responder)));
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");
       }
     } catch (SealException e) {
@@ -65,7 +55,11 @@ final class Routes {
   }
 
   void countRefusal() {
-    metrics.badRequests.increment();
+    metrics.badRequests.inc();
+  }
+
+  private void tellMetrics(NodeStatus status, Responder responder) {
+    responder.text(OK, metrics.text(status, service.gauges()));
   }
 
   /** A node without its packs already serves, but cannot yet boot an instance in time. */
@@ -88,52 +82,12 @@ final class Routes {
               if (reply == null) {
                 responder.text(SERVICE_UNAVAILABLE, "starting\n");
               } else {
-                responder.frames(() -> List.of(wrap(peerFrames.sealReply(frame, reply))));
+                responder.frames(() -> peerFrames.sealReply(frame, reply), null);
               }
             });
   }
 
   private void serveClient(Incoming incoming, Responder responder) {
-    Metrics.Timer timer = metrics.start(incoming.request());
-    service.handle(
-        incoming.request(),
-        new Call() {
-          @Override
-          public void answer(Answer meant) {
-            boolean fits = !(meant instanceof Answer.Found found) || responder.reserve(size(found));
-            Answer answer = fits ? meant : TOO_MUCH_TO_SEND;
-            timer.stop(answer instanceof Answer.Refused refused ? refused.reason() : null);
-            responder.frames(() -> List.of(wrap(incoming.answer(answer))));
-          }
-
-          @Override
-          public void send(
-              byte[] position, int reportOneIn, int crowd, List<SharedSegment> segments) {
-            timer.stop(null);
-            List<SealedSegment> sealed = segments.stream().map(SharedSegment::sealed).toList();
-            responder.frames(
-                () -> share(incoming.answer(position, reportOneIn, crowd, sealed), segments));
-          }
-        });
-  }
-
-  private static int size(Answer.Found found) {
-    return found.entries().stream().mapToInt(entry -> entry.encoded().length).sum()
-        + found.chunks().stream().mapToInt(chunk -> chunk.bytes().length).sum();
-  }
-
-  /** The first frame is this client's own; the others are the same for all. */
-  private List<ByteBuf> share(List<byte[]> frames, List<SharedSegment> segments) {
-    List<ByteBuf> pieces = new ArrayList<>(List.of(wrap(frames.get(0))));
-    for (int i = 0; i < segments.size(); i++) {
-      byte[] frame = frames.get(i + 1);
-      pieces.add(Unpooled.wrappedBuffer(segments.get(i).copyOf(frame)));
-      metrics.followBytes.add(frame.length);
-    }
-    return pieces;
-  }
-
-  private static ByteBuf wrap(byte[] frame) {
-    return Unpooled.wrappedBuffer(frame);
+    service.handle(incoming.request(), new ClientReply(incoming, responder, metrics));
   }
 }

@@ -17,6 +17,9 @@ final class Channel {
   /** An edition that was extended this recently is good enough to boot from. */
   private static final long FRESH_MS = 250;
 
+  /** A poll, and the end of the view that came with it. */
+  private record Held(Poll poll, long needed) {}
+
   final BuildId build;
   final Reports reports;
   final Ranking ranking;
@@ -30,16 +33,15 @@ final class Channel {
   private final Editions editions;
   private final Press press;
   private final Consumer<Poll> reroute;
-  private final List<Poll> held = new ArrayList<>();
+  private final List<Held> held = new ArrayList<>();
   private volatile long bootedAtMs;
   private volatile boolean wanted;
   private volatile boolean urgent;
-  private volatile boolean shedding;
   private volatile boolean closed;
   private volatile int followers;
 
   // Guarded by this.
-  private final List<Poll> inbox = new ArrayList<>();
+  private final List<Held> inbox = new ArrayList<>();
   private @Nullable View latest;
   private boolean hasWork;
   private boolean working;
@@ -72,38 +74,36 @@ final class Channel {
 
   /** Whether no pack is left to wait for. */
   boolean isWarm() {
-    return closed || editions.current() != null;
+    Edition pack = editions.current();
+    return closed || (pack != null && pack.state().isWhole());
   }
 
   /** Answers on the calling thread if the pack is at hand; returns whether it was. */
   boolean boot(Poll poll) {
     want();
     bootedAtMs = wantedAtMs;
-    reports.countBoot();
+    if (poll.chain() == 0) {
+      reports.countBoot();
+    }
     Edition pack = editions.current();
-    if (pack == null) {
+    if (pack == null || (poll.chain() != 0 && !pack.knows(poll.chain()))) {
       return false;
     }
     Edition.State state = pack.state();
-    if (state.covered() < shop.shelf().build(build.fingerprint()).lastSequence()
-        && shop.nowMs() - state.extendedAtMs() > FRESH_MS) {
-      return false;
-    }
-    poll.call().send(state.position(), reports.oneIn(), crowd(), pack.after(poll.chain(), state));
-    return true;
+    boolean isFresh =
+        state.covered() >= shop.shelf().build(build.fingerprint()).lastSequence()
+            || shop.nowMs() - state.atMs() <= FRESH_MS;
+    return isFresh && poll.send(pack, state, shop.room().budgets.answerSegments(), crowd());
   }
 
   /** The view must be complete for every poll but a boot, and no older than the last one. */
   synchronized void submit(View view, List<Poll> polls) {
     latest = view;
-    inbox.addAll(polls);
+    // Those furthest behind come first, so that an edition made for them serves the rest too.
+    polls.stream()
+        .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
+        .forEach(poll -> inbox.add(new Held(poll, view.end())));
     wake();
-  }
-
-  /** Frees the editions, until the next boot or publish. */
-  void shed() {
-    wanted = false;
-    shedding = true;
   }
 
   void close() {
@@ -111,8 +111,12 @@ final class Channel {
     wake();
   }
 
-  long weight() {
-    return shedding ? 0 : editions.weight();
+  long heapBytes() {
+    return editions.heapBytes() + reports.tallies.heapBytes();
+  }
+
+  long fileBytes() {
+    return editions.fileBytes();
   }
 
   int followers() {
@@ -120,8 +124,8 @@ final class Channel {
   }
 
   /** Followers who are busy with an answer hold no poll, so those who just booted count too. */
-  private int crowd() {
-    return Math.max(followers, reports.recentBoots());
+  private Poll.Crowd crowd() {
+    return new Poll.Crowd(reports.oneIn(), Math.max(followers, reports.recentBoots()));
   }
 
   private synchronized void wake() {
@@ -140,71 +144,41 @@ final class Channel {
       inbox.clear();
       hasWork = false;
     }
-    if (view != null) {
-      takeTurn(view);
-    }
+    boolean hasMore = view != null && takeTurn(view);
     synchronized (this) {
       working = false;
-      if (hasWork) {
+      if (hasWork || hasMore) {
         wake();
       }
     }
   }
 
-  private void takeTurn(View view) {
+  /** Returns whether another turn should follow at once. */
+  private boolean takeTurn(View view) {
     // Read after the view was taken: if the epoch is still ours, the view has none of the next.
     Build now = shop.shelf().build(build.fingerprint());
     if (closed || !now.id().equals(build)) {
-      held.forEach(reroute);
+      press.close();
+      editions.close();
+      reports.save();
+      held.forEach(left -> reroute.accept(left.poll()));
       held.clear();
-      return;
-    }
-    if (shedding) {
-      editions.clear();
+      return false;
     }
     press.collect();
-    if (urgent) {
-      urgent = false;
+    if (urgent && editions.current() == null) {
       press.start(now, view);
     }
-    // Those furthest behind come first, so that an edition made for them serves the rest too.
-    held.sort(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())));
+    urgent = urgent && editions.current() == null;
     followers = held.size();
-    held.removeIf(poll -> serve(poll, view, now));
+    Turn turn = new Turn(shop, editions, press, now, view, crowd());
+    held.removeIf(waiting -> turn.serve(waiting.poll(), waiting.needed()));
     if (wanted) {
       press.keepFresh(now, view, bootedAtMs);
     }
+    boolean hasMore = turn.finish();
     editions.prune();
-    shedding = false;
     reports.saveIfDue();
-  }
-
-  /** Returns whether the poll has been answered. */
-  private boolean serve(Poll poll, View view, Build now) {
-    long reached = view.reachedBy(poll.bookmark());
-    boolean hasRead = poll.chain() != 0 && !poll.isBoot();
-    Edition edition = hasRead ? editions.continuing(poll.chain(), reached) : null;
-    if (edition == null && !poll.isBoot() && reached >= now.lastSequence()) {
-      return answer(poll, view.position(), List.of());
-    }
-    if (edition == null) {
-      edition = hasRead && reached > 0 ? editions.startingBy(reached) : editions.current();
-    }
-    if (edition == null) {
-      press.start(now, view);
-      return false;
-    }
-    edition.usedAtMs = shop.nowMs();
-    edition.extendTo(view);
-    Edition.State state = edition.state();
-    return answer(poll, state.position(), edition.after(poll.chain(), state));
-  }
-
-  private boolean answer(Poll poll, byte[] position, List<SharedSegment> segments) {
-    if (segments.isEmpty() && shop.nowMs() < poll.deadlineMs()) {
-      return false;
-    }
-    poll.call().send(position, reports.oneIn(), crowd(), segments);
-    return true;
+    return hasMore;
   }
 }

@@ -5,7 +5,7 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -13,15 +13,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Takes polls to their channels, and bounds the memory of all channels together. All polls of one
- * beat share one check that this node is complete.
+ * Takes polls to their channels, and bounds the memory and files of all channels together. All
+ * polls of one beat share one check that this node is complete.
  */
 final class Channels {
   static final long BEAT_MS = 100;
 
   private static final int MAX_CHANNELS = 256;
-  private static final long MAX_WEIGHT = 208 << 20;
   private static final long IDLE_MS = 3_600_000;
+
+  /** A pack that was wanted this recently stays, even on a full disk. */
+  private static final long WANTED_MS = 10_000;
 
   private record Key(BuildId build, String cohort) {}
 
@@ -70,13 +72,13 @@ final class Channels {
         .completeView(
             view -> deliver(view, polls),
             refusal -> {
-              polls.forEach(poll -> poll.call().answer(refusal));
+              polls.forEach(poll -> poll.reply().answer(refusal));
               shop.replica().view(view -> deliver(view, List.of()));
             });
   }
 
   private void deliver(View view, List<Poll> polls) {
-    Map<Channel, List<Poll>> byChannel = new HashMap<>();
+    Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
     channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
     polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
     byChannel.forEach((channel, its) -> channel.submit(view, its));
@@ -90,16 +92,21 @@ final class Channels {
             close(channel);
           }
         });
-    while (channels.size() > MAX_CHANNELS) {
+    while (channels.size() > MAX_CHANNELS || heapBytes() > shop.room().budgets.channelsBytes()) {
       channels.values().stream()
           .min(Comparator.comparingLong(channel -> channel.usedAtMs))
           .ifPresent(this::close);
     }
-    if (weight() > MAX_WEIGHT) {
+  }
+
+  /** Gives up the least wanted pack if the disk is short. Leave it time to go before the next. */
+  void freeDisk() {
+    if (shop.room().spool.isTight()) {
       channels.values().stream()
-          .filter(channel -> channel.weight() > 0)
+          .filter(channel -> channel.fileBytes() > shop.room().budgets.sliceBytes())
+          .filter(channel -> shop.nowMs() - channel.wantedAtMs > WANTED_MS)
           .min(Comparator.comparingLong(channel -> channel.wantedAtMs))
-          .ifPresent(Channel::shed);
+          .ifPresent(this::close);
     }
   }
 
@@ -108,8 +115,8 @@ final class Channels {
     channel.close();
   }
 
-  long weight() {
-    return channels.values().stream().mapToLong(Channel::weight).sum();
+  long heapBytes() {
+    return channels.values().stream().mapToLong(Channel::heapBytes).sum();
   }
 
   int followers() {

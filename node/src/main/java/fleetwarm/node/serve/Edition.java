@@ -1,121 +1,126 @@
 package fleetwarm.node.serve;
 
-import fleetwarm.codec.MalformedException;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
-import fleetwarm.protocol.Entry;
-import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
-import fleetwarm.protocol.SegmentWriter;
-import java.util.ArrayList;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One chain of segments, compressed and sealed once for all its readers. It starts either with a
- * pack, or in the middle of the log for followers who come from another node. It goes on with every
- * later entry. One thread at a time extends it, and any thread may read it.
+ * One chain of segments, compressed and sealed once for all its readers, in a file for each key. It
+ * starts either with a pack, or in the middle of the log for followers who come from another node.
+ * It goes on with every later entry, a slice at a time. Any thread may read it meanwhile.
  */
 final class Edition {
-  private static final long MAX_PACK_BYTES = 48 << 20;
-  private static final int ENTRIES_PER_SIZE_CHECK = 8_192;
+  private static final int HEAP_BYTES_PER_FRAME = 160;
+
+  /** What a slice has achieved. */
+  enum Progress {
+    DONE,
+    MORE,
+    /** The disk has no room, or the edition is closed. */
+    STUCK
+  }
 
   /**
    * The chain at one instant.
    *
    * @param covered the last record of the log that it accounts for
-   * @param position the bookmark of a follower that has read all of it
+   * @param position the bookmark of a follower that has read all of it; empty between slices
    */
-  record State(List<SharedSegment> segments, long covered, byte[] position, long extendedAtMs) {}
+  record State(int segments, long bytes, long covered, byte[] position, long atMs) {
+    boolean isWhole() {
+      return position.length > 0;
+    }
+  }
+
+  /** Entries to write, after which the edition accounts for all of the view. */
+  private record Errand(Names names, View view) {}
 
   /** The record after which it starts; 0 if it starts with a pack. */
   final long from;
 
-  final long bornAtMs;
-  long usedAtMs;
-
   private final Workshop shop;
   private final BuildId build;
-  private final SegmentWriter writer;
-  private final List<SharedSegment> segments = new ArrayList<>();
-  private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>(Map.of(0L, 0));
+  private final Scribe scribe;
+  private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
+  private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();
+  private @Nullable Errand errand;
+  private int segments;
   private long bytes;
+  private volatile boolean closed;
   private volatile State state;
 
   Edition(Workshop shop, BuildId build, long from) {
     this.shop = shop;
     this.build = build;
     this.from = from;
-    writer = new SegmentWriter(build.fingerprint());
-    bornAtMs = shop.nowMs();
-    usedAtMs = bornAtMs;
-    state = new State(List.of(), from, new byte[0], bornAtMs);
+    scribe = new Scribe(shop, build);
+    state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
   }
 
-  /** The names must have been chosen from all of the view. The coldest may not fit. */
-  static Edition ofPack(Workshop shop, BuildId build, List<Hash> names, View view) {
-    Edition edition = new Edition(shop, build, 0);
-    for (int i = 0; i < names.size() && edition.bytes < MAX_PACK_BYTES; ) {
-      int end = Math.min(names.size(), i + ENTRIES_PER_SIZE_CHECK);
-      edition.append(names.subList(i, end));
-      i = end;
-    }
-    edition.show(view);
-    return edition;
+  /** The plan must have been made after the view was taken. */
+  synchronized void beginPack(PackPlan plan, View view) {
+    long rest = plan.hasEveryRoutine() ? view.end() : 0;
+    errand = new Errand(new Names(plan.names(), shop.shelf(), build, rest, view.end()), view);
   }
 
-  void extendTo(View view) {
-    long covered = state.covered();
-    if (view.end() < covered) {
-      return;
+  /** Writes a slice of what is lacking of the view. */
+  synchronized Progress extendTo(View view) {
+    if (errand == null && view.end() >= state.covered()) {
+      Names names = new Names(List.of(), shop.shelf(), build, state.covered(), view.end());
+      errand = new Errand(names, view);
     }
-    if (view.end() > covered && shop.shelf().build(build.fingerprint()).lastSequence() > covered) {
-      append(shop.shelf().namesBetween(build, covered, view.end()));
-    }
-    show(view);
+    Progress progress = advance(/* isPack= */ false);
+    return progress == Progress.DONE && state.covered() < view.end() ? Progress.MORE : progress;
   }
 
-  private void append(List<Hash> names) {
-    for (Hash name : names) {
-      Entry entry = shop.shelf().entry(build, name);
-      if (entry != null) {
-        add(entry);
-      }
+  /** Writes a slice of what has been begun. */
+  synchronized Progress advance(boolean isPack) {
+    if (closed || errand == null) {
+      return closed ? Progress.STUCK : Progress.DONE;
     }
-    for (Segment segment : writer.flush()) {
-      SealedSegment sealed = new SealedSegment(shop.sealer(), segment);
-      segments.add(new SharedSegment(sealed));
-      lengthAtChain.put(sealed.chain(), segments.size());
-      bytes += sealed.bytes();
+    Names names = errand.names();
+    View view = errand.view();
+    if (names.hasNext() && !(shop.room().spool.hasRoom(isPack) && append(scribe.write(names)))) {
+      return Progress.STUCK;
     }
+    if (names.hasNext()) {
+      state = new State(segments, bytes, state.covered(), Cursor.START.position(), shop.nowMs());
+      return Progress.MORE;
+    }
+    state = new State(segments, bytes, view.end(), view.position(), shop.nowMs());
+    errand = null;
+    return Progress.DONE;
   }
 
-  private void add(Entry entry) {
+  /** A failed write costs the edition and not the node: all of it can be made again. */
+  private boolean append(List<Segment> slice) {
     try {
-      writer.add(entry, this::chunk);
-    } catch (MalformedException leftOut) {
-      // It names code as a part, so no instance could use it; or its build has just been retired.
+      for (Segment segment : slice) {
+        SealedSegment sealed = new SealedSegment(shop.sealer(), segment);
+        for (int key = 0; key < shop.sealer().keys(); key++) {
+          if (key == files.size()) {
+            files.add(new SegmentFile(shop.room().spool));
+          }
+          files.get(key).append(sealed.frame(key));
+        }
+        lengthAtChain.put(sealed.chain(), ++segments);
+        bytes += sealed.bytes();
+      }
+      return true;
+    } catch (IOException e) {
+      shop.log().warn("cannot write a pack: {}", e.toString());
+      shop.room().spool.noteFailure();
+      close();
+      return false;
     }
-  }
-
-  private byte[] chunk(Hash hash) {
-    byte[] chunk = shop.shelf().chunk(build, hash);
-    if (chunk == null) {
-      throw new MalformedException("the chunk " + hash + " is gone");
-    }
-    return chunk;
-  }
-
-  private void show(View view) {
-    List<SharedSegment> shown = state.segments();
-    state =
-        new State(
-            shown.size() == segments.size() ? shown : List.copyOf(segments),
-            view.end(),
-            view.position(),
-            shop.nowMs());
   }
 
   State state() {
@@ -126,21 +131,37 @@ final class Edition {
     return lengthAtChain.containsKey(chain);
   }
 
-  /** What a follower with this chain has yet to read; all, if the chain is of another edition. */
-  List<SharedSegment> after(long chain, State at) {
-    Integer read = lengthAtChain.get(chain);
-    int size = at.segments().size();
-    return at.segments().subList(read == null || read > size ? 0 : read, size);
+  /** How many of the state's segments a follower has read; none, if its chain is another's. */
+  int read(long chain, State at) {
+    return Math.min(lengthAtChain.getOrDefault(chain, 0), at.segments());
   }
 
+  /** At least one segment of a state; null if the edition has been closed. */
+  @Nullable Stretch hold(int key, int first, int end) {
+    return files.get(key).hold(first, end);
+  }
+
+  /** Its size for one reader. */
   long bytes() {
-    return bytes;
+    return state.bytes();
   }
 
-  /**
-   * An estimate of the heap that it holds: the segments under each key, and the writer's tables.
-   */
-  long weight() {
-    return bytes * shop.sealer().keys() + writer.heapBytes();
+  /** An estimate of the heap that its list of segments holds. */
+  long heapBytes() {
+    return (long) HEAP_BYTES_PER_FRAME * state.segments() * files.size();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Downloads that have begun go on. */
+  synchronized void close() {
+    if (!closed) {
+      closed = true;
+      errand = null;
+      scribe.close();
+      files.forEach(SegmentFile::release);
+    }
   }
 }

@@ -4,6 +4,7 @@ import fleetwarm.node.store.BuildId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,41 +13,61 @@ import org.jspecify.annotations.Nullable;
  */
 final class Editions {
   private static final int MAX_SIDE_EDITIONS = 3;
+
+  /** Long enough for a reader whose download broke, or who gave up waiting, to come back. */
+  private static final long KEEP_MS = 60_000;
+
   private static final long IDLE_MS = 5_000;
-  private static final long MAX_SIDE_BYTES = 24 << 20;
+  private static final long LONG_BYTES = 24 << 20;
 
   /** A newcomer reads a side edition from its start, so it joins only a young or short one. */
   private static final long JOINABLE_MS = 3_000;
 
   private static final long JOINABLE_BYTES = 1 << 20;
 
+  private static final class Side {
+    final Edition edition;
+    final long sinceMs;
+    long usedAtMs;
+
+    Side(Edition edition, long nowMs) {
+      this.edition = edition;
+      sinceMs = nowMs;
+      usedAtMs = nowMs;
+    }
+  }
+
   private final Workshop shop;
   private final BuildId build;
-  private final List<Edition> side = new ArrayList<>();
+  private final List<Side> sides = new ArrayList<>();
   private volatile @Nullable Edition current;
-  private volatile long weight;
+  private volatile long heapBytes;
+  private volatile long fileBytes;
 
   Editions(Workshop shop, BuildId build) {
     this.shop = shop;
     this.build = build;
   }
 
-  /** Any thread may call this. */
+  /** It may be in the press still. Any thread may call this, and the next two. */
   @Nullable Edition current() {
     return current;
   }
 
-  /** Any thread may call this. */
-  long weight() {
-    return weight;
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  long fileBytes() {
+    return fileBytes;
   }
 
   void install(Edition pack) {
     Edition old = current;
-    if (old != null) {
-      addSide(old);
-    }
     current = pack;
+    if (old != null && addSide(old) == null) {
+      old.close();
+    }
   }
 
   /**
@@ -58,44 +79,84 @@ final class Editions {
     if (pack != null && pack.knows(chain)) {
       return pack;
     }
-    for (Edition edition : side) {
-      if (edition.from <= reached && edition.knows(chain)) {
-        return edition;
+    return use(side -> side.edition.from <= reached && side.edition.knows(chain));
+  }
+
+  /**
+   * An edition without a pack that holds all entries after {@code reached}; null while all places
+   * are taken by editions that others are waiting for.
+   */
+  @Nullable Edition startingBy(long reached) {
+    Edition joined = use(side -> isJoinable(side, reached));
+    return joined != null ? joined : addSide(new Edition(shop, build, reached));
+  }
+
+  private boolean isJoinable(Side side, long reached) {
+    Edition edition = side.edition;
+    boolean wastesLittle =
+        edition.from == reached
+            || shop.nowMs() - side.sinceMs < JOINABLE_MS
+            || edition.bytes() < JOINABLE_BYTES
+            || !edition.state().isWhole();
+    return edition.from > 0 && edition.from <= reached && wastesLittle;
+  }
+
+  private @Nullable Edition use(Predicate<Side> fits) {
+    for (Side side : sides) {
+      if (fits.test(side)) {
+        side.usedAtMs = shop.nowMs();
+        return side.edition;
       }
     }
     return null;
   }
 
-  /** An edition without a pack that holds all entries after {@code reached}. */
-  Edition startingBy(long reached) {
-    for (Edition edition : side) {
-      boolean isShort =
-          shop.nowMs() - edition.bornAtMs < JOINABLE_MS || edition.bytes() < JOINABLE_BYTES;
-      if (edition.from > 0 && edition.from <= reached && isShort) {
-        return edition;
-      }
+  private @Nullable Edition addSide(Edition edition) {
+    if (sides.size() == MAX_SIDE_EDITIONS) {
+      sides.stream()
+          .filter(side -> side.edition.state().isWhole())
+          .min(Comparator.comparingLong(side -> side.usedAtMs))
+          .ifPresent(side -> side.edition.close());
+      sides.removeIf(side -> side.edition.isClosed());
     }
-    Edition edition = new Edition(shop, build, reached);
-    addSide(edition);
+    if (sides.size() == MAX_SIDE_EDITIONS) {
+      return null;
+    }
+    sides.add(new Side(edition, shop.nowMs()));
     return edition;
   }
 
-  private void addSide(Edition edition) {
-    if (side.size() == MAX_SIDE_EDITIONS) {
-      side.remove(side.stream().min(Comparator.comparingLong(old -> old.usedAtMs)).orElseThrow());
-    }
-    side.add(edition);
-  }
-
-  /** Drops the side editions that nobody reads or that have grown long. */
-  void prune() {
-    side.removeIf(old -> shop.nowMs() - old.usedAtMs > IDLE_MS || old.bytes() > MAX_SIDE_BYTES);
+  List<Edition> all() {
+    List<Edition> all = new ArrayList<>();
+    sides.forEach(side -> all.add(side.edition));
     Edition pack = current;
-    weight = side.stream().mapToLong(Edition::weight).sum() + (pack == null ? 0 : pack.weight());
+    if (pack != null) {
+      all.add(pack);
+    }
+    return all;
   }
 
-  void clear() {
-    side.clear();
-    current = null;
+  /** Drops what is broken, and the side editions that nobody reads or that have grown long. */
+  void prune() {
+    for (Side side : sides) {
+      boolean isLong = side.edition.bytes() > LONG_BYTES && side.edition.state().isWhole();
+      boolean isIdle = shop.nowMs() - side.usedAtMs > IDLE_MS;
+      if (shop.nowMs() - side.sinceMs > KEEP_MS && (isIdle || isLong)) {
+        side.edition.close();
+      }
+    }
+    sides.removeIf(side -> side.edition.isClosed());
+    Edition pack = current;
+    if (pack != null && pack.isClosed()) {
+      current = null;
+    }
+    List<Edition> all = all();
+    heapBytes = all.stream().mapToLong(Edition::heapBytes).sum();
+    fileBytes = all.stream().mapToLong(Edition::bytes).sum();
+  }
+
+  void close() {
+    all().forEach(Edition::close);
+    prune();
   }
 }

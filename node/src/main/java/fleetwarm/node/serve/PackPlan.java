@@ -4,15 +4,19 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Hash;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
- * Decides what a pack holds: every routine's best variant, hottest routine first, then every
- * routine's second best, and so on. Nodes that hold the same entries and reports plan alike.
+ * What a pack holds: every routine's best variant, hottest routine first, then every routine's
+ * second best, and so on. Nodes that hold the same entries and reports plan alike.
+ *
+ * @param hasEveryRoutine if not, there were more than a plan has places, and the pack must go on
+ *     with all that the build has
  */
-final class PackPlan {
+record PackPlan(List<Hash> names, boolean hasEveryRoutine) {
   private record Place(int choice, long hotness, Hash name) {}
 
   private static final Comparator<Place> ORDER =
@@ -20,21 +24,29 @@ final class PackPlan {
           .thenComparing(Comparator.comparingLong(Place::hotness).reversed())
           .thenComparing(Place::name);
 
-  private PackPlan() {}
-
-  static List<Hash> names(Shelf shelf, BuildId build, Ranking ranking) {
-    List<Place> places = new ArrayList<>();
+  static PackPlan of(Shelf shelf, BuildId build, Ranking ranking, int maxPlaces) {
+    Queue<Place> lastFirst = new PriorityQueue<>(ORDER.reversed());
+    long[] routines = {0};
     shelf.forEachRoutine(
         build,
         routine -> {
+          routines[0]++;
           long hotness = hotness(routine, ranking);
           List<Ranking.Variant> chosen = ranking.choose(routine);
           for (int choice = 0; choice < chosen.size(); choice++) {
-            places.add(new Place(choice, hotness, chosen.get(choice).first().name()));
+            lastFirst.add(new Place(choice, hotness, chosen.get(choice).first().name()));
+            if (lastFirst.size() > maxPlaces) {
+              lastFirst.remove();
+            }
           }
         });
-    places.sort(ORDER);
-    return places.stream().map(Place::name).toList();
+    return new PackPlan(
+        lastFirst.stream().sorted(ORDER).map(Place::name).toList(), routines[0] <= maxPlaces);
+  }
+
+  /** Most likely differs for another plan. If not, an older ranking stays in use. */
+  long digest() {
+    return names.stream().mapToLong(Hash::prefix).reduce(1, (sum, next) -> 31 * sum + next);
   }
 
   /** A routine that the cohort never compiled is cold for it, whatever others found. */

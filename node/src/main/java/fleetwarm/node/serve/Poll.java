@@ -1,10 +1,16 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Bookmark;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Request.Follow;
+import java.util.List;
 
 /** A follower's request, which may be held until {@code deadlineMs} while there is nothing new. */
-record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Call call) {
+record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
+  /** What every answer tells a follower of the others. */
+  record Crowd(int reportOneIn, int size) {}
+
   /** Whether the follower has yet to finish a pack. */
   boolean isBoot() {
     return follow.cursor().position().length == 0;
@@ -12,5 +18,32 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Call call) {
 
   long chain() {
     return follow.cursor().chain();
+  }
+
+  void sendNothing(byte[] position, Crowd crowd) {
+    reply.answer(new Answer.Segments(position, crowd.reportOneIn(), crowd.size(), List.of()));
+  }
+
+  /**
+   * Sends up to {@code limit} segments that the follower lacks, and a position only if that is all.
+   * Returns false if there is neither to send, or the edition is gone.
+   */
+  boolean send(Edition edition, Edition.State state, int limit, Crowd crowd) {
+    int first = edition.read(chain(), state);
+    int end = first + Math.min(limit, state.segments() - first);
+    if (first == end) {
+      if (state.isWhole()) {
+        sendNothing(state.position(), crowd);
+      }
+      return state.isWhole();
+    }
+    Stretch stretch = edition.hold(reply.key(), first, end);
+    if (stretch != null) {
+      byte[] position = end == state.segments() ? state.position() : Cursor.START.position();
+      reply.send(
+          new Answer.Segments(position, crowd.reportOneIn(), crowd.size(), stretch.nonces()),
+          stretch);
+    }
+    return stretch != null;
   }
 }

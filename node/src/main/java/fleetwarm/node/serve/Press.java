@@ -1,10 +1,9 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.View;
+import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Build;
-import fleetwarm.protocol.Hash;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,47 +22,68 @@ final class Press {
   private static final int PAUSE_IF_LITTLE_CHANGED = 30;
   private static final long MIN_COST_MS = 10;
 
-  /** The outcome of a run. It has no edition if the pack would have been the same. */
-  private record Pressed(
-      @Nullable Edition edition,
-      List<Hash> plan,
-      long entries,
-      long reports,
-      long costMs,
-      long atMs) {}
+  /** What a pack was begun with. */
+  private record Basis(long entries, long reports) {}
 
   private final Workshop shop;
   private final Editions editions;
   private final Tallies tallies;
   private final Ranking ranking;
-  private final Runnable whenDone;
-  private @Nullable CompletableFuture<Pressed> running;
-  private Pressed last;
+  private final Runnable afterSlice;
+  private @Nullable Printing running;
+  private boolean hasPermit;
+  private Basis begun = new Basis(0, 0);
+  private Basis last = begun;
+  private long servedDigest;
+  private long lastCostMs;
+  private long lastAtMs;
   private long entriesSeen;
   private long grewAtMs;
 
-  /** {@code whenDone} must lead to a call of {@link #collect}. */
-  Press(Workshop shop, Editions editions, Tallies tallies, Ranking ranking, Runnable whenDone) {
+  /** {@code afterSlice} must lead to a call of {@link #collect}. */
+  Press(Workshop shop, Editions editions, Tallies tallies, Ranking ranking, Runnable afterSlice) {
     this.shop = shop;
     this.editions = editions;
     this.tallies = tallies;
     this.ranking = ranking;
-    this.whenDone = whenDone;
-    last = new Pressed(null, List.of(), 0, 0, 0, shop.nowMs());
+    this.afterSlice = afterSlice;
+    lastAtMs = shop.nowMs();
   }
 
-  /** Installs the pack that has been built, if there is one. */
+  /** How the edition is getting on if it is in the press, where nobody else may extend it. */
+  @Nullable Progress progressOf(Edition edition) {
+    return running != null && running.edition.equals(edition) ? running.progress() : null;
+  }
+
+  /**
+   * Installs the pack that has been built, if there is one. A first pack that has run out of room
+   * is served as far as it goes, and waits for more; a later one is given up.
+   */
   void collect() {
-    if (running != null && running.isDone()) {
-      Pressed done = running.join();
-      running = null;
-      if (done.edition() != null) {
-        editions.install(done.edition());
-      }
-      last =
-          new Pressed(
-              null, done.plan(), done.entries(), done.reports(), done.costMs(), done.atMs());
+    Printing printing = running;
+    Progress progress = printing == null ? Progress.MORE : printing.progress();
+    if (printing == null || progress == Progress.MORE) {
+      return;
     }
+    boolean isServed = printing.edition.equals(editions.current());
+    if (progress == Progress.DONE) {
+      servedDigest = printing.digest();
+      if (!isServed) {
+        editions.install(printing.edition);
+      }
+    } else if (isServed && !printing.edition.isClosed()) {
+      if (shop.room().spool.hasRoom(/* forPack= */ true)) {
+        printing.resume();
+      }
+      return;
+    } else {
+      printing.edition.close();
+    }
+    // A pack that was given up is tried again after the usual pause.
+    last = printing.digest() == servedDigest ? begun : last;
+    lastCostMs = Math.max(MIN_COST_MS, printing.costMs());
+    lastAtMs = shop.nowMs();
+    end();
   }
 
   /** Builds a pack in advance if that is worth it. */
@@ -75,8 +95,8 @@ final class Press {
     long quietMs = Math.max(QUIET_MS, entriesSeen / ENTRIES_PER_QUIET_MS);
     boolean isQuiet = shop.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
     boolean isDue =
-        editions.current() == null ? isQuiet : (isQuiet || bootedAtMs > last.atMs()) && isStale();
-    if (isDue) {
+        editions.current() == null ? isQuiet : (isQuiet || bootedAtMs > lastAtMs) && isStale();
+    if (isDue && running == null && shop.room().spool.hasRoom(/* forPack= */ true)) {
       start(build, view);
     }
   }
@@ -85,32 +105,36 @@ final class Press {
     long gained = entriesSeen - last.entries();
     int pause = gained > last.entries() / 4 ? PAUSE_IF_MUCH_CHANGED : PAUSE_IF_LITTLE_CHANGED;
     return (gained > 0 || tallies.version() != last.reports())
-        && shop.nowMs() - last.atMs() >= pause * last.costMs();
+        && shop.nowMs() - lastAtMs >= pause * lastCostMs;
   }
 
-  /** Does nothing while a pack is being built. */
+  /** Does nothing while a pack is being built, or too many others are. */
   void start(Build build, View view) {
-    if (running != null) {
+    boolean isLarge = build.bytes() > shop.room().budgets.sliceBytes();
+    if (running != null || (isLarge && !shop.room().pressPermits.tryAcquire())) {
       return;
     }
-    List<Hash> served = editions.current() == null ? null : last.plan();
-    boolean hasTail = build.entries() != last.entries();
-    CompletableFuture<Pressed> future = new CompletableFuture<>();
-    running = future;
-    shop.presses()
-        .execute(
-            () -> {
-              future.complete(press(build, view, hasTail ? null : served));
-              whenDone.run();
-            });
+    hasPermit = isLarge;
+    begun = new Basis(build.entries(), tallies.version());
+    running = new Printing(shop, build.id(), afterSlice);
+    boolean mayBeSame = editions.current() != null && build.entries() == last.entries();
+    if (editions.current() == null) {
+      editions.install(running.edition);
+    }
+    running.start(ranking, view, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
   }
 
-  private Pressed press(Build build, View view, @Nullable List<Hash> served) {
-    long startMs = shop.nowMs();
-    long reports = tallies.version();
-    List<Hash> plan = PackPlan.names(shop.shelf(), build.id(), ranking);
-    Edition edition = plan.equals(served) ? null : Edition.ofPack(shop, build.id(), plan, view);
-    long costMs = Math.max(MIN_COST_MS, shop.nowMs() - startMs);
-    return new Pressed(edition, plan, build.entries(), reports, costMs, shop.nowMs());
+  void close() {
+    if (running != null) {
+      running.edition.close();
+      end();
+    }
+  }
+
+  private void end() {
+    running = null;
+    if (hasPermit) {
+      shop.room().pressPermits.release();
+    }
   }
 }

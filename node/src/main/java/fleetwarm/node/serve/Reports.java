@@ -39,13 +39,17 @@ final class Reports {
     return 1 + recentBoots.get() / REPORTS_WANTED;
   }
 
-  /** Only the channel's worker calls this. */
+  /** Only the channel's worker calls this, and the next. */
   void saveIfDue() {
     if (shop.nowMs() - savedAtMs < SAVE_INTERVAL_MS) {
       return;
     }
     savedAtMs = shop.nowMs();
     recentBoots.updateAndGet(boots -> boots / 2);
+    save();
+  }
+
+  void save() {
     long version = tallies.version();
     if (version != savedVersion) {
       savedVersion = version;

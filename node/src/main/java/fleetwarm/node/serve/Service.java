@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 public final class Service {
   public static final long BEAT_MS = Channels.BEAT_MS;
 
-  private static final int BEATS_PER_SAVE = 10;
+  private static final int BEATS_PER_SECOND = 10;
   private static final int MAX_FETCHES = 4_096;
 
   private final Workshop shop;
@@ -36,6 +36,7 @@ public final class Service {
   private final WarmUp warmUp;
   private final AtomicInteger fetches = new AtomicInteger();
   private long beats;
+  private String loggedFullness = "";
 
   /** {@code standing} must be safe to call from any thread. */
   public Service(Workshop shop, Supplier<Standing> standing, InstantSource wallClock) {
@@ -52,55 +53,74 @@ public final class Service {
     if (standing.get() == Standing.READY) {
       warmUp.advance();
     }
-    if (++beats % BEATS_PER_SAVE == 0) {
+    if (++beats % BEATS_PER_SECOND == 0) {
       usage.save();
+      channels.freeDisk();
+      logFullness();
     }
   }
 
-  public void handle(Request request, Call call) {
+  private void logFullness() {
+    String words = fullness().words();
+    if (words.equals(loggedFullness)) {
+      return;
+    }
+    loggedFullness = words;
+    if (words.isEmpty()) {
+      shop.log().info("there is room again");
+    } else {
+      shop.log().warn("full: {}; retire a build to make room", words);
+    }
+  }
+
+  private Fullness fullness() {
+    return Fullness.of(shop.shelf().builds(), shop.room());
+  }
+
+  public void handle(Request request, Reply reply) {
     Standing now = standing.get();
     try {
       if (request instanceof Request.Status) {
-        status(call::answer);
+        status(reply::answer);
       } else if (now != Standing.READY) {
-        call.answer(now.refusal());
+        reply.answer(now.refusal());
       } else {
-        dispatch(request, call);
+        dispatch(request, reply);
       }
     } catch (MalformedException e) {
-      call.answer(new Refused(Reason.INVALID, String.valueOf(e.getMessage())));
+      reply.answer(new Refused(Reason.INVALID, String.valueOf(e.getMessage())));
     }
   }
 
-  private void dispatch(Request request, Call call) {
+  private void dispatch(Request request, Reply reply) {
     if (request instanceof Request.Publish publish) {
-      publish(publish, call);
+      publish(publish, reply);
     } else if (request instanceof Request.Follow follow) {
       Bookmark bookmark = Bookmark.decode(follow.cursor().position());
       // Polls are looked at once a beat, and must be answered within their wait.
       long deadlineMs = shop.nowMs() + follow.waitMs() - BEAT_MS;
       usage.touch(follow.fingerprint(), follow.cohort());
-      channels.follow(new Poll(follow, bookmark, deadlineMs, call));
+      channels.follow(new Poll(follow, bookmark, deadlineMs, reply));
     } else if (request instanceof Request.FetchName fetch) {
-      fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), call);
+      fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
       usage.touch(fetch.fingerprint(), fetch.cohort());
-      fetch(() -> byRoutine(fetch), call);
+      fetch(() -> byRoutine(fetch), reply);
     } else if (request instanceof Request.Report report) {
-      report(report, call);
+      report(report, reply);
     } else if (request instanceof Request.Retire retire) {
-      shop.replica().withReplica(replica -> replica.retire(retire, call::answer));
+      shop.replica().withReplica(replica -> replica.retire(retire, reply::answer));
     }
   }
 
-  private void publish(Request.Publish publish, Call call) {
+  private void publish(Request.Publish publish, Reply reply) {
     checkParts(publish);
     if (!publish.entries().isEmpty()) {
       String cohort = publish.entries().get(0).label().cohort();
       usage.touch(publish.fingerprint(), cohort);
       channels.of(publish.fingerprint(), cohort).want();
     }
-    shop.replica().withReplica(replica -> replica.publish(publish, call::answer));
+    shop.replica().withReplica(replica -> replica.publish(publish, reply::answer));
   }
 
   /** What a node acknowledges it must be able to put in a pack. */
@@ -123,11 +143,11 @@ public final class Service {
         shop.shelf(), channel.build, fetch.routine(), channel.ranking, fetch.limit());
   }
 
-  private void fetch(Supplier<Answer> read, Call call) {
+  private void fetch(Supplier<Answer> read, Reply reply) {
     Consumer<Answer> finish =
         answer -> {
           fetches.decrementAndGet();
-          call.answer(answer);
+          reply.answer(answer);
         };
     if (fetches.incrementAndGet() > MAX_FETCHES) {
       finish.accept(new Refused(Reason.BUSY, "too many fetches are waiting"));
@@ -138,13 +158,13 @@ public final class Service {
             view -> shop.workers().execute(() -> finish.accept(read.get())), finish::accept);
   }
 
-  private void report(Request.Report report, Call call) {
+  private void report(Request.Report report, Reply reply) {
     Channel channel = channels.of(report.fingerprint(), report.cohort());
     channel.reports.tallies.add(report.outcomes());
     shop.replica()
         .withReplica(
             replica ->
-                call.answer(new Answer.Acknowledged(replica.member(), channel.build.epoch())));
+                reply.answer(new Answer.Acknowledged(replica.member(), channel.build.epoch())));
   }
 
   public Standing standing() {
@@ -163,10 +183,11 @@ public final class Service {
 
   private NodeStatus status(Replica replica) {
     List<NodeStatus.Build> builds = shop.shelf().builds().stream().map(this::status).toList();
+    String full = fullness().words();
     return new NodeStatus(
         replica.member(),
         replica.standing() == Standing.READY,
-        replica.standing().words(),
+        replica.standing().words() + (full.isEmpty() ? "" : ", but full: " + full),
         builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
         channels.followers(),
         replica.peers(),
@@ -182,8 +203,13 @@ public final class Service {
         build.bytes() == 0 ? 0 : usage.lastUsedMs(build));
   }
 
-  /** An estimate of the heap that packs and feeds hold. */
-  public long packBytes() {
-    return channels.weight();
+  public Gauges gauges() {
+    Storeroom room = shop.room();
+    return new Gauges(
+        channels.heapBytes() + room.tables.bytes(),
+        room.spool.bytes(),
+        room.spool.freeBytes(),
+        room.quotas.diskBytes(),
+        fullness());
   }
 }

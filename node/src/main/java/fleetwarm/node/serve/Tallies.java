@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** How often one cohort's instances could install each variant of a build. Any thread may call. */
 final class Tallies {
   private static final int MAX_VARIANTS = 65_536;
+  private static final long HEAP_BYTES_PER_VARIANT = 88;
 
   /** Counts are halved at this sum, so that a fleet that changes can change the ranks. */
   private static final int MEMORY = 64;
@@ -53,6 +54,10 @@ final class Tallies {
 
   synchronized Tally of(long variant) {
     return byVariant.getOrDefault(variant, Tally.NONE);
+  }
+
+  synchronized long heapBytes() {
+    return HEAP_BYTES_PER_VARIANT * byVariant.size();
   }
 
   /** Grows with every report. */

@@ -20,7 +20,7 @@ final class WarmUp {
   private static final long STALE_MS = 600_000;
 
   /** How long after catching up a node waits for its packs at most. */
-  private static final long PATIENCE_MS = 10_000;
+  private static final long PATIENCE_MS = 5_000;
 
   private static final int COHORTS = 4;
 

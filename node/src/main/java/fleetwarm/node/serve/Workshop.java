@@ -4,6 +4,7 @@ import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Sealer;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
 
 /**
  * What serving is done with.
@@ -18,7 +19,9 @@ public record Workshop(
     ReplicaThread replica,
     Executor workers,
     Executor presses,
-    LongSupplier clockMs) {
+    Storeroom room,
+    LongSupplier clockMs,
+    Logger log) {
   long nowMs() {
     return clockMs.getAsLong();
   }

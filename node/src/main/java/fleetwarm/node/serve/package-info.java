@@ -4,6 +4,7 @@
  * threads read the disk and compress.
  *
  * <p>An <em>edition</em> is one chain of sealed segments that all its readers share. A
- * <em>channel</em> is the editions of one build for one cohort.
+ * <em>channel</em> is the editions of one build for one cohort. Editions lie in files and are
+ * written in <em>slices</em>, so memory depends on {@link fleetwarm.node.serve.Budgets} alone.
  */
 package fleetwarm.node.serve;

@@ -1,0 +1,64 @@
+package fleetwarm.node.http;
+
+import fleetwarm.node.serve.Reply;
+import fleetwarm.node.serve.Stretch;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Incoming;
+import fleetwarm.protocol.Sealer;
+
+/** Seals and counts the answer to one request of a client, if there is memory for it. */
+final class ClientReply implements Reply {
+  private static final Answer TOO_MUCH_TO_SEND =
+      new Answer.Refused(Answer.Reason.BUSY, "too many large answers are waiting to be read");
+
+  /** A list of so many nonces disappears in the socket's buffer. */
+  private static final int FEW_SEGMENTS = 1_024;
+
+  private final Incoming incoming;
+  private final Responder responder;
+  private final Metrics metrics;
+  private final Metrics.Timer timer;
+
+  ClientReply(Incoming incoming, Responder responder, Metrics metrics) {
+    this.incoming = incoming;
+    this.responder = responder;
+    this.metrics = metrics;
+    timer = metrics.start(incoming.request());
+  }
+
+  @Override
+  public int key() {
+    return incoming.key();
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return responder.isAbandoned();
+  }
+
+  @Override
+  public void answer(Answer meant) {
+    boolean fits = !(meant instanceof Answer.Found found) || responder.reserve(size(found));
+    Answer answer = fits ? meant : TOO_MUCH_TO_SEND;
+    timer.stop(answer instanceof Answer.Refused refused ? refused.reason() : null);
+    responder.frames(() -> incoming.answer(answer), null);
+  }
+
+  @Override
+  public void send(Answer.Segments head, Stretch stretch) {
+    int segments = head.nonces().size();
+    if (segments > FEW_SEGMENTS && !responder.reserve(segments * Sealer.NONCE_BYTES)) {
+      stretch.release().run();
+      answer(TOO_MUCH_TO_SEND);
+      return;
+    }
+    timer.stop(null);
+    metrics.followBytes.inc(stretch.length());
+    responder.frames(() -> incoming.answer(head), stretch);
+  }
+
+  private static int size(Answer.Found found) {
+    return found.entries().stream().mapToInt(entry -> entry.encoded().length).sum()
+        + found.chunks().stream().mapToInt(chunk -> chunk.bytes().length).sum();
+  }
+}

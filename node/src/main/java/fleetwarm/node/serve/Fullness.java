@@ -1,0 +1,36 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.replica.Quotas;
+import fleetwarm.node.store.Build;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node lacks room for, in words for its operator.
+ *
+ * @param node why it takes no entries at all, or null
+ * @param builds why it takes none of some builds
+ * @param packs whether it has lately refused to write a pack or a feed
+ */
+public record Fullness(@Nullable String node, List<String> builds, boolean packs) {
+  private static final int MAX_REASONS = 4;
+
+  static Fullness of(Collection<Build> all, Storeroom room) {
+    Quotas quotas = room.quotas;
+    long storedBytes = all.stream().mapToLong(Build::bytes).sum();
+    return new Fullness(
+        quotas.whyNodeIsFull(storedBytes, room.spool.freeBytes()),
+        all.stream().map(quotas::whyBuildIsFull).filter(Objects::nonNull).sorted().toList(),
+        room.spool.isStarved());
+  }
+
+  /** Empty if there is room for everything. */
+  String words() {
+    Stream<String> general =
+        Stream.of(node, packs ? "the disk has no room for packs" : null).filter(Objects::nonNull);
+    return String.join("; ", Stream.concat(general, builds.stream()).limit(MAX_REASONS).toList());
+  }
+}

@@ -1,0 +1,80 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.replica.View;
+import fleetwarm.node.serve.Edition.Progress;
+import fleetwarm.node.store.BuildId;
+import java.util.OptionalLong;
+
+/**
+ * Plans and writes one pack on the press threads. Each slice is a task of its own, so a large pack
+ * holds up no other.
+ */
+final class Printing {
+  final Edition edition;
+
+  private final Workshop shop;
+  private final BuildId build;
+  private final Runnable afterSlice;
+  private volatile Progress progress = Progress.MORE;
+
+  // Read these only once the progress is no longer MORE.
+  private long digest;
+  private long costMs;
+
+  Printing(Workshop shop, BuildId build, Runnable afterSlice) {
+    this.shop = shop;
+    this.build = build;
+    this.afterSlice = afterSlice;
+    edition = new Edition(shop, build, 0);
+  }
+
+  /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
+  void start(Ranking ranking, View view, OptionalLong served) {
+    later(
+        () -> {
+          int places = shop.room().budgets.planPlaces();
+          PackPlan plan = PackPlan.of(shop.shelf(), build, ranking, places);
+          digest = plan.digest();
+          if (served.equals(OptionalLong.of(digest))) {
+            edition.close();
+          } else {
+            edition.beginPack(plan, view);
+          }
+        });
+  }
+
+  /** Goes on after it was stuck. */
+  void resume() {
+    progress = Progress.MORE;
+    later(() -> {});
+  }
+
+  private void later(Runnable first) {
+    shop.presses()
+        .execute(
+            () -> {
+              long startMs = shop.nowMs();
+              first.run();
+              Progress made = edition.advance(/* isPack= */ true);
+              costMs += shop.nowMs() - startMs;
+              if (made == Progress.MORE) {
+                resume();
+              } else {
+                progress = made;
+              }
+              afterSlice.run();
+            });
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  long digest() {
+    return digest;
+  }
+
+  long costMs() {
+    return costMs;
+  }
+}

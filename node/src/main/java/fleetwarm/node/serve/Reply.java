@@ -1,0 +1,17 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.protocol.Answer;
+
+/** The way back to a client. End it once, from any thread, by {@link #answer} or {@link #send}. */
+public interface Reply {
+  /** The number of the key under which this client reads segments. */
+  int key();
+
+  /** Whether the client has hung up. The reply must be ended all the same. */
+  boolean isAbandoned();
+
+  void answer(Answer answer);
+
+  /** Answers a follower with segments, and releases the stretch once it has gone out. */
+  void send(Answer.Segments head, Stretch stretch);
+}

@@ -1,0 +1,83 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.SegmentWriter;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Turns stored entries into the segments of one chain, a slice at a time. Slices end by size and
+ * not by time, so nodes that hold the same entries cut the same segments.
+ */
+final class Scribe {
+  /** Parts are stored without their claims' common prefixes, so they can be far larger in use. */
+  private static final long ENTRY_TABLE_BYTES = 48 << 20;
+
+  private final Workshop shop;
+  private final BuildId build;
+  private long chain;
+  private long sliceBytes;
+
+  Scribe(Workshop shop, BuildId build) {
+    this.shop = shop;
+    this.build = build;
+  }
+
+  /** Takes the next slice of the names. */
+  List<Segment> write(Iterator<Hash> names) {
+    Budgets budgets = shop.room().budgets;
+    SegmentWriter kept = shop.room().tables.of(this);
+    SegmentWriter writer = kept != null ? kept : SegmentWriter.after(build.fingerprint(), chain);
+    sliceBytes = 0;
+    do {
+      Entry entry = shop.shelf().entry(build, names.next());
+      sliceBytes += entry == null ? Hash.BYTES : entry.encoded().length;
+      if (entry != null) {
+        add(entry, writer);
+      }
+    } while (names.hasNext()
+        && sliceBytes < budgets.sliceBytes()
+        && writer.heapBytes() < budgets.tableBytes());
+    List<Segment> segments = writer.flush();
+    segments.forEach(segment -> chain = segment.chain());
+    shop.room().tables.keep(this, writer);
+    return segments;
+  }
+
+  private void add(Entry entry, SegmentWriter writer) {
+    long mostRead = sliceBytes + Limits.MESSAGE_CHUNK_BYTES;
+    long mostHeld = writer.heapBytes() + ENTRY_TABLE_BYTES;
+    try {
+      writer.add(
+          entry,
+          hash -> {
+            if (sliceBytes > mostRead || writer.heapBytes() > mostHeld) {
+              throw new MalformedException("its claims are past the limits");
+            }
+            return chunk(hash);
+          });
+    } catch (MalformedException unusable) {
+      if (shop.shelf().build(build.fingerprint()).id().equals(build)) {
+        shop.log().warn("left {} out of a pack: {}", entry.name(), unusable.getMessage());
+      }
+    }
+  }
+
+  private byte[] chunk(Hash hash) {
+    byte[] chunk = shop.shelf().chunk(build, hash);
+    if (chunk == null) {
+      throw new MalformedException("the chunk " + hash + " is gone");
+    }
+    sliceBytes += chunk.length;
+    return chunk;
+  }
+
+  void close() {
+    shop.room().tables.forget(this);
+  }
+}

@@ -1,0 +1,63 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.protocol.Sealer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of one chain under one key. It is open until its maker and every download have
+ * released it. Its maker appends, and any thread may read.
+ */
+final class SegmentFile {
+  /** The JDK copies a write to a direct buffer of the same size, and keeps that for the thread. */
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private final Spool spool;
+  private final FileChannel file;
+  private final List<byte[]> nonces = new ArrayList<>();
+  private final List<Long> starts = new ArrayList<>(List.of(0L));
+  private long bytes;
+  private int holders = 1;
+
+  SegmentFile(Spool spool) throws IOException {
+    this.spool = spool;
+    file = spool.open();
+  }
+
+  void append(byte[] frame) throws IOException {
+    for (int at = 0; at < frame.length; ) {
+      at += file.write(ByteBuffer.wrap(frame, at, Math.min(WRITE_BYTES, frame.length - at)));
+    }
+    spool.charge(frame.length);
+    synchronized (this) {
+      bytes += frame.length;
+      nonces.add(Sealer.nonce(frame));
+      starts.add(bytes);
+    }
+  }
+
+  /** The segments from one up to, and without, another; null if the file is gone. */
+  synchronized @Nullable Stretch hold(int from, int to) {
+    if (holders == 0) {
+      return null;
+    }
+    holders++;
+    long offset = starts.get(from);
+    return new Stretch(
+        List.copyOf(nonces.subList(from, to)),
+        file,
+        offset,
+        starts.get(to) - offset,
+        this::release);
+  }
+
+  synchronized void release() {
+    if (--holders == 0) {
+      spool.discard(file, bytes);
+    }
+  }
+}

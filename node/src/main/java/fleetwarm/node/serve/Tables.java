@@ -1,0 +1,50 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.protocol.SegmentWriter;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the writers of the chains that were extended last, within a budget. A writer knows which
+ * claims its chain holds, so losing one only means sending some again. Any thread may call.
+ */
+final class Tables {
+  private record Kept(SegmentWriter writer, long bytes) {}
+
+  private final Budgets budgets;
+  private final Map<Scribe, Kept> oldestFirst = new LinkedHashMap<>();
+  private long bytes;
+
+  Tables(Budgets budgets) {
+    this.budgets = budgets;
+  }
+
+  synchronized @Nullable SegmentWriter of(Scribe owner) {
+    Kept kept = oldestFirst.get(owner);
+    return kept == null ? null : kept.writer();
+  }
+
+  /** The writer must have been flushed. */
+  synchronized void keep(Scribe owner, SegmentWriter writer) {
+    forget(owner);
+    if (writer.heapBytes() < budgets.tableBytes()) {
+      oldestFirst.put(owner, new Kept(writer, writer.heapBytes()));
+      bytes += writer.heapBytes();
+    }
+    for (Iterator<Kept> old = oldestFirst.values().iterator(); bytes > budgets.allTablesBytes(); ) {
+      bytes -= old.next().bytes();
+      old.remove();
+    }
+  }
+
+  synchronized void forget(Scribe owner) {
+    Kept kept = oldestFirst.remove(owner);
+    bytes -= kept == null ? 0 : kept.bytes();
+  }
+
+  synchronized long bytes() {
+    return bytes;
+  }
+}

@@ -1,0 +1,125 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.replica.View;
+import fleetwarm.node.serve.Edition.Progress;
+import fleetwarm.node.store.Build;
+import fleetwarm.protocol.Answer.Reason;
+import fleetwarm.protocol.Answer.Refused;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One turn of a channel: it finds each poll its edition, writes one slice of that at most, and
+ * answers whom it can. A pack goes out as it grows, hottest first. A poll of the feed gets all or
+ * nothing, since its answer passes for complete.
+ */
+final class Turn {
+  private static final Refused NO_ROOM =
+      new Refused(Reason.FULL, "the node's disk has no room for packs; retire a build");
+  private static final Refused ABANDONED = new Refused(Reason.BUSY, "the client has hung up");
+
+  private final Workshop shop;
+  private final Editions editions;
+  private final Press press;
+  private final Build build;
+  private final View view;
+  private final Poll.Crowd crowd;
+  private final Map<Edition, Progress> written = new HashMap<>();
+  private boolean hasMore;
+
+  /** The build must have been read after the view was taken. */
+  Turn(Workshop shop, Editions editions, Press press, Build build, View view, Poll.Crowd crowd) {
+    this.shop = shop;
+    this.editions = editions;
+    this.press = press;
+    this.build = build;
+    this.view = view;
+    this.crowd = crowd;
+  }
+
+  /** Returns whether the poll has been answered. It must get the log up to {@code needed}. */
+  boolean serve(Poll poll, long needed) {
+    if (poll.reply().isAbandoned()) {
+      poll.reply().answer(ABANDONED);
+      return true;
+    }
+    return poll.isBoot() ? boot(poll) : feed(poll, needed);
+  }
+
+  private boolean boot(Poll poll) {
+    Edition begun = editions.continuing(poll.chain(), 0);
+    Edition pack = begun != null ? begun : pack();
+    if (pack == null) {
+      return false;
+    }
+    Progress progress = write(pack);
+    // A reader from another node may only be ahead of the press here.
+    boolean mayBeAhead = begun == null && poll.chain() != 0 && press.progressOf(pack) != null;
+    int limit = shop.room().budgets.answerSegments();
+    return (!mayBeAhead && poll.send(pack, pack.state(), limit, crowd))
+        || refuseIfStuck(poll, progress);
+  }
+
+  private boolean feed(Poll poll, long needed) {
+    long reached = view.reachedBy(poll.bookmark());
+    boolean isDue = shop.nowMs() >= poll.deadlineMs();
+    Edition edition = editions.continuing(poll.chain(), reached);
+    if (edition == null && reached >= build.lastSequence()) {
+      if (isDue) {
+        poll.sendNothing(view.position(), crowd);
+      }
+      return isDue;
+    }
+    if (edition == null) {
+      edition = poll.chain() != 0 && reached > 0 ? editions.startingBy(reached) : pack();
+    }
+    if (edition == null) {
+      return false;
+    }
+    Progress progress = write(edition);
+    Edition.State state = edition.state();
+    if (!state.isWhole() || state.covered() < needed) {
+      return refuseIfStuck(poll, progress);
+    }
+    boolean hasNews = edition.read(poll.chain(), state) < state.segments();
+    return (hasNews || isDue) && poll.send(edition, state, Integer.MAX_VALUE, crowd);
+  }
+
+  private @Nullable Edition pack() {
+    if (editions.current() == null) {
+      press.start(build, view);
+    }
+    return editions.current();
+  }
+
+  private static boolean refuseIfStuck(Poll poll, Progress progress) {
+    if (progress == Progress.STUCK) {
+      poll.reply().answer(NO_ROOM);
+    }
+    return progress == Progress.STUCK;
+  }
+
+  private Progress write(Edition edition) {
+    Progress inPress = press.progressOf(edition);
+    if (inPress != null) {
+      return inPress;
+    }
+    Progress progress = written.computeIfAbsent(edition, first -> edition.extendTo(view));
+    hasMore |= progress == Progress.MORE;
+    return progress;
+  }
+
+  /**
+   * Goes on with editions whose readers have given up waiting, since they will be back. Returns
+   * whether another turn should follow at once.
+   */
+  boolean finish() {
+    for (Edition edition : editions.all()) {
+      if (!edition.state().isWhole()) {
+        write(edition);
+      }
+    }
+    return hasMore;
+  }
+}
