@@ -46,6 +46,9 @@ final class Help {
           + KEY_OPTION
           + """
             --cohort NAME          The traffic mix that this instance expects. Only a hint.
+            --public PATTERN       Let shared code hold what is computed from these settings or
+                                   variables ('*' is a wildcard), or the statics of CLASS or
+                                   CLASS.FIELD. May be repeated. Default: nothing from outside.
             --interpret-only       Use no optimized code, and no cache.
             --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
           """;

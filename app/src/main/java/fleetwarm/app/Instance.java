@@ -11,6 +11,7 @@ import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.GuestExit;
 import fleetwarm.runtime.GuestFailure;
 import fleetwarm.runtime.Host;
+import fleetwarm.runtime.PublicNames;
 import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -96,7 +97,14 @@ final class Instance extends Thread {
               BuildClasses.read(options.classPath), new PluginPath(options.pluginPath));
       classes = source;
       Guest guest =
-          new Guest(source, new Host(options.properties, System.getenv(), output.out, output.err));
+          new Guest(
+              source,
+              new Host(
+                  options.properties,
+                  System.getenv(),
+                  output.out,
+                  output.err,
+                  new PublicNames(options.publicPatterns)));
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
         tiering =

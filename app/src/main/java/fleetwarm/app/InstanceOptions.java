@@ -1,7 +1,9 @@
 package fleetwarm.app;
 
 import java.io.File;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ final class InstanceOptions {
   final String command;
   final CacheOptions cache = new CacheOptions();
   final Map<String, String> properties = new HashMap<>();
+  final List<String> publicPatterns = new ArrayList<>();
   String classPath = ".";
   @Nullable String pluginPath;
   boolean interpretOnly;
@@ -48,6 +51,7 @@ final class InstanceOptions {
       switch (option) {
         case "-cp", "-classpath", "--class-path" -> classPath = arguments.value();
         case "--plugin-path" -> pluginPath = arguments.value();
+        case "--public" -> publicPatterns.add(arguments.value());
         case "--interpret-only" -> interpretOnly = true;
         case "--stats" -> statsFile = writable(new File(arguments.value()));
         default -> readOther(option, arguments);

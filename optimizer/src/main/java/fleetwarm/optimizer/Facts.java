@@ -38,7 +38,6 @@ import org.objectweb.asm.Opcodes;
  */
 final class Facts {
   private final Modules modules;
-  private final Set<Field> privateFacts;
   private final Memory memory;
   private final ClaimTree<Modules> claims = new ClaimTree<>();
   private final Set<GuestModule> initialized = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -50,9 +49,8 @@ final class Facts {
     private final Map<Claim<Modules>, Claim<Modules>> others = new HashMap<>();
   }
 
-  Facts(Modules modules, Set<Field> privateFacts, Memory memory) {
+  Facts(Modules modules, Memory memory) {
     this.modules = modules;
-    this.privateFacts = privateFacts;
     this.memory = memory;
   }
 
@@ -127,16 +125,19 @@ final class Facts {
     return true;
   }
 
-  /** Returns a static's value as a constant, or null. Its module is claimed to be initialized. */
+  /**
+   * Returns a static's value as a constant, or null. Its module is claimed to be initialized. This
+   * is the only way for a value to get into code or claims, and a private one never does.
+   */
   @Nullable Node dependOnValue(Field field) {
     boolean reference = field.kind == Kinds.REFERENCE;
-    if (!field.isConstant() || isPrivate(field)) {
+    if (!field.isConstant() || field.isFromOutside()) {
       return null;
     }
     if (reference && field.isFinal()) {
       return Node.object(field);
     }
-    long bits = field.prim();
+    long bits = field.publicPrim();
     claims.add(
         field.optimizerState instanceof ValueClaim known && known.bits == bits
             ? known
@@ -200,10 +201,6 @@ final class Facts {
 
   ClaimSet<Modules> seal() {
     return claims.seal();
-  }
-
-  private boolean isPrivate(Field field) {
-    return !privateFacts.isEmpty() && privateFacts.contains(field);
   }
 
   private void add(Claim<Modules> claim) {

@@ -162,8 +162,15 @@ final class InstructionParser {
             && !path.isRare()
             && (field.isFinal() || scope.compilation.betsOnStability(scope));
     Node constant = fold ? facts.dependOnValue(field) : null;
-    path.push(
-        constant != null ? constant : graph.pure(path, loadStatic(path, field, variant)), size);
+    if (constant != null) {
+      path.push(constant, size);
+      return;
+    }
+    Node load = loadStatic(path, field, variant);
+    if (initialized && field.isFinal()) {
+      load.memory = Node.UNCHANGING;
+    }
+    path.push(graph.pure(path, load), size);
   }
 
   private static Node loadStatic(Path path, Field field, int variant) {

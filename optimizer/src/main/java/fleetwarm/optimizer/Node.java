@@ -20,6 +20,9 @@ final class Node {
   /** Notes that its input is known to be of exactly the class in {@link #subject}. */
   static final int EXACT_TYPE = -5;
 
+  /** The {@link #memory} of a load that no store or call can affect. */
+  static final int UNCHANGING = -1;
+
   private static final Node[] NO_INPUTS = {};
 
   final int opcode;

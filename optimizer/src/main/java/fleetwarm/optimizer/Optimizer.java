@@ -2,18 +2,14 @@ package fleetwarm.optimizer;
 
 import fleetwarm.claims.ClaimSet;
 import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles routines of one guest process. Equal bytecode, profiles and facts give equal code. */
 public final class Optimizer {
   private final Modules modules;
-  private final Set<Field> privateFacts = ConcurrentHashMap.newKeySet();
   private final Facts.Memory memory = new Facts.Memory();
 
   /** The code, what it relies on, and the routines that were inlined into it. */
@@ -21,11 +17,6 @@ public final class Optimizer {
 
   public Optimizer(Modules modules) {
     this.modules = modules;
-  }
-
-  /** Stops folding a static whose value differs between instances. Any thread may call this. */
-  public void keepPrivate(Field field) {
-    privateFacts.add(field);
   }
 
   /**
@@ -39,7 +30,7 @@ public final class Optimizer {
   }
 
   private @Nullable Result attempt(Routine routine, int loopPc, Bets bets, boolean inline) {
-    Facts facts = new Facts(modules, privateFacts, memory);
+    Facts facts = new Facts(modules, memory);
     Compilation compilation = new Compilation(facts, bets, inline);
     try {
       RoutineParser.parseRoot(compilation, routine, loopPc);

@@ -8,6 +8,7 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.runtime.ClassSource;
 import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.Host;
+import fleetwarm.runtime.PublicNames;
 import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.code.CodePrinter;
 import fleetwarm.runtime.code.CodeReader;
@@ -17,6 +18,7 @@ import fleetwarm.runtime.model.Routine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,14 +47,31 @@ class OptimizerTest {
   }
 
   @Test
-  void compile_privateFact_isReadAndNotClaimed() {
-    Modules modules = profiledProcess();
-    Optimizer optimizer = new Optimizer(modules);
-    optimizer.keepPrivate(modules.require(TARIFF + "$Settings").declaredField("RATE"));
-    assertThat(text(compile(optimizer, modules, "fee", "(J)J")))
+  void compile_givenSetting_isReadAndNotClaimed() {
+    Modules modules = profiledProcess(Map.of("rate", "3"), PublicNames.NONE);
+    assertThat(text(compile(new Optimizer(modules), modules, "fee", "(J)J")))
         .contains("get_static p1, Tariff$Settings.RATE")
         .doesNotContain("RATE is")
         .contains("FLAT is 20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rate, true",
+    "r*t*, true",
+    "*, true",
+    "fleetwarm.optimizer.Tariff$Settings, true",
+    "fleetwarm.optimizer.Tariff$Settings.R*, true",
+    "rat, false",
+    "*x*, false",
+    "fleetwarm.*, false",
+    "fleetwarm.optimizer.Tariff, false",
+    "fleetwarm.optimizer.Tariff$Settings.FLAT, false"
+  })
+  void compile_givenSetting_isFoldedOnlyIfCalledPublic(String pattern, boolean folded) {
+    Modules modules = profiledProcess(Map.of("rate", "3"), new PublicNames(List.of(pattern)));
+    String text = text(compile(new Optimizer(modules), modules, "fee", "(J)J"));
+    assertThat(text.contains("RATE is 3")).as(text).isEqualTo(folded);
   }
 
   @Test
@@ -81,6 +100,10 @@ class OptimizerTest {
   }
 
   private static Modules profiledProcess() {
+    return profiledProcess(Map.of(), PublicNames.NONE);
+  }
+
+  private static Modules profiledProcess(Map<String, String> settings, PublicNames names) {
     ClassSource source =
         new ClassSource() {
           @Override
@@ -93,7 +116,7 @@ class OptimizerTest {
             return null;
           }
         };
-    Guest guest = new Guest(source, new Host(Map.of(), Map.of(), System.out, System.err));
+    Guest guest = new Guest(source, new Host(settings, Map.of(), System.out, System.err, names));
     assertThat(guest.service(TARIFF).handle("")).isEqualTo(Tariff.handle(""));
     return guest.machine().modules;
   }

@@ -9,6 +9,7 @@ import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Provenance;
 import fleetwarm.runtime.model.Routine;
 import java.util.Arrays;
 import java.util.Objects;
@@ -31,7 +32,7 @@ public final class Guest {
   public Guest(ClassSource source, Host host) {
     this.host = host;
     StandardLibrary library = new StandardLibrary(host);
-    this.machine = new Machine(new Modules(source, library));
+    this.machine = new Machine(new Modules(source, library, new Provenance(host.publicNames())));
     library.attach(machine);
   }
 

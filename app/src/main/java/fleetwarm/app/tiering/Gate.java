@@ -1,6 +1,5 @@
 package fleetwarm.app.tiering;
 
-import fleetwarm.claims.Claim;
 import fleetwarm.claims.ClaimSource;
 import fleetwarm.claims.Ledger;
 import fleetwarm.claims.Ticket;
@@ -8,15 +7,12 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.optimizer.Optimizer;
 import fleetwarm.runtime.claims.ClaimKinds;
-import fleetwarm.runtime.claims.StaticClaim;
 import fleetwarm.runtime.code.Code;
-import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +21,7 @@ import org.jspecify.annotations.Nullable;
  * its claims hold and watches them, and it goes out inside the very change that breaks one.
  */
 final class Gate {
-  private final Modules modules;
   private final Ledger<Modules> ledger;
-  private final Optimizer optimizer;
   private final IdentityHashMap<ClaimSource, Ledger.Table> tables = new IdentityHashMap<>();
 
   /** Units with a candidate that may go in now, or whose code has just gone. */
@@ -35,10 +29,8 @@ final class Gate {
 
   private final Tally tally;
 
-  Gate(Modules modules, Optimizer optimizer, Tally tally, CpuClock clock) {
-    this.modules = modules;
+  Gate(Modules modules, Tally tally, CpuClock clock) {
     this.ledger = new Ledger<>(modules, new ClaimKinds(), clock);
-    this.optimizer = optimizer;
     this.tally = tally;
   }
 
@@ -182,7 +174,7 @@ final class Gate {
       }
       schedule(unit);
     } else if (candidate.offer != null) {
-      tally.refuse(problem != null ? problem : learnFrom(candidate.ticket()));
+      tally.refuse(problem != null ? problem : reason(candidate.ticket()));
     } else if (problem != null) {
       unit.uncompilable = true;
     }
@@ -193,19 +185,8 @@ final class Gate {
     candidate.ticket().release();
   }
 
-  /** Notes the constants that differ between instances, and returns the reason for the refusal. */
-  private String learnFrom(Ticket<Modules> ticket) {
-    if (ticket.malformed()) {
-      return Tally.MALFORMED;
-    }
-    List<Claim<Modules>> broken = ticket.broken();
-    for (Claim<Modules> claim : broken) {
-      Field field = claim instanceof StaticClaim onStatic ? onStatic.field(modules) : null;
-      if (field != null) {
-        optimizer.keepPrivate(field);
-      }
-    }
-    return broken.get(0).getClass().getSimpleName();
+  private static String reason(Ticket<Modules> ticket) {
+    return ticket.malformed() ? Tally.MALFORMED : ticket.broken().get(0).getClass().getSimpleName();
   }
 
   /**

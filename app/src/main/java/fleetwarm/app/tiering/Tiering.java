@@ -73,7 +73,7 @@ public final class Tiering implements Tier {
     this.cache = cache;
     this.drafts = cache == null ? null : new Drafts(cache, crowd);
     this.wake = wake;
-    this.gate = new Gate(machine.modules, optimizer, tally, new CpuClock(timed));
+    this.gate = new Gate(machine.modules, tally, new CpuClock(timed));
     this.compiler = new Compiler(this, optimizer, compiles, drafts);
   }
 

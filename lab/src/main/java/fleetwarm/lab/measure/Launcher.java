@@ -42,8 +42,11 @@ public record Launcher(Scratch scratch, Cores cores, List<String> javaOptions) {
     return replay(slot, workload, List.of("--interpret-only"));
   }
 
-  public Instance cached(int slot, Workload workload, Cache cache) throws IOException {
-    return replay(slot, workload, cacheOptions(workload, cache));
+  public Instance cached(int slot, Workload workload, Cache cache, String... otherOptions)
+      throws IOException {
+    List<String> options = cacheOptions(workload, cache);
+    options.addAll(List.of(otherOptions));
+    return replay(slot, workload, options);
   }
 
   /** Fills a cache from one canary, which is not timed. */

@@ -22,7 +22,8 @@ class ExplainIT {
     cache = box.cache(Sandbox.freePort());
     box.seed("classes", cache);
     Running odd =
-        box.start("serve -cp classes -Dfee=4 --listen 127.0.0.1:0 Prices --cache " + cache);
+        box.start(
+            "serve -cp classes -Dfee=4 --public fee --listen 127.0.0.1:0 Prices --cache " + cache);
     instance = odd.address();
     Sandbox.await(() -> box.metric(instance, "entries_received") > 0);
     assertThat(Sandbox.prices(4)).startsWith(box.curl(instance + "/handle", "-d", "0") + "\n");

@@ -81,7 +81,9 @@ final class MixedFleetIT {
   private List<Outcome> runTogether(List<Workload> workloads) throws Exception {
     List<Instance> instances = new ArrayList<>();
     for (Workload workload : workloads) {
-      instances.add(launcher.cached(Cores.ALL, workload, cache));
+      // Only public settings are folded, and so make entries that other instances must refuse.
+      instances.add(
+          launcher.cached(Cores.ALL, workload, cache, "--public", "debug", "--public", "fees"));
     }
     return new Patience(0, 60, System.out).untilSeeded(instances, cache);
   }

@@ -7,7 +7,6 @@ import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Modules;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A claim about the value that an initializer left in a static. It waits for that initializer, and
@@ -43,25 +42,24 @@ public abstract class StaticClaim extends ModuleClaim {
     return field.isConstant();
   }
 
-  /** Returns the static in this process, if its module is loaded. */
-  public final @Nullable Field field(Modules world) {
-    GuestModule found = world.find(module);
-    return found == null ? null : subject.in(found);
-  }
-
   @Override
   public final String observed(Modules world) {
-    Field field = field(world);
+    GuestModule found = world.find(module);
+    Field field = found == null ? null : subject.in(found);
     if (field == null || !field.module.isInitialized()) {
       return observedInitialization(world);
     }
-    // An object is shown by its class alone: a string may be a secret.
+    if (!field.isConstant()) {
+      return subject + " has been written since";
+    } else if (field.isFromOutside()) {
+      return subject + " is private to this instance";
+    }
     Object object = field.ref();
     String value =
         field.kind != Kinds.REFERENCE
-            ? shownValue(field.descriptor.charAt(0), field.prim())
+            ? shownValue(field.descriptor.charAt(0), field.publicPrim())
             : object == null ? "null" : "an object of class " + world.typeOf(object);
-    return subject + (field.isConstant() ? " is " : " has been written since, and is ") + value;
+    return subject + " is " + value;
   }
 
   static String shownValue(char type, long bits) {

@@ -13,6 +13,7 @@ import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Literal;
 import fleetwarm.runtime.model.Native;
+import fleetwarm.runtime.model.Provenance;
 import fleetwarm.runtime.model.Routine;
 import java.util.Objects;
 
@@ -26,10 +27,12 @@ import java.util.Objects;
 final class Executor {
   private final Machine machine;
   private final Heap heap;
+  private final Provenance provenance;
 
   Executor(Machine machine) {
     this.machine = machine;
     this.heap = machine.heap;
+    this.provenance = machine.modules.provenance;
   }
 
   /**
@@ -37,7 +40,9 @@ final class Executor {
    * interpreter that entered it, which then finds {@code sp} not negative.
    */
   long run(LinkedCode linked, Frame frame) {
-
+    if (provenance.isClean()) {
+      reportStatics(linked);
+    }
     linked.entries++;
     frame.reserve(linked.registers);
     System.arraycopy(linked.constants, 0, frame.prims, linked.firstConstant, linked.preloaded);
@@ -53,6 +58,13 @@ final class Executor {
       problem = e;
     }
     return machine.deoptimizer.leave(linked, frame, problem);
+  }
+
+  /** Counts all of the code's statics as read, so that the instructions need report nothing. */
+  private void reportStatics(LinkedCode linked) {
+    for (int i = 0; i < linked.statics.size(); i++) {
+      provenance.readStatic(linked.statics.get(i));
+    }
   }
 
   /** Runs until a return, or until an exit, which sets {@code sp} to zero. */

@@ -30,6 +30,7 @@ final class Initializer {
         throw machine.throwables.make(e);
       }
     }
+    int outer = machine.modules.provenance.beginInitialization();
     machine.modules.beginInitialization(module);
     try {
       if (!module.isInterface() && module.superclass != null) {
@@ -40,6 +41,8 @@ final class Initializer {
     } catch (Thrown thrown) {
       machine.modules.endInitialization(module, false);
       throw thrown;
+    } finally {
+      machine.modules.provenance.endInitialization(outer);
     }
     machine.modules.endInitialization(module, true);
   }

@@ -111,7 +111,7 @@ final class Interpreter {
   private long loop(Routine routine, Frame frame) {
     Body body = routine.body();
     ConstantPool pool = routine.module.pool();
-    while (!StackLoop.run(routine, body, pool, frame)) {
+    while (!StackLoop.run(routine, body, pool, frame, machine.modules.provenance.isClean())) {
       int opcode = Body.opcode(body.instructions[frame.pc]);
       int operand = Body.operand(body.instructions[frame.pc]);
       int sp = frame.sp;
@@ -123,7 +123,7 @@ final class Interpreter {
               : opcode == RETURN ? 0 : frame.prims[sp - (opcode == IRETURN ? 1 : 2)];
         }
         case GETSTATIC, PUTSTATIC, GETFIELD, PUTFIELD ->
-            instructions.field(opcode, pool.get(operand), routine.module, frame);
+            instructions.field(opcode, pool.get(operand), routine, frame);
         case LOOKUPSWITCH -> {
           JumpTable table = body.tables[operand];
           int index = table.indexOf((int) frame.prims[--frame.sp]);

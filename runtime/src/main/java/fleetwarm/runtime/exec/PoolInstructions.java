@@ -10,6 +10,7 @@ import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Literal;
+import fleetwarm.runtime.model.Provenance;
 import fleetwarm.runtime.model.Routine;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PoolInstructions {
   private final Machine machine;
+  private final Provenance provenance;
 
   PoolInstructions(Machine machine) {
     this.machine = machine;
+    this.provenance = machine.modules.provenance;
   }
 
   int constant(Object entry, Frame frame, int sp) {
@@ -33,23 +36,35 @@ final class PoolInstructions {
     return sp + 1;
   }
 
-  /** Resolves and checks a field, which {@link StackLoop} can then access, and writes a static. */
-  void field(int opcode, Object entry, GuestModule user, Frame frame) {
+  /** Reads or writes a static. An instance field is only checked, and left to {@link StackLoop}. */
+  void field(int opcode, Object entry, Routine routine, Frame frame) {
     Field field = (Field) entry;
     if (field.isStatic() != (opcode <= PUTSTATIC)) {
       throw incompatible(field);
     }
-    if ((opcode == PUTSTATIC || opcode == PUTFIELD) && field.refusesWritesFrom(user)) {
-      throw machine.throwables.make("IllegalAccessError", user + " writes the final " + field);
+    if ((opcode == PUTSTATIC || opcode == PUTFIELD) && field.refusesWritesFrom(routine.module)) {
+      throw machine.throwables.make(
+          "IllegalAccessError", routine.module + " writes the final " + field);
     }
     if (field.isStatic()) {
       machine.initialize(field.module, frame.depth);
-    }
-    if (opcode == PUTSTATIC) {
-      frame.sp -= Kinds.slots(field.kind);
-      boolean reference = field.kind == Kinds.REFERENCE;
-      field.set(reference ? 0 : frame.prims[frame.sp], reference ? frame.refs[frame.sp] : null);
+      if (opcode == GETSTATIC) {
+        provenance.readStatic(field);
+        frame.sp = StackLoop.getStaticField(field, frame.prims, frame.refs, frame.sp);
+      } else {
+        putStatic(field, routine, frame);
+      }
       frame.pc++;
+    }
+  }
+
+  private void putStatic(Field field, Routine routine, Frame frame) {
+    frame.sp -= Kinds.slots(field.kind);
+    boolean reference = field.kind == Kinds.REFERENCE;
+    field.set(reference ? 0 : frame.prims[frame.sp], reference ? frame.refs[frame.sp] : null);
+    // Java assigns no final in a loop, whose next trip would depend on what has been read.
+    if (frame.sp == 0 && field.isFinal() && routine.name.equals("<clinit>")) {
+      provenance.forget();
     }
   }
 

@@ -25,8 +25,11 @@ final class StackLoop {
    * Runs from the frame's {@code pc} and {@code sp}, and stops with those at an instruction which
    * it leaves undone. Returns true instead if it stops at a loop's head because tiering wants to
    * know.
+   *
+   * @param reportStatics whether to leave every read of a static undone
    */
-  static boolean run(Routine routine, Body body, ConstantPool pool, Frame frame) {
+  static boolean run(
+      Routine routine, Body body, ConstantPool pool, Frame frame, boolean reportStatics) {
     int[] code = body.instructions;
     long[] p = frame.prims;
     Object[] r = frame.refs;
@@ -99,14 +102,13 @@ final class StackLoop {
         }
         case I2L -> sp++;
         case GETSTATIC -> {
-          if (!(pool.resolved(operand) instanceof Field field
-              && field.isStatic()
-              && field.module.isUsable())) {
+          if (reportStatics
+              || !(pool.resolved(operand) instanceof Field field
+                  && field.isStatic()
+                  && field.module.isUsable())) {
             return false;
           }
-          p[sp] = field.prim();
-          r[sp] = field.ref();
-          sp += Kinds.slots(field.kind);
+          sp = getStaticField(field, p, r, sp);
         }
         case GETFIELD, PUTFIELD -> {
           if (!(pool.resolved(operand) instanceof Field field)
@@ -156,6 +158,12 @@ final class StackLoop {
         return true;
       }
     }
+  }
+
+  static int getStaticField(Field field, long[] p, Object[] r, int at) {
+    p[at] = field.prim();
+    r[at] = field.ref();
+    return at + Kinds.slots(field.kind);
   }
 
   private static int getField(Field field, long[] p, Object[] r, int at) {

@@ -8,6 +8,8 @@ import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Native;
 import java.io.PrintStream;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The natives of {@code Object}, {@code System} and its two streams. */
 final class SystemNative implements Native {
@@ -31,13 +33,16 @@ final class SystemNative implements Native {
       case "Object.getClass()" -> frame.answer(machine.modules.typeOf(frame.receiver()));
       case "Object.clone()" -> frame.answer(copy(frame.receiver()));
       case "Object.hashCode()", "System.identityHashCode(L)" ->
-          first == null ? 0 : hashes.of(first);
+          first == null ? 0 : fromOutside(hashes.of(first));
       case "System.setting(L)" ->
           frame.answer(
-              first instanceof String name && !name.isEmpty() ? host.properties().get(name) : null);
-      case "System.getenv(L)" -> frame.answer(host.environment().get((String) frame.receiver()));
-      case "System.nanoTime()" -> System.nanoTime();
-      case "System.currentTimeMillis()" -> System.currentTimeMillis();
+              first instanceof String name && !name.isEmpty()
+                  ? setting(host.properties(), name)
+                  : null);
+      case "System.getenv(L)" ->
+          frame.answer(setting(host.environment(), (String) frame.receiver()));
+      case "System.nanoTime()" -> fromOutside(System.nanoTime());
+      case "System.currentTimeMillis()" -> fromOutside(System.currentTimeMillis());
       case "System.exit(I)" -> throw new GuestExit((int) p[0]);
       case "System.arraycopy(LILII)" -> {
         Object target = machine.throwables.nonNull(frame.refs[2]);
@@ -58,6 +63,19 @@ final class SystemNative implements Native {
       }
       default -> throw StandardLibrary.unimplemented(key);
     };
+  }
+
+  private @Nullable String setting(Map<String, String> given, String name) {
+    String value = given.get(name);
+    if (value != null) {
+      machine.modules.provenance.readSetting(name);
+    }
+    return value;
+  }
+
+  private long fromOutside(long value) {
+    machine.modules.provenance.expose();
+    return value;
   }
 
   private PrintStream stream(Frame frame) {

@@ -28,9 +28,15 @@ public final class Field {
 
   final int access;
 
+  /** Whether a static has been given another value since its module was initialized. */
+  boolean written;
+
+  /** When a static got its first value; see {@link Provenance}. */
+  int era;
+
   private long prim;
+  private long publicPrim;
   private @Nullable Object ref;
-  private boolean written;
   private @Nullable Fact fact;
 
   Field(
@@ -79,6 +85,19 @@ public final class Field {
     return !written && module.isInitialized();
   }
 
+  /** Tells whether this static's first value may have come from outside the build. */
+  public boolean isFromOutside() {
+    return era == Provenance.PRIVATE;
+  }
+
+  /**
+   * Returns the first value of a static that is not from outside. Unlike {@link #prim}, it never
+   * yields a value from outside the build, even to a thread that races with a store.
+   */
+  public long publicPrim() {
+    return publicPrim;
+  }
+
   /** Stores a static's value, and tells the watchers if that ends its life as a constant. */
   public void set(long newPrim, @Nullable Object newRef) {
     if (setQuietly(newPrim, newRef)) {
@@ -96,7 +115,10 @@ public final class Field {
 
   /** Stores a static's value unless that would change a fact, and tells whether it did. */
   public boolean setQuietly(long newPrim, @Nullable Object newRef) {
-    if (isConstant() && (newPrim != prim || newRef != ref)) {
+    if (!module.isInitialized()) {
+      era = module.modules.provenance.eraOfStore(this);
+      publicPrim = isFromOutside() ? 0 : newPrim;
+    } else if (!written && (newPrim != prim || newRef != ref)) {
       return false;
     }
     prim = newPrim;

@@ -2,6 +2,8 @@ package fleetwarm.runtime.model;
 
 import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.code.Symbol;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,9 @@ public final class LinkedCode {
 
   /** What each of the code's symbols means here. */
   public final @Nullable Object[] links;
+
+  /** The statics that the code reads or writes, and those whose objects it has linked. */
+  public final List<Field> statics = new ArrayList<>(0);
 
   // Copies from the code, which save each call some cache misses.
   public final long[] words;
@@ -56,13 +61,17 @@ public final class LinkedCode {
     }
   }
 
-  private static @Nullable Object link(Modules modules, Symbol symbol) {
+  private @Nullable Object link(Modules modules, Symbol symbol) {
     if (symbol.kind() == Symbol.Kind.NULL) {
       return null;
     }
     GuestModule module = Objects.requireNonNull(modules.peek(symbol.module()));
     Object link = Objects.requireNonNull(member(module, symbol));
-    return symbol.kind() == Symbol.Kind.STATIC_VALUE ? ((Field) link).ref() : link;
+    if (!(link instanceof Field field)) {
+      return link;
+    }
+    statics.add(field);
+    return symbol.kind() == Symbol.Kind.STATIC_VALUE ? field.ref() : field;
   }
 
   private static @Nullable Object member(GuestModule module, Symbol symbol) {

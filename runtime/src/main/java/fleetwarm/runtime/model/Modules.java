@@ -25,6 +25,7 @@ public final class Modules {
   private static final String SITE_MARK = "$$Lambda$";
 
   public final Library library;
+  public final Provenance provenance;
 
   /** Scratch space for reading texts, under this object's lock. */
   final char[] textBuffer = new char[Character.MAX_VALUE];
@@ -43,9 +44,10 @@ public final class Modules {
   private boolean peeking;
   private int dispatchHashes;
 
-  public Modules(ClassSource source, Library library) {
+  public Modules(ClassSource source, Library library, Provenance provenance) {
     this.source = source;
     this.library = library;
+    this.provenance = provenance;
   }
 
   /** Names the module that the library writes for an {@code invokedynamic} site. */

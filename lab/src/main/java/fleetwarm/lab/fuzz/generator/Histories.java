@@ -28,6 +28,7 @@ final class Histories {
       settings.put("s" + i, dice.word("0 0 1 1 1 2 2 3"));
     }
     settings.put(History.SECRET, secret());
+    settings.put(History.PUBLIC, dice.word("* * * s0"));
     List<String> requests = new ArrayList<>(List.of("fill 0 0"));
     extend(requests);
     return new History(settings, Outline.EDITIONS.get(0), requests);

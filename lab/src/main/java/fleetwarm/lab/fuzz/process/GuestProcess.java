@@ -37,7 +37,8 @@ public final class GuestProcess {
             history.settings(),
             Map.of(),
             new PrintStream(out, true, UTF_8),
-            new PrintStream(err, true, UTF_8));
+            new PrintStream(err, true, UTF_8),
+            history.publicNames());
     guest = new Guest(program.classes(history.edition()), host);
   }
 
