@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -175,9 +176,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
         socket.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(done -> onWritten());
   }
 
-  /** A write that fails, as for lack of direct memory, comes to {@link #exceptionCaught}. */
+  /** A write can fail for lack of direct memory, and only its own future is told. */
   private void send(Object piece) {
-    var unused = socket.write(piece, socket.voidPromise());
+    var unused = socket.write(piece).addListener(this::failIfUnwritten);
+  }
+
+  private void failIfUnwritten(Future<?> write) {
+    if (!write.isSuccess()) {
+      fail(write.cause());
+    }
   }
 
   private void onWritten() {

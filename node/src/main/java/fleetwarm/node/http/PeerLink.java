@@ -45,13 +45,20 @@ final class PeerLink {
   private final EventLoop loop;
   private final Executor lookups;
   private final Consumer<String> log;
+  private final Consumer<Error> onError;
   private @Nullable Channel channel;
   private @Nullable Exchange exchange;
   private boolean connecting;
   private boolean complained;
 
-  /** {@code lookups} resolves names, which blocks. */
-  PeerLink(Address address, EventLoop loop, Executor lookups, Consumer<String> log) {
+  /** {@code lookups} resolves names, which blocks. {@code onError} stops the node. */
+  PeerLink(
+      Address address,
+      EventLoop loop,
+      Executor lookups,
+      Consumer<String> log,
+      Consumer<Error> onError) {
+    this.onError = onError;
     this.address = address;
     this.loop = loop;
     this.lookups = lookups;
@@ -115,7 +122,17 @@ final class PeerLink {
             Unpooled.wrappedBuffer(sent.frame()));
     request.headers().set(HttpHeaderNames.HOST, address.toString());
     HttpUtil.setContentLength(request, sent.frame().length);
-    var unused = open.writeAndFlush(request, open.voidPromise());
+    var unused = open.writeAndFlush(request).addListener(write -> closeOn(write.cause(), open));
+  }
+
+  /** A node without direct memory could pull nothing, and must not go on as if it were ready. */
+  private void closeOn(@Nullable Throwable cause, Channel open) {
+    if (cause != null) {
+      var unused = open.close();
+    }
+    if (cause instanceof Error error) {
+      onError.accept(error);
+    }
   }
 
   private void onResponse(FullHttpResponse response) {
@@ -179,7 +196,7 @@ final class PeerLink {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      var unused = context.close();
+      closeOn(cause, context.channel());
     }
   }
 }

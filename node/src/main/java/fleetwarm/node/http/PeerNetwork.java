@@ -32,8 +32,17 @@ public final class PeerNetwork implements Network {
     frames = new PeerFrames(sealer);
     links =
         members.names().stream()
-            .map(name -> new PeerLink(Address.parseList(name).get(0), loop, lookups, log))
+            .map(
+                name ->
+                    new PeerLink(Address.parseList(name).get(0), loop, lookups, log, this::stop))
             .toList();
+  }
+
+  private void stop(Error cause) {
+    replicaThread.execute(
+        () -> {
+          throw cause;
+        });
   }
 
   @Override
