@@ -123,6 +123,18 @@
   </build>
 
   <profiles>
+    <!-- Services for the lab, which builds them when it needs them after a quick build. -->
+    <profile>
+      <id>samples</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <modules>
+        <module>samples</module>
+      </modules>
+    </profile>
     <!-- Formatter, linter and null checks. The launcher's own build leaves them out with -Dquick. -->
     <profile>
       <id>checks</id>

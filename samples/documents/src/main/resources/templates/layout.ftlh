@@ -1,0 +1,6 @@
+<#macro page title>
+<#compress>
+<title>${title?truncate(48)} | ${site}</title>
+<main><#nested></main>
+</#compress>
+</#macro>

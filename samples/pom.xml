@@ -1,0 +1,59 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>fleetwarm</groupId>
+    <artifactId>fleetwarm</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>fleetwarm-samples</artifactId>
+  <packaging>pom</packaging>
+  <description>Ordinary services, made of real libraries, on which the lab tries the stock JVM.</description>
+
+  <modules>
+    <module>payments</module>
+    <module>documents</module>
+    <module>shop</module>
+  </modules>
+
+  <properties>
+    <knows.nothing.of>fleetwarm:*</knows.nothing.of>
+    <maven.compiler.parameters>true</maven.compiler.parameters>
+    <!-- No tests here: the lab runs each service and checks its answers. -->
+    <maven.test.skip>true</maven.test.skip>
+  </properties>
+
+  <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.9.0</version>
+          <executions>
+            <execution>
+              <phase>prepare-package</phase>
+              <goals>
+                <goal>copy-dependencies</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs combine.children="append">
+            <!-- Back to javac's default, as in anyone's service. -->
+            <arg>-XDstringConcat=indyWithConstants</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
