@@ -23,6 +23,9 @@ final class NodeProcess implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + Path.of("../conf/node.options").toAbsolutePath());
+    if (Runtime.version().feature() < 22) {
+      command.add("@" + Path.of("../conf/node-before-jdk22.options").toAbsolutePath());
+    }
     command.addAll(List.of(javaOptions));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(List.of("node", "--listen=" + address, "--peers=" + address));
