@@ -31,7 +31,7 @@ public final class CacheAdmin implements AutoCloseable {
   private int node;
 
   public CacheAdmin(List<Address> addresses, FleetKey key, Duration timeout) {
-    Network network = new Network(addresses, key, new Resolver());
+    Network network = new Network(addresses, key, new Resolver(), new Meters());
     network.sealer();
     links = network.newLinks();
     timeoutMs = timeout.toMillis();

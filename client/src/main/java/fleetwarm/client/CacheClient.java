@@ -1,23 +1,24 @@
 package fleetwarm.client;
 
+import fleetwarm.client.Publication.State;
 import fleetwarm.codec.MalformedException;
-import fleetwarm.protocol.Chunk;
-import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Catalog;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.PartChunk;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Received;
-import fleetwarm.protocol.Request;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One instance's connection to the cache. It hands the boot pack and then the feed to a {@link
- * Receiver}, and saves what the instance publishes. Any thread may call it. No method but {@link
- * #close} waits for the network, and none fails because of it: the client keeps trying, and the
- * instance carries on meanwhile.
+ * Receiver}, and saves what the instance publishes. Any thread may call it. Only {@link #save} and
+ * {@link #close} wait for the network, and no method fails because of it: the client keeps trying,
+ * and the instance carries on meanwhile. It changes no setting of the JVM.
  */
 public final class CacheClient implements AutoCloseable {
   /**
@@ -26,46 +27,73 @@ public final class CacheClient implements AutoCloseable {
    * @param addresses all of the cluster's nodes; a publish is saved only if they reach a majority
    * @param fingerprint covers everything that cached code relies on without a claim
    * @param cohort the expected traffic mix, or the empty string; a hint for choosing variants
+   * @param name what operators call the build, or the empty string
    */
-  public record Config(List<Address> addresses, FleetKey key, Hash fingerprint, String cohort) {
+  public record Config(
+      List<Address> addresses, FleetKey key, Hash fingerprint, String cohort, String name) {
     public Config {
       Label.checkCohort(cohort);
+      Note.checkName(name);
+    }
+
+    /** For a build with no name. */
+    public Config(List<Address> addresses, FleetKey key, Hash fingerprint, String cohort) {
+      this(addresses, key, fingerprint, cohort, "");
     }
   }
 
-  private final Config config;
-  private final long publisherId = ThreadLocalRandom.current().nextLong();
-  private final Meters meters;
-  private final Inbox inbox;
-  private final Follower follower;
-  private final Publisher publisher;
-  private final VariantFetcher variants;
-  private final ChunkPool pool = new ChunkPool();
+  /** How long an exit with something to send waits for a build that is still being hashed. */
+  private static final int CONFIG_MS = 1_000;
 
-  private CacheClient(Config config, Receiver receiver, Resolver resolver) {
-    Network network = new Network(config.addresses(), config.key(), resolver);
-    this.config = config;
-    meters = network.meters;
-    inbox = new Inbox(receiver, publisherId, meters);
-    follower = new Follower(config, network, inbox);
-    publisher = new Publisher(config, network);
-    variants = new VariantFetcher(config, network, inbox);
+  private static final int SAVE_CHECK_MS = 10;
+
+  private final Desk desk;
+  private final Resolver resolver;
+  private final CountDownLatch configured = new CountDownLatch(1);
+  private volatile @Nullable Session session;
+  private boolean closed;
+
+  CacheClient(Receiver receiver, Resolver resolver, long budgetBytes) {
+    this.desk = new Desk(receiver, budgetBytes);
+    this.resolver = resolver;
   }
 
   /** Starts to fetch, and returns at once. */
   public static CacheClient start(Config config, Receiver receiver) {
-    return start(config, receiver, new Resolver());
+    return new CacheClient(receiver, new Resolver(), Desk.standardBudget()).follow(config);
+  }
+
+  /**
+   * Returns at once, and calls {@code config} on the client's thread, where it can read the key and
+   * hash the build. If that throws, it calls {@link Receiver#unavailable}.
+   */
+  public static CacheClient start(Callable<Config> config, Receiver receiver) {
+    CacheClient client = new CacheClient(receiver, new Resolver(), Desk.standardBudget());
+    Network.startThread("follower", client.new Starter(config));
+    return client;
   }
 
   /** A client that only publishes, such as a tool that seeds the cache. */
   public static CacheClient startWithoutReceiving(Config config) {
-    return new CacheClient(config, entries -> {}, new Resolver());
+    CacheClient client = new CacheClient(entries -> {}, new Resolver(), Desk.standardBudget());
+    client.open(config);
+    return client;
   }
 
-  static CacheClient start(Config config, Receiver receiver, Resolver resolver) {
-    CacheClient client = new CacheClient(config, receiver, resolver);
-    Network.startThread("follower", client.follower);
-    return client;
+  CacheClient follow(Config config) {
+    Network.startThread("follower", open(config).follower);
+    return this;
+  }
+
+  /** The claims and parts of every entry that this client delivers. */
+  public Catalog catalog() {
+    return desk.catalog;
+  }
+
+  /** False once the key is known to be a reader's, with which every publish is refused. */
+  public boolean mayPublish() {
+    Session open = session;
+    return open == null || open.config.key().mayPublish();
   }
 
   /**
@@ -75,56 +103,172 @@ public final class CacheClient implements AutoCloseable {
    * @param parts lists of claims; equal lists are stored and sent once, whatever entry has them
    */
   public Publication publish(String routine, long hotness, byte[] code, List<List<byte[]>> parts) {
-    List<Chunk> chunks = new ArrayList<>(parts.size() + 1);
-    Entry entry;
+    Publication publication =
+        new Publication(desk.outbox, routine, hotness, new Given(code, parts), System.nanoTime());
+    Session open = session;
     try {
-      List<Hash> partHashes = new ArrayList<>(parts.size());
-      for (List<byte[]> claims : parts) {
-        Chunk part = pool.intern(Chunk.of(PartChunk.encode(claims)));
-        chunks.add(part);
-        partHashes.add(part.hash());
+      if (open != null) {
+        publication.encode(open.config);
       }
-      Chunk codeChunk = Chunk.of(code);
-      chunks.add(codeChunk);
-      Label label = new Label(config.fingerprint(), routine, config.cohort(), hotness, publisherId);
-      entry = Entry.of(label, codeChunk.hash(), partHashes);
+      desk.outbox.add(publication);
     } catch (MalformedException pastALimit) {
-      entry = null;
+      desk.outbox.end(publication, State.REFUSED, 0);
     }
-    Publication publication = new Publication(meters, entry, chunks);
-    if (entry != null && Outbox.fitsOneRequest(chunks)) {
-      publisher.add(publication);
-    } else {
-      publication.end(Publication.State.REFUSED, 0);
-    }
+    return publication;
+  }
+
+  /**
+   * Queues an entry at almost no cost to the caller. It is held until {@code notBeforeNs} on the
+   * clock of {@link System#nanoTime}, or until {@link #save} or {@link #close}.
+   */
+  public Publication publish(
+      String routine, long hotness, Publication.Content content, long notBeforeNs) {
+    Publication publication = new Publication(desk.outbox, routine, hotness, content, notBeforeNs);
+    desk.outbox.add(publication);
     return publication;
   }
 
   /** Asks for more variants of a routine than the pack had. New ones go to the receiver. */
   public void requestVariants(String routine) {
-    variants.request(routine);
+    Session open = session;
+    if (open != null) {
+      open.variants.request(routine);
+    }
+  }
+
+  /** Lets a {@link Received#variant} that the caller has dropped be delivered again. */
+  public void forget(long variant) {
+    desk.inbox.forget(variant);
   }
 
   /** Tells the cache whether an entry could be used here. It ranks variants by a sample of this. */
   public void report(Received entry, boolean installed) {
-    if (ThreadLocalRandom.current().nextInt(follower.reportOneIn()) == 0) {
-      publisher.report(new Request.Outcome(entry.variant(), installed));
-    }
+    report(entry.variant(), installed);
   }
 
-  public Counters counters() {
-    return meters.snapshot();
+  /** Does the same for a {@link Received#variant}. */
+  public void report(long variant, boolean installed) {
+    desk.reports.sample(variant, installed);
   }
 
   /**
-   * Stops receiving, and tries to save what is queued. It gives up after 200 ms without an answer,
-   * and after 5 s in any case.
+   * Tells how much of this instance's recent work ran in saved code, from 0 to 1. If the build has
+   * a name, the cache keeps the highest share of any instance for {@code await}.
+   */
+  public void reportSeeded(double share) {
+    desk.announcer.seeded(share);
+    desk.outbox.wake();
+  }
+
+  public Counters counters() {
+    return desk.meters.snapshot();
+  }
+
+  /**
+   * For a seeder: sends what is held, and waits until the cache has answered and has saved it all.
+   *
+   * @return the empty string, or else what went wrong in words for the user
+   */
+  public String save(long timeoutMs) throws InterruptedException {
+    long deadlineNs = Clock.after(timeoutMs);
+    desk.outbox.release();
+    if (!configured.await(timeoutMs, TimeUnit.MILLISECONDS)) {
+      return "the build is still being hashed";
+    } else if (session == null) {
+      return counters().problem();
+    } else if (!mayPublish()) {
+      return "the key is a reader's, which cannot publish";
+    }
+    String lacking = lacking();
+    while (!lacking.isEmpty() && Clock.msUntil(deadlineNs) > 0) {
+      Thread.sleep(SAVE_CHECK_MS);
+      lacking = lacking();
+    }
+    String problem = counters().problem();
+    return lacking.isEmpty() || problem.isEmpty() ? lacking : lacking + ": " + problem;
+  }
+
+  /**
+   * Stops receiving, and tries to save what is queued. It gives up within 200 ms of the last
+   * answer, and after 5 s in any case.
    */
   @Override
   public void close() {
-    inbox.close();
-    follower.close();
-    variants.close();
-    publisher.close();
+    long startNs = System.nanoTime();
+    desk.inbox.close();
+    desk.outbox.release();
+    try {
+      if (desk.outbox.size() > 0) {
+        var unused = configured.await(CONFIG_MS, TimeUnit.MILLISECONDS);
+      }
+      Session open = session;
+      if (open != null) {
+        open.follower.close();
+        open.variants.close();
+        open.publisher.flush(startNs);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    shut();
+  }
+
+  private String lacking() {
+    Counters now = counters();
+    if (now.queued() > 0) {
+      return now.queued() + " of " + (now.queued() + now.saved()) + " publishes are not saved";
+    } else if (desk.announcer.hasNews()) {
+      return "the build's name and seeded share are not saved";
+    }
+    return now.bootNs() == 0 && now.saved() == 0 ? "the cache has not answered" : "";
+  }
+
+  private synchronized Session open(Config config) {
+    Session opened = new Session(config, desk, resolver);
+    session = opened;
+    if (closed) {
+      shut();
+    } else {
+      opened.publisher.start();
+    }
+    configured.countDown();
+    return opened;
+  }
+
+  /** Closes every socket too: the JVM's exit waits 300 ms for a thread that is reading one. */
+  private synchronized void shut() {
+    closed = true;
+    desk.outbox.shut(State.ABANDONED);
+    Session open = session;
+    if (open != null) {
+      open.follower.close();
+      open.publisher.finishUp();
+      open.network.close();
+    }
+  }
+
+  private record Given(byte[] code, List<List<byte[]>> parts) implements Publication.Content {}
+
+  private final class Starter implements Runnable {
+    private final Callable<Config> config;
+
+    Starter(Callable<Config> config) {
+      this.config = config;
+    }
+
+    @Override
+    public void run() {
+      Session opened;
+      try {
+        opened = open(config.call());
+      } catch (Exception | Error e) {
+        desk.meters.problem = e.getMessage() == null ? e.toString() : e.getMessage();
+        desk.inbox.unavailable(desk.meters.problem);
+        shut();
+        configured.countDown();
+        return;
+      }
+      opened.follower.run();
+    }
   }
 }

@@ -34,11 +34,15 @@ final class Call implements Runnable {
 
   record Event(Call call, Kind kind) {}
 
+  /** However patient the owner is with a node that has the request. */
+  private static final int CONNECT_MS = 3_000;
+
   final Link link;
 
   private final Request request;
   private final int silenceMs;
   private final Queue<Event> events;
+  private final long madeNs = System.nanoTime();
   private volatile long deadlineNs;
   private volatile long readyNs = System.nanoTime();
   private volatile boolean queued;
@@ -59,6 +63,7 @@ final class Call implements Runnable {
     this.deadlineNs = deadlineNs;
     this.silenceMs = silenceMs;
     this.events = events;
+    link.latest = this;
   }
 
   /**
@@ -93,6 +98,8 @@ final class Call implements Runnable {
     Kind outcome = Kind.FAILED;
     try {
       answer = exchange();
+      link.failures = 0;
+      link.network.markAnswered();
       if (answer instanceof Answer.Refused refused) {
         note(refused.message());
       }
@@ -101,6 +108,7 @@ final class Call implements Runnable {
       }
       outcome = Kind.ANSWERED;
     } catch (IOException | MalformedException | SealException e) {
+      link.failures = Math.max(1, link.failures + 1);
       fail(e);
     } finally {
       link.markActive();
@@ -115,8 +123,11 @@ final class Call implements Runnable {
   }
 
   /** Reads the next frame after an {@link Answer.Segments}, on the owner's thread. */
-  Segment readSegment(byte[] nonce, long frameDeadlineNs) throws IOException {
-    byte[] frame = Objects.requireNonNull(connection).readFrame(frameDeadlineNs);
+  byte[] readFrame(long frameDeadlineNs) throws IOException {
+    return Objects.requireNonNull(connection).readFrame(frameDeadlineNs);
+  }
+
+  Segment openSegment(byte[] nonce, byte[] frame) {
     return Objects.requireNonNull(outgoing).openSegment(nonce, frame);
   }
 
@@ -135,6 +146,9 @@ final class Call implements Runnable {
   /** Ends the call, and counts and notes why unless its owner gave it up. */
   void fail(Exception cause) {
     if (!abort()) {
+      if (!(cause instanceof SocketTimeoutException)) {
+        link.network.markAnswered();
+      }
       if (!(cause instanceof IOException)) {
         link.network.meters.malformed.incrementAndGet();
       }
@@ -170,6 +184,11 @@ final class Call implements Runnable {
   /** Whether it waits for something that has no timeout, so that its owner must keep the time. */
   boolean stalled() {
     return lookingUp || queued;
+  }
+
+  /** How long ago it was made. */
+  long ageMs() {
+    return Clock.msSince(madeNs);
   }
 
   boolean sealing() {
@@ -226,21 +245,29 @@ final class Call implements Runnable {
   private Connection connect() throws IOException {
     Socket first = own(new Socket(Proxy.NO_PROXY));
     InetSocketAddress target;
+    link.network.markAsked();
     lookingUp = true;
     try {
       target =
           new InetSocketAddress(
-              link.network.resolver.resolve(link.address.host()), link.address.port());
+              link.network.resolver.find(link.address.host(), link.failures), link.address.port());
     } finally {
       lookingUp = false;
     }
     try {
-      return connect(first, target, Math.min(silenceMs, Clock.msUntil(deadlineNs)));
+      return connect(first, target, Math.min(silenceMs, connectMs()));
     } catch (SocketTimeoutException silence) {
       // A connect that timed out has closed its socket.
+      if (silenceMs >= CONNECT_MS) {
+        throw silence;
+      }
       events.add(new Event(this, Kind.SILENT));
-      return connect(own(new Socket(Proxy.NO_PROXY)), target, Clock.msUntil(deadlineNs));
+      return connect(own(new Socket(Proxy.NO_PROXY)), target, connectMs());
     }
+  }
+
+  private int connectMs() {
+    return Math.min(CONNECT_MS, Clock.msUntil(deadlineNs));
   }
 
   private static Connection connect(Socket socket, InetSocketAddress target, int timeoutMs)
@@ -265,6 +292,7 @@ final class Call implements Runnable {
       excuseSince(startNs);
       sealing = false;
     }
+    link.network.markAsked();
     chosen.post(link.address, outgoing.body());
     return chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));
   }

@@ -14,6 +14,10 @@ final class Clock {
     return (int) Math.max(0, Math.min(leftMs, Integer.MAX_VALUE));
   }
 
+  static long msSince(long startNs) {
+    return (System.nanoTime() - startNs) / 1_000_000;
+  }
+
   static long earlier(long oneNs, long otherNs) {
     return oneNs - otherNs < 0 ? oneNs : otherNs;
   }

@@ -1,5 +1,7 @@
 package fleetwarm.client;
 
+import java.util.Map;
+
 /**
  * What a client has done so far.
  *
@@ -11,11 +13,16 @@ package fleetwarm.client;
  * @param feedBytes bytes of segments read after that
  * @param bootNs from the start to the complete boot pack; 0 before
  * @param requests requests for the pack or the feed, hedges and retries included
- * @param queued publishes that are waiting or on their way
+ * @param queued publishes that are held, waiting or on their way
  * @param saved publishes that a majority has stored
- * @param refused publishes past a limit, the queue's bound or the cache's quota
+ * @param refused publishes past a limit or the outbox's bound, and those that a full cache sent
+ *     back to wait
  * @param withdrawn publishes that the caller took back
- * @param publishNs the sum over saved publishes of the time from the call until saved
+ * @param publishNs the sum over saved publishes of the time from when they were due until saved
+ * @param left entries that were not delivered, as their claims would pass the catalog's budget
+ * @param failures throwables that the client's threads survived, such as a {@link Receiver}'s
+ * @param full whether publishes are waiting for room in the cache
+ * @param minority whether the addresses name no majority of the nodes
  */
 public record Counters(
     boolean reachable,
@@ -30,4 +37,25 @@ public record Counters(
     long saved,
     long refused,
     long withdrawn,
-    long publishNs) {}
+    long publishNs,
+    long left,
+    long failures,
+    boolean full,
+    boolean minority) {
+  /** Adds them under the names that {@code --stats} gives them. */
+  public void addTo(Map<String, Number> statistics) {
+    statistics.put("published_saved", saved);
+    statistics.put("published_refused", refused);
+    statistics.put("publishes_queued", queued);
+    statistics.put("publish_ms", publishNs / 1e6);
+    statistics.put("cache_reachable", reachable ? 1 : 0);
+    statistics.put("cache_full", full ? 1 : 0);
+    statistics.put("cache_minority", minority ? 1 : 0);
+    statistics.put("cache_answers_refused", malformed);
+    statistics.put("cache_client_failures", failures);
+    statistics.put("entries_left", left);
+    statistics.put("bytes_received", packBytes + feedBytes);
+    statistics.put("pack_bytes", packBytes);
+    statistics.put("pack_fetch_ms", bootNs / 1e6);
+  }
+}

@@ -14,9 +14,11 @@ import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.util.List;
 
-/** The thread that reads the boot pack and then the feed, staying with a node while it serves. */
+/**
+ * The thread that reads the boot pack and then the feed, staying with a node while it serves well.
+ */
 final class Follower implements Runnable {
-  /** For the start of an answer, from whichever node. */
+  /** For the start of an answer, from whichever node, where links are fast. */
   private static final int ANSWER_MS = 3_000;
 
   /** For all of an answer's segments. The next request goes on where this one stopped. */
@@ -39,29 +41,30 @@ final class Follower implements Runnable {
   private final CacheClient.Config config;
   private final Network network;
   private final Inbox inbox;
+  private final Reports reports;
   private final List<Link> links;
   private final SegmentReader reader;
   private final Backoff backoff = new Backoff();
+  private final Patience patience = new Patience(ANSWER_MS);
+  private final Pace pace;
   private byte[] position = Cursor.START.position();
   private int node;
   private int failures;
   private boolean connected;
   private boolean justBooted;
+  private boolean movedForSpeed;
+  private boolean stays;
   private int segmentMs = SEGMENT_MS;
-  private volatile int reportOneIn = 1;
   private volatile boolean closed;
 
-  Follower(CacheClient.Config config, Network network, Inbox inbox) {
+  Follower(CacheClient.Config config, Network network, Desk desk) {
     this.config = config;
     this.network = network;
-    this.inbox = inbox;
+    this.inbox = desk.inbox;
+    this.reports = desk.reports;
     this.links = network.newShuffledLinks();
-    this.reader = new SegmentReader(config.fingerprint());
-  }
-
-  /** The sampling of reports that the cache last asked for. */
-  int reportOneIn() {
-    return reportOneIn;
+    this.pace = new Pace(links.size());
+    this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
   }
 
   void close() {
@@ -78,10 +81,19 @@ final class Follower implements Runnable {
     var unused = InetAddress.getLoopbackAddress();
     try {
       while (!closed) {
-        Thread.sleep(step());
+        Thread.sleep(stepSafely());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private int stepSafely() throws InterruptedException {
+    try {
+      return step();
+    } catch (RuntimeException | Error e) {
+      inbox.failed("following the cache", e);
+      return moveOn(1);
     }
   }
 
@@ -99,7 +111,10 @@ final class Follower implements Runnable {
     node = call.link.index;
     Answer.Segments answer = (Answer.Segments) call.answer();
     try {
-      download(call, answer);
+      if (!download(call, answer)) {
+        connected = false;
+        return 0;
+      }
     } catch (IOException | MalformedException | SealException e) {
       call.fail(e);
       if (e instanceof SocketTimeoutException && failures > 0) {
@@ -109,15 +124,22 @@ final class Follower implements Runnable {
         inbox.reachable(false);
       }
       return moveOn(1);
+    } finally {
+      call.abort(); // Closes the connection, unless the whole answer was read.
     }
     justBooted = position.length == 0;
     position = answer.position();
-    reportOneIn = Math.max(1, answer.reportOneIn());
-    connected = true;
+    reports.oneIn = Math.max(1, answer.reportOneIn());
+    connected = node == call.link.index;
     failures = 0;
+    movedForSpeed = false;
+    stays = false;
     segmentMs = SEGMENT_MS;
     backoff.reset();
     inbox.reachable(true);
+    if (position.length == 0) {
+      return 0; // A large pack comes in several answers.
+    }
     inbox.booted();
     // The others are spread over all nodes.
     inbox.crowd((int) Math.min(1 + (answer.crowd() - 1L) * links.size(), Integer.MAX_VALUE));
@@ -127,7 +149,7 @@ final class Follower implements Runnable {
 
   private Call ask() throws IOException, InterruptedException {
     int width = failures < FAILURES_UNTIL_PROBING ? links.size() : PROBE_WIDTH;
-    Race race = new Race(links, node, width, Clock.after(ANSWER_MS));
+    Race race = new Race(links, node, width, patience.begin());
     try {
       if (connected) {
         // A node that is cut off still serves a pack, so the poll after one is not a long poll.
@@ -136,6 +158,7 @@ final class Follower implements Runnable {
       }
       return race.run(request(0), Answer.Segments.class);
     } finally {
+      patience.end();
       network.meters.requests.addAndGet(race.asked());
     }
   }
@@ -145,19 +168,38 @@ final class Follower implements Runnable {
     return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs);
   }
 
-  private void download(Call call, Answer.Segments answer) throws IOException {
-    Meters meters = network.meters;
+  /** Returns false if the rest is to come from a faster node, which is then {@link #node}. */
+  private boolean download(Call call, Answer.Segments answer) throws IOException {
     long deadlineNs = Clock.after(DOWNLOAD_MS);
+    // A long poll's age says nothing of the link.
+    pace.begin(connected ? 0 : call.ageMs());
     for (byte[] nonce : answer.nonces()) {
       if (closed) {
         throw new IOException("the client is closed");
+      } else if (node != call.link.index) {
+        movedForSpeed = true;
+        return false;
       }
-      Segment segment = call.readSegment(nonce, Clock.earlier(Clock.after(segmentMs), deadlineNs));
-      List<Received> entries = reader.read(segment);
-      (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
-      inbox.deliver(entries);
+      long startNs = System.nanoTime();
+      byte[] frame = call.readFrame(Clock.earlier(Clock.after(segmentMs), deadlineNs));
+      int faster = pace.next(node, frame.length, System.nanoTime() - startNs);
+      Segment segment = call.openSegment(nonce, frame);
+      // Nodes whose packs differ each start again, and a client that kept moving would never end.
+      stays |= movedForSpeed && segment.previous() == 0;
+      node = stays ? node : faster;
+      take(segment);
     }
     call.release();
+    return true;
+  }
+
+  private void take(Segment segment) {
+    Meters meters = network.meters;
+    long leftBefore = reader.left();
+    List<Received> entries = reader.read(segment);
+    meters.left.addAndGet(reader.left() - leftBefore);
+    (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
+    inbox.deliver(entries);
   }
 
   private int moveOn(int nodes) {

@@ -17,6 +17,12 @@ final class Link implements Runnable {
   /** The key to seal with. It moves on when the node doesn't know it, as during a rotation. */
   volatile int key;
 
+  /** How many calls in a row have failed here, as they do when the node has a new address. */
+  volatile int failures;
+
+  /** The newest call, which may be read on its owner's thread. */
+  volatile @Nullable Call latest;
+
   /** When a request last left or an answer came. */
   private volatile long activeNs = System.nanoTime();
 
@@ -68,7 +74,7 @@ final class Link implements Runnable {
   /** How long nothing has happened here, not counting this process's own work on a request. */
   synchronized long quietMs() {
     boolean working = running != null ? running.sealing() : waiting != null;
-    return working ? 0 : (System.nanoTime() - activeNs) / 1_000_000;
+    return working ? 0 : Clock.msSince(activeNs);
   }
 
   synchronized @Nullable Connection takeIdle() {
@@ -100,6 +106,10 @@ final class Link implements Runnable {
     }
     if (waiting != null) {
       waiting.abort();
+    }
+    Call newest = latest;
+    if (newest != null) {
+      newest.abort();
     }
     notifyAll();
   }

@@ -9,29 +9,39 @@ final class Meters {
   final AtomicLong packBytes = new AtomicLong();
   final AtomicLong feedBytes = new AtomicLong();
   final AtomicLong requests = new AtomicLong();
-  final AtomicLong queued = new AtomicLong();
+  final AtomicLong left = new AtomicLong();
+  final AtomicLong failures = new AtomicLong();
   final AtomicLong saved = new AtomicLong();
   final AtomicLong refused = new AtomicLong();
   final AtomicLong withdrawn = new AtomicLong();
   final AtomicLong publishNs = new AtomicLong();
+  volatile long queued;
   volatile boolean reachable;
+  volatile boolean full;
   volatile String problem = "";
   volatile long bootNs;
+
+  /** Empty, or the complaint. It outranks every other problem. */
+  volatile String minority = "";
 
   Counters snapshot() {
     return new Counters(
         reachable,
-        problem,
+        minority.isEmpty() ? problem : minority,
         received.get(),
         malformed.get(),
         packBytes.get(),
         feedBytes.get(),
         bootNs,
         requests.get(),
-        queued.get(),
+        queued,
         saved.get(),
         refused.get(),
         withdrawn.get(),
-        publishNs.get());
+        publishNs.get(),
+        left.get(),
+        failures.get(),
+        full,
+        !minority.isEmpty());
   }
 }

@@ -5,25 +5,36 @@ import fleetwarm.protocol.Sealer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What all of one client's links share. Any thread may call it. */
 final class Network {
-  final Meters meters = new Meters();
+  /** A race has asked one more node after each of these. */
+  private static final int SILENCE_PER_NODE_MS = 200;
+
+  final Meters meters;
   final Resolver resolver;
 
   private final List<Address> addresses;
   private final FleetKey key;
+  private final List<Link> all = new CopyOnWriteArrayList<>();
   private @Nullable Sealer sealer;
 
-  Network(List<Address> addresses, FleetKey key, Resolver resolver) {
+  /** When the first request left that no node has reacted to, if there is one. */
+  private volatile long askedNs;
+
+  private volatile boolean unanswered;
+
+  Network(List<Address> addresses, FleetKey key, Resolver resolver, Meters meters) {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("the cache needs at least one address");
     }
     this.addresses = List.copyOf(addresses);
     this.key = key;
     this.resolver = resolver;
+    this.meters = meters;
   }
 
   /** Made on first use, which is never on the caller's thread: ciphers are slow to set up. */
@@ -51,7 +62,36 @@ final class Network {
     for (Address address : ordered) {
       links.add(new Link(this, address, links.size()));
     }
+    all.addAll(links);
     return links;
+  }
+
+  /** Notes that this process has done its part, and waits for a name service or a node. */
+  void markAsked() {
+    if (!unanswered) {
+      askedNs = System.nanoTime();
+      unanswered = true;
+    }
+  }
+
+  /** Notes a reaction of any kind, a refused connection too. */
+  void markAnswered() {
+    unanswered = false;
+  }
+
+  long unansweredMs() {
+    return unanswered ? Clock.msSince(askedNs) : 0;
+  }
+
+  /** Whether every node has had its chance and none has reacted, so that an exit need not wait. */
+  boolean isKnownSilent() {
+    return !meters.reachable && unansweredMs() >= (long) SILENCE_PER_NODE_MS * addresses.size();
+  }
+
+  void close() {
+    for (Link link : all) {
+      link.close();
+    }
   }
 
   static Thread startThread(String job, Runnable body) {

@@ -1,99 +1,162 @@
 package fleetwarm.client;
 
+import fleetwarm.client.Publication.State;
 import fleetwarm.protocol.Chunk;
-import fleetwarm.protocol.Entry;
-import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Limits;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The publishes that are not saved yet, oldest first, in bounded memory. The {@link Publisher}'s
- * lock guards it.
+ * The publishes that are not saved yet, by the time when they are due, in bounded memory. Any
+ * thread may call it.
  */
 final class Outbox {
   private static final int MAX_PUBLISHES = 65_536;
-  private static final int MAX_BYTES = 64 << 20;
 
-  /** A batch stops growing here, so that it is done well within one attempt. */
-  private static final int BATCH_BYTES = 1 << 20;
+  final long publisherId;
+  final ChunkPool pool = new ChunkPool();
 
-  /** Publishes to send in one attempt, with all their chunks. */
-  record Batch(List<Publication> publications, List<Entry> entries, Map<Hash, Chunk> chunks) {}
-
-  private record Item(Publication publication, List<Chunk> chunks) {}
-
-  private final Deque<Item> items = new ArrayDeque<>();
+  private final Meters meters;
+  private final long budgetBytes;
+  private final NavigableSet<Publication> queue = new TreeSet<>(new ByTime());
   private final IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
+  private long added;
   private long bytes;
+  private boolean woken;
+  private @Nullable State shutAs;
 
-  /** Returns whether there was room. */
-  boolean add(Publication publication) {
-    List<Chunk> chunks = publication.chunks();
-    if (items.size() == MAX_PUBLISHES || bytes > MAX_BYTES) {
-      return false;
-    }
-    Item item = new Item(publication, chunks);
-    items.add(item);
-    account(item, 1);
-    return true;
+  Outbox(Meters meters, long publisherId, long budgetBytes) {
+    this.publisherId = publisherId;
+    this.meters = meters;
+    this.budgetBytes = budgetBytes;
   }
 
-  boolean isEmpty() {
-    while (!items.isEmpty() && items.getFirst().publication.state() != Publication.State.QUEUED) {
-      account(items.removeFirst(), -1);
+  /** Queues a publish, or refuses it if there is no room. */
+  synchronized void add(Publication publication) {
+    if (shutAs != null || queue.size() == MAX_PUBLISHES || bytes > budgetBytes) {
+      end(publication, shutAs != null ? shutAs : State.REFUSED, 0);
+      return;
     }
-    return items.isEmpty();
+    publication.number = ++added;
+    publication.charged = publication.chunks();
+    enqueue(publication);
+    account(publication, 1);
+    meters.queued = queue.size();
   }
 
-  /** The oldest publishes. They stay here until their state is final. */
-  Batch nextBatch(int maxEntries) {
-    Batch batch = new Batch(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
-    long size = 0;
-    for (Item item : items) {
-      if (item.publication.state() != Publication.State.QUEUED) {
-        continue;
+  synchronized void move(Publication publication, long dueNs) {
+    if (queue.remove(publication)) {
+      publication.dueNs = dueNs;
+      enqueue(publication);
+    }
+  }
+
+  /** Makes all that is held due. The order stays. */
+  synchronized void release() {
+    long nowNs = System.nanoTime();
+    for (Publication publication : new ArrayList<>(queue)) {
+      if (publication.dueNs - nowNs > 0) {
+        queue.remove(publication);
+        publication.dueNs = nowNs;
+        publication.number = ++added;
+        enqueue(publication);
       }
-      size += item.publication.entry().encoded().length;
-      for (Chunk chunk : item.chunks) {
-        size += batch.chunks.containsKey(chunk.hash()) ? 0 : chunk.bytes().length;
-      }
-      if (batch.entries.size() == maxEntries || (size > BATCH_BYTES && !batch.entries.isEmpty())) {
+    }
+  }
+
+  synchronized int size() {
+    return queue.size();
+  }
+
+  /** How long until the first is due. */
+  synchronized int waitMs() {
+    return queue.isEmpty() ? Integer.MAX_VALUE : Clock.msUntil(queue.first().dueNs);
+  }
+
+  /** The first that are due. They stay here until their state is final. */
+  synchronized List<Publication> due(int most) {
+    List<Publication> due = new ArrayList<>();
+    for (Publication publication : queue) {
+      if (due.size() == most || Clock.msUntil(publication.dueNs) > 0) {
         break;
       }
-      batch.publications.add(item.publication);
-      batch.entries.add(item.publication.entry());
-      for (Chunk chunk : item.chunks) {
-        batch.chunks.put(chunk.hash(), chunk);
-      }
+      due.add(publication);
     }
-    return batch;
+    return due;
   }
 
-  void abandonAll() {
-    for (Item item : items) {
-      item.publication.end(Publication.State.ABANDONED, 0);
+  /** The only way out. It does nothing to a publish whose state is final. */
+  synchronized void end(Publication publication, State outcome, long epoch) {
+    if (publication.state() != State.QUEUED) {
+      return;
+    }
+    if (queue.remove(publication)) {
+      account(publication, -1);
+      publication.charged = List.of();
+    }
+    // Whoever waits for the state must find it counted.
+    if (outcome == State.SAVED) {
+      meters.saved.incrementAndGet();
+      meters.publishNs.addAndGet(Math.max(0, System.nanoTime() - publication.dueNs));
+    } else if (outcome == State.REFUSED) {
+      meters.refused.incrementAndGet();
+    } else if (outcome == State.WITHDRAWN) {
+      meters.withdrawn.incrementAndGet();
+    }
+    meters.queued = queue.size();
+    publication.end(outcome, epoch);
+  }
+
+  /** Counts publishes that a full cache has refused, once each. They stay. */
+  synchronized void countRefusal(List<Publication> batch) {
+    for (Publication publication : batch) {
+      meters.refused.addAndGet(publication.metFullCache ? 0 : 1);
+      publication.metFullCache = true;
     }
   }
 
-  /** Whether one request can carry these chunks. */
-  static boolean fitsOneRequest(List<Chunk> chunks) {
-    long size = 0;
-    for (Chunk chunk : chunks) {
-      size += chunk.bytes().length;
+  /** Waits until the time is up, another publish has come first, or {@link #wake} was called. */
+  synchronized void await(int ms) throws InterruptedException {
+    long deadlineNs = Clock.after(ms);
+    while (!woken && Clock.msUntil(deadlineNs) > 0) {
+      wait(Clock.msUntil(deadlineNs) + 1L);
     }
-    return size <= Limits.MESSAGE_CHUNK_BYTES;
+    woken = false;
   }
 
-  /** Counts an item in or out. A chunk that many publishes share counts once. */
-  private void account(Item item, int sign) {
-    bytes += (long) sign * item.publication.entry().encoded().length;
-    for (Chunk chunk : item.chunks) {
+  synchronized void wake() {
+    woken = true;
+    notifyAll();
+  }
+
+  /** Ends all publishes so, those to come too. */
+  synchronized void shut(State outcome) {
+    shutAs = outcome;
+    while (!queue.isEmpty()) {
+      end(queue.first(), outcome, 0);
+    }
+  }
+
+  private void enqueue(Publication publication) {
+    queue.add(publication);
+    if (publication.equals(queue.first())) {
+      wake();
+    }
+  }
+
+  /**
+   * Counts a publish that came encoded in or out. A chunk that many share counts once. The others
+   * are encoded one batch at a time.
+   */
+  private void account(Publication publication, int sign) {
+    if (!publication.charged.isEmpty()) {
+      bytes += (long) sign * publication.entry().encoded().length;
+    }
+    for (Chunk chunk : publication.charged) {
       int before = uses.getOrDefault(chunk, 0);
       if (before == 0 || before + sign == 0) {
         bytes += (long) sign * chunk.bytes().length;
@@ -103,6 +166,14 @@ final class Outbox {
       } else {
         uses.put(chunk, before + sign);
       }
+    }
+  }
+
+  private static final class ByTime implements Comparator<Publication> {
+    @Override
+    public int compare(Publication one, Publication other) {
+      int byTime = Long.signum(one.dueNs - other.dueNs);
+      return byTime != 0 ? byTime : Long.compare(one.number, other.number);
     }
   }
 }

@@ -1,7 +1,14 @@
 package fleetwarm.client;
 
+import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Note;
+import fleetwarm.protocol.PartChunk;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,29 +16,50 @@ import org.jspecify.annotations.Nullable;
 public final class Publication {
   /** Every state but {@code QUEUED} is final. Only {@code SAVED} says whether nodes have it. */
   public enum State {
+    /** It waits for its time, for a majority, or for room in the cache. */
     QUEUED,
     /** A majority of the nodes has stored it. */
     SAVED,
     WITHDRAWN,
-    /** It is past a size limit, the queue was full, or the cache is. */
+    /** It is past a size limit, the outbox was full, or the key is a reader's. */
     REFUSED,
-    /** The client was closed first. */
+    /** The client was closed first, or could not start. */
     ABANDONED
   }
 
-  private final Meters meters;
-  private final long startNs = System.nanoTime();
-  private final @Nullable Entry entry;
-  private List<Chunk> chunks;
+  /** What to publish. A client's thread asks for it once, and only if it comes to be sent. */
+  public interface Content {
+    byte[] code();
+
+    /** Lists of claims. Equal lists are stored and sent once, whatever entry has them. */
+    List<List<byte[]>> parts();
+  }
+
+  /** An entry, and every chunk that it names. */
+  record Encoded(Entry entry, List<Chunk> chunks) {}
+
+  // The outbox's, under its lock.
+  long dueNs;
+  long number;
+  List<Chunk> charged = List.of();
+  boolean metFullCache;
+
+  private final Outbox outbox;
+  private final String routine;
+  private final long hotness;
+  private volatile @Nullable Content content;
+  private volatile @Nullable Entry entry;
+  private List<Chunk> chunks = List.of();
   private State state = State.QUEUED;
   private long elapsedNs;
   private long epoch;
 
-  Publication(Meters meters, @Nullable Entry entry, List<Chunk> chunks) {
-    this.meters = meters;
-    this.entry = entry;
-    this.chunks = chunks;
-    meters.queued.incrementAndGet();
+  Publication(Outbox outbox, String routine, long hotness, Content content, long dueNs) {
+    this.outbox = outbox;
+    this.routine = routine;
+    this.hotness = hotness;
+    this.content = content;
+    this.dueNs = dueNs;
   }
 
   public synchronized State state() {
@@ -47,24 +75,31 @@ public final class Publication {
     return state;
   }
 
+  /** Moves the time before which it is not sent, on the clock of {@link System#nanoTime}. */
+  public void sendAt(long notBeforeNs) {
+    outbox.move(this, notBeforeNs);
+  }
+
   /** Stops trying, as when the feed has supplied the routine. What was sent may still be stored. */
   public void withdraw() {
-    end(State.WITHDRAWN, 0);
+    outbox.end(this, State.WITHDRAWN, 0);
   }
 
   /**
    * The entry, whose name a tool can fetch.
    *
-   * @throws IllegalStateException if it was refused for its size
+   * @throws IllegalStateException if it was refused for its size, or its {@link Content} has not
+   *     been asked for
    */
   public Entry entry() {
-    if (entry == null) {
-      throw new IllegalStateException("the publish is past a size limit, and has no entry");
+    Entry known = entry;
+    if (known == null) {
+      throw new IllegalStateException("the publish is not encoded yet, or is past a size limit");
     }
-    return entry;
+    return known;
   }
 
-  /** From the publish until the final state. */
+  /** From the time when it was due until the final state. */
   public synchronized long elapsedNs() {
     return elapsedNs;
   }
@@ -74,28 +109,62 @@ public final class Publication {
     return epoch;
   }
 
-  /** Every chunk that the entry names; none once the state is final. */
+  /** Every chunk that the entry names; none before it is encoded, or once the state is final. */
   synchronized List<Chunk> chunks() {
     return chunks;
   }
 
-  synchronized void end(State outcome, long savedEpoch) {
-    if (state != State.QUEUED) {
-      return;
+  /**
+   * Hashes the content unless that is done. One thread at a time calls it, and holds no lock.
+   * Returns null once the state is final, and throws {@link MalformedException} past a limit.
+   */
+  @Nullable Encoded encode(CacheClient.Config config) {
+    Content source = content;
+    if (source != null) {
+      if (Note.isNote(routine)) {
+        throw new MalformedException("that routine name is the cache's own");
+      }
+      List<Chunk> made = new ArrayList<>();
+      List<Hash> partHashes = new ArrayList<>();
+      for (List<byte[]> claims : source.parts()) {
+        Chunk part = outbox.pool.intern(Chunk.of(PartChunk.encode(claims)));
+        made.add(part);
+        partHashes.add(part.hash());
+      }
+      Chunk code = Chunk.of(source.code());
+      made.add(code);
+      checkSize(made);
+      Label label =
+          new Label(config.fingerprint(), routine, config.cohort(), hotness, outbox.publisherId);
+      keep(Entry.of(label, code.hash(), partHashes), made);
     }
+    List<Chunk> kept = chunks();
+    return kept.isEmpty() ? null : new Encoded(entry(), kept);
+  }
+
+  /** Only the outbox calls this. */
+  synchronized void end(State outcome, long savedEpoch) {
     state = outcome;
     epoch = savedEpoch;
-    elapsedNs = System.nanoTime() - startNs;
+    elapsedNs = Math.max(0, System.nanoTime() - dueNs);
+    content = null;
     chunks = List.of();
-    if (outcome == State.SAVED) {
-      meters.saved.incrementAndGet();
-      meters.publishNs.addAndGet(elapsedNs);
-    } else if (outcome == State.REFUSED) {
-      meters.refused.incrementAndGet();
-    } else if (outcome == State.WITHDRAWN) {
-      meters.withdrawn.incrementAndGet();
-    }
-    meters.queued.decrementAndGet();
     notifyAll();
+  }
+
+  private synchronized void keep(Entry encoded, List<Chunk> made) {
+    entry = encoded;
+    content = null;
+    chunks = state == State.QUEUED ? made : List.of();
+  }
+
+  private static void checkSize(List<Chunk> chunks) {
+    long size = 0;
+    for (Chunk chunk : chunks) {
+      size += chunk.bytes().length;
+    }
+    if (size > Limits.MESSAGE_CHUNK_BYTES) {
+      throw new MalformedException("an entry's chunks are more than one request can carry");
+    }
   }
 }

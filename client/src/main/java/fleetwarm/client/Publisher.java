@@ -1,219 +1,207 @@
 package fleetwarm.client;
 
-import fleetwarm.protocol.Limits;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that sends publishes and reports to all nodes. One attempt runs at a time, and what
- * arrives meanwhile makes the next batch. Any thread may call it.
+ * The thread that sends what is due: publishes, notes and reports. One attempt runs at a time, and
+ * what arrives meanwhile makes the next batch.
  */
-final class Publisher implements Runnable {
+final class Publisher extends Thread {
   private static final int MAX_BATCH = 256;
-  private static final int FLUSH_SILENCE_MS = 200;
-  private static final int FLUSH_MS = 5_000;
   private static final int IDLE_CHECK_MS = 1_000;
+  private static final int FLUSH_MS = 5_000;
 
-  /** Reports wait so long for company, which also keeps them out of an instance's start. */
-  private static final int REPORT_DELAY_MS = 3_000;
+  /** Leaves time for the rest of an exit within 200 ms. */
+  private static final int FLUSH_SILENCE_MS = 160;
+
+  /** Room comes by an operator's hand, so a full cache is asked less often than an absent one. */
+  private static final int FULL_PAUSE_FACTOR = 2;
 
   private final CacheClient.Config config;
-  private final Meters meters;
-  private final List<Link> links;
-  private final Outbox outbox = new Outbox();
+  private final Network network;
+  private final Outbox outbox;
+  private final Inbox inbox;
+  private final Reports reports;
+  private final Announcer announcer;
+  private final Courier courier;
   private final Backoff backoff = new Backoff();
-  private List<Request.Outcome> outcomes = new ArrayList<>();
-  private long epoch;
-  private long reportNs;
   private long retryNs = System.nanoTime();
   private int batchLimit = MAX_BATCH;
-  private boolean started;
-  private boolean closing;
-  private boolean ended;
+  private volatile boolean encoding;
+  private volatile boolean closing;
 
-  Publisher(CacheClient.Config config, Network network) {
+  Publisher(CacheClient.Config config, Network network, Desk desk) {
+    super("fleetwarm-publisher");
+    setDaemon(true);
     this.config = config;
-    this.meters = network.meters;
-    this.links = network.newLinks();
+    this.network = network;
+    outbox = desk.outbox;
+    inbox = desk.inbox;
+    reports = desk.reports;
+    announcer = desk.announcer;
+    courier = new Courier(config, network, inbox);
   }
 
-  synchronized void add(Publication publication) {
-    if (closing) {
-      publication.end(Publication.State.ABANDONED, 0);
-    } else if (outbox.add(publication)) {
-      wake();
-    } else {
-      publication.end(Publication.State.REFUSED, 0);
-    }
-  }
-
-  synchronized void report(Request.Outcome outcome) {
-    if (closing || outcomes.size() == Limits.REPORT_OUTCOMES) {
-      return;
-    }
-    outcomes.add(outcome);
-    if (outcomes.size() == 1) {
-      reportNs = Clock.after(REPORT_DELAY_MS);
-      wake();
-    }
-  }
-
-  /** Sends what is queued, until an attempt fails, the cache falls silent or the time is up. */
-  synchronized void close() {
-    long deadlineNs = Clock.after(FLUSH_MS);
-    long graceNs = Clock.after(FLUSH_SILENCE_MS);
-    closing = true;
-    notifyAll();
-    try {
-      while (started && !ended && Clock.msUntil(deadlineNs) > 0) {
-        if (Clock.msUntil(graceNs) == 0 && silent()) {
-          break;
-        }
-        wait(5);
+  /** Sends what is left, until an attempt fails, the cache falls silent or the time is up. */
+  void flush(long sinceNs) throws InterruptedException {
+    long deadlineNs = sinceNs + FLUSH_MS * 1_000_000L;
+    long graceNs = sinceNs + FLUSH_SILENCE_MS * 1_000_000L;
+    finishUp();
+    while (isAlive() && Clock.msUntil(deadlineNs) > 0 && !network.isKnownSilent()) {
+      if (Clock.msUntil(graceNs) == 0 && isSilent()) {
+        break;
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      join(2);
     }
-    ended = true;
-    outbox.abandonAll();
-    for (Link link : links) {
-      link.close();
-    }
+  }
+
+  /** Has the thread send what is left, and end. */
+  void finishUp() {
+    closing = true;
+    outbox.wake();
+  }
+
+  /** This process's own work is no silence, but nor does it excuse a cache that never answered. */
+  private boolean isSilent() {
+    return (!network.meters.reachable && network.unansweredMs() >= FLUSH_SILENCE_MS)
+        || (!encoding && courier.quietMs() >= FLUSH_SILENCE_MS);
   }
 
   @Override
   public void run() {
     try {
-      while (awaitWork()) {
-        sendBatch();
-        sendReport();
+      while (!closing) {
+        try {
+          step();
+        } catch (RuntimeException | Error e) {
+          inbox.failed("publishing", e);
+          pause(1);
+        }
       }
+      finish();
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      markEnded();
+      interrupt();
     }
   }
 
-  private void wake() {
-    if (!started) {
-      Network.startThread("publisher", this);
-      started = true;
+  private void step() throws InterruptedException {
+    int pauseMs = Clock.msUntil(retryNs);
+    int batchMs = Math.max(outbox.waitMs(), pauseMs);
+    int waitMs = Math.min(batchMs, Math.min(announcer.waitMs(), reports.waitMs()));
+    if (waitMs > 0) {
+      outbox.await(Math.min(waitMs, IDLE_CHECK_MS));
+      courier.abortOverdue();
+      return;
     }
-    notifyAll();
+    if (batchMs == 0) {
+      sendBatch();
+    }
+    if (announcer.waitMs() == 0) {
+      sendNotes();
+    }
+    if (reports.waitMs() == 0) {
+      sendReport();
+    }
   }
 
-  private synchronized boolean awaitWork() throws InterruptedException {
-    while (!closing) {
-      int waitMs = IDLE_CHECK_MS;
-      waitMs = outbox.isEmpty() ? waitMs : Math.min(waitMs, Clock.msUntil(retryNs));
-      waitMs = outcomes.isEmpty() ? waitMs : Math.min(waitMs, Clock.msUntil(reportNs));
-      if (waitMs == 0) {
-        return true;
-      }
-      wait(waitMs);
-      for (Link link : links) {
-        link.abortIfOverdue();
-      }
-    }
-    return !ended && !(outbox.isEmpty() && outcomes.isEmpty());
-  }
-
-  private void sendBatch() throws InterruptedException {
-    Outbox.Batch batch;
-    boolean lastTry;
-    synchronized (this) {
-      lastTry = closing;
-      if (!closing && Clock.msUntil(retryNs) > 0) {
+  private void finish() throws InterruptedException {
+    while (outbox.size() > 0) {
+      if (network.isKnownSilent() || !sendBatch()) {
         return;
       }
-      batch = outbox.nextBatch(batchLimit);
     }
-    if (batch.entries().isEmpty()) {
-      return;
+    if (announcer.hasNews()) {
+      sendNotes();
     }
-    PublishAttempt attempt = attempt(batch);
-    PublishAttempt.State state = attempt.state();
-    epoch = attempt.epoch();
-    if (state == PublishAttempt.State.OTHER_EPOCH) {
-      return;
+    sendReport();
+  }
+
+  /** Returns false if the cache did not take it. */
+  private boolean sendBatch() throws InterruptedException {
+    Parcel parcel = new Parcel();
+    List<Publication> batch = pack(parcel);
+    if (batch.isEmpty()) {
+      return true;
     }
-    boolean saved = state == PublishAttempt.State.SAVED;
-    if (saved || state == PublishAttempt.State.REFUSED) {
-      for (Publication publication : batch.publications()) {
-        publication.end(
-            saved ? Publication.State.SAVED : Publication.State.REFUSED, attempt.epoch());
+    Courier.Outcome outcome = courier.deliver(parcel);
+    if (outcome == Courier.Outcome.SAVED) {
+      announcer.learnEpoch(courier.epoch());
+      for (Publication publication : batch) {
+        outbox.end(publication, Publication.State.SAVED, courier.epoch());
       }
-    }
-    if (saved) {
       backoff.reset();
       batchLimit = Math.min(2 * batchLimit, MAX_BATCH);
-    } else if (lastTry) {
-      markEnded();
-    } else {
-      retryNs = Clock.after(backoff.nextMs());
-      batchLimit = Math.max(batchLimit / 2, 1);
+      return true;
+    }
+    if (outcome == Courier.Outcome.FULL) {
+      outbox.countRefusal(batch);
+    } else if (outcome == Courier.Outcome.INVALID && batch.size() == 1) {
+      outbox.end(batch.get(0), Publication.State.REFUSED, 0);
+    }
+    batchLimit = Math.max(batchLimit / 2, 1);
+    pause(outcome == Courier.Outcome.FULL ? FULL_PAUSE_FACTOR : 1);
+    return false;
+  }
+
+  private void pause(int factor) {
+    retryNs = Clock.after((long) factor * backoff.nextMs());
+  }
+
+  private List<Publication> pack(Parcel parcel) {
+    List<Publication> batch = new ArrayList<>();
+    encoding = true;
+    try {
+      for (Publication publication : outbox.due(batchLimit)) {
+        Publication.Encoded encoded = encode(publication);
+        if (encoded != null) {
+          if (!parcel.add(encoded.entry(), encoded.chunks())) {
+            break;
+          }
+          batch.add(publication);
+        }
+      }
+    } finally {
+      courier.markActive();
+      encoding = false;
+    }
+    return batch;
+  }
+
+  private Publication.@Nullable Encoded encode(Publication publication) {
+    try {
+      return publication.encode(config);
+    } catch (RuntimeException e) {
+      if (!(e instanceof MalformedException)) {
+        inbox.failed("encoding a publish", e);
+      }
+      outbox.end(publication, Publication.State.REFUSED, 0);
+      return null;
     }
   }
 
-  private PublishAttempt attempt(Outbox.Batch batch) throws InterruptedException {
-    PublishAttempt attempt =
-        new PublishAttempt(batch.entries(), batch.chunks(), links.size(), epoch);
-    Broadcast broadcast = new Broadcast(links, attempt.request(), Clock.after(Limits.ATTEMPT_MS));
-    while (attempt.state() == PublishAttempt.State.PENDING) {
-      Call.Event event = broadcast.next();
-      if (event == null) {
-        break;
-      }
-      Call call = event.call();
-      if (event.kind() == Call.Kind.FAILED) {
-        attempt.failed();
-        continue;
-      }
-      Request more = attempt.answered(call.link.index, call.answer());
-      if (more != null) {
-        broadcast.send(call.link, more);
+  private void sendNotes() throws InterruptedException {
+    announcer.postpone();
+    if (announcer.lacksEpoch() && !courier.report(List.of())) {
+      return;
+    }
+    announcer.learnEpoch(courier.epoch());
+    List<Note> notes = announcer.news();
+    if (!notes.isEmpty() && courier.deliver(notes)) {
+      for (Note note : notes) {
+        announcer.saw(note);
       }
     }
-    return attempt;
   }
 
-  /** Every node gets the report, so that they rank alike. One that is lost is not sent again. */
   private void sendReport() throws InterruptedException {
-    List<Request.Outcome> due;
-    synchronized (this) {
-      if (outcomes.isEmpty() || (!closing && Clock.msUntil(reportNs) > 0)) {
-        return;
-      }
-      due = outcomes;
-      outcomes = new ArrayList<>();
-      if (ended || !meters.reachable) {
-        return;
-      }
+    List<Request.Outcome> outcomes = reports.take();
+    if (!outcomes.isEmpty() && network.meters.reachable) {
+      courier.report(outcomes);
     }
-    Request report = new Request.Report(config.fingerprint(), config.cohort(), due);
-    Broadcast broadcast = new Broadcast(links, report, Clock.after(Limits.ATTEMPT_MS));
-    for (int answers = 0; answers <= links.size() / 2; ) {
-      Call.Event event = broadcast.next();
-      if (event == null) {
-        return;
-      }
-      answers += event.kind() == Call.Kind.ANSWERED ? 1 : 0;
-    }
-  }
-
-  private boolean silent() {
-    for (Link link : links) {
-      if (link.quietMs() < FLUSH_SILENCE_MS) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private synchronized void markEnded() {
-    ended = true;
-    notifyAll();
   }
 }

@@ -3,12 +3,16 @@ package fleetwarm.client;
 import fleetwarm.protocol.Received;
 import java.util.List;
 
-/** Takes what the cache supplies. It is called on the client's threads, one call at a time. */
+/**
+ * Takes what the cache supplies. It is called on the client's threads, one call at a time. What it
+ * throws is counted and passed to {@link #warn}, and the client carries on.
+ */
 public interface Receiver {
   /**
    * Entries of one segment of the pack, one batch of the feed, or one routine that was asked for.
-   * None is of another build, published by this client, or a variant that came before. A routine's
-   * variants in the pack come best first. Return quickly: the download waits meanwhile.
+   * None is of another build, published by this client, or one of the last 65,536 variants that
+   * came and were not forgotten. A routine's variants in the pack come best first. Return quickly:
+   * the download waits meanwhile.
    */
   void received(List<Received> entries);
 
@@ -16,11 +20,24 @@ public interface Receiver {
   default void booted() {}
 
   /**
-   * Called after every answer from the cache, the boot pack first, with an estimate of the most
-   * instances of this build and cohort that have run at one time with this one. It is at least 1.
+   * Called after every answer from the cache, the boot pack first, with an estimate of how many
+   * instances of this build and cohort are running. It is at least 1.
    */
   default void crowd(int instances) {}
 
   /** Called when it is first known whether the cache answers, and whenever that changes. */
   default void reachable(boolean reachable) {}
+
+  /** The client could not get its configuration, and will do nothing. No other call follows. */
+  default void unavailable(String why) {
+    warn("running without the cache: " + why);
+  }
+
+  /**
+   * Takes a line for the log: the cache is full or has room again, the addresses name a minority of
+   * it, or one of the client's threads has met an exception.
+   */
+  default void warn(String message) {
+    System.err.println("fleetwarm: " + message);
+  }
 }

@@ -4,6 +4,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.SegmentReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -17,21 +18,22 @@ import org.jspecify.annotations.Nullable;
 final class VariantFetcher implements Runnable {
   private static final int MAX_QUEUED = 4_096;
   private static final int VARIANTS = 16;
-  private static final int DEADLINE_MS = 2_000;
 
   private final CacheClient.Config config;
   private final Meters meters;
   private final Inbox inbox;
+  private final SegmentReader reader;
   private final List<Link> links;
   private final Queue<String> routines = new ArrayDeque<>();
   private int node;
   private boolean hasThread;
   private boolean closed;
 
-  VariantFetcher(CacheClient.Config config, Network network, Inbox inbox) {
+  VariantFetcher(CacheClient.Config config, Network network, Desk desk) {
     this.config = config;
     this.meters = network.meters;
-    this.inbox = inbox;
+    this.inbox = desk.inbox;
+    this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.budgetBytes);
     this.links = network.newShuffledLinks();
   }
 
@@ -80,15 +82,19 @@ final class VariantFetcher implements Runnable {
         new Request.FetchRoutine(config.fingerprint(), routine, config.cohort(), VARIANTS);
     try {
       Call call =
-          new Race(links, node, links.size(), Clock.after(DEADLINE_MS))
+          new Race(links, node, links.size(), Clock.after(Patience.MAX_MS))
               .run(request, Answer.Found.class);
       node = call.link.index;
-      inbox.deliver(((Answer.Found) call.answer()).toReceived(config.fingerprint()));
+      long leftBefore = reader.left();
+      inbox.deliver(((Answer.Found) call.answer()).toReceived(config.fingerprint(), reader));
+      meters.left.addAndGet(reader.left() - leftBefore);
     } catch (IOException nobodyAnswered) {
       node = (node + 1) % links.size();
     } catch (MalformedException e) {
       meters.malformed.incrementAndGet();
       node = (node + 1) % links.size();
+    } catch (RuntimeException | Error e) {
+      inbox.failed("fetching variants", e);
     }
   }
 }

@@ -57,6 +57,12 @@ final class FakeNode implements AutoCloseable {
   volatile Fault fault = Fault.NONE;
   volatile long epoch;
 
+  /** Before each answer. */
+  volatile int delayMs;
+
+  /** After each 4 KiB of an answer. */
+  volatile int throttleMs;
+
   private final Sealer sealer;
   private final Member member;
   private final ServerSocket server;
@@ -92,6 +98,10 @@ final class FakeNode implements AutoCloseable {
 
   <T extends Request> List<T> requests(Class<T> kind) {
     return requests.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  synchronized boolean holds(String routine) {
+    return entries.stream().anyMatch(entry -> entry.label().routine().equals(routine));
   }
 
   void dropConnections() {
@@ -247,7 +257,13 @@ final class FakeNode implements AutoCloseable {
         response[response.length - 1] ^= 1;
         out.write(response);
       }
-      default -> out.write(response);
+      default -> {
+        Thread.sleep(delayMs);
+        for (int at = 0; at < response.length; at += 4_096) {
+          out.write(response, at, Math.min(4_096, response.length - at));
+          Thread.sleep(throttleMs);
+        }
+      }
     }
   }
 

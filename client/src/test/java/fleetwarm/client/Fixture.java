@@ -29,6 +29,7 @@ abstract class Fixture {
   static final class Recorder implements Receiver {
     final List<Received> entries = new CopyOnWriteArrayList<>();
     final List<Boolean> reachable = new CopyOnWriteArrayList<>();
+    final List<String> warnings = new CopyOnWriteArrayList<>();
     volatile boolean booted;
 
     @Override
@@ -44,6 +45,11 @@ abstract class Fixture {
     @Override
     public void reachable(boolean now) {
       reachable.add(now);
+    }
+
+    @Override
+    public void warn(String message) {
+      warnings.add(message);
     }
 
     List<String> routines() {
@@ -94,8 +100,13 @@ abstract class Fixture {
   }
 
   static Entry store(FakeNode node, Hash build, String routine, String code, boolean inPack) {
+    return store(node, build, routine, code, PARTS.get(0), inPack);
+  }
+
+  static Entry store(
+      FakeNode node, Hash build, String routine, String code, List<byte[]> claims, boolean inPack) {
     Chunk codeChunk = Chunk.of(bytes(code));
-    Chunk part = Chunk.of(PartChunk.encode(PARTS.get(0)));
+    Chunk part = Chunk.of(PartChunk.encode(claims));
     Entry entry =
         Entry.of(new Label(build, routine, "mix", 1, 99), codeChunk.hash(), List.of(part.hash()));
     node.store(entry, List.of(codeChunk, part), inPack);

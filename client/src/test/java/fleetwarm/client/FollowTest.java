@@ -9,9 +9,12 @@ import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -128,6 +131,84 @@ class FollowTest extends Fixture {
     nodes.get(0).fault = Fault.SILENT;
     eventually(() -> recorder.entries.size() >= 2);
     assertThat(recorder.routines()).containsExactly("a", "b");
+    assertThat(recorder.entries.get(1).catalog()).isSameAs(recorder.entries.get(0).catalog());
+    assertThat(recorder.entries.get(1).parts()).isEqualTo(recorder.entries.get(0).parts());
+  }
+
+  @Test
+  void start_oneNodeIsSlow_takesTheRestFromAnother() throws Exception {
+    List<FakeNode> nodes = cluster(2);
+    Random random = new Random(1);
+    for (int i = 0; i < 40; i++) {
+      String code = new BigInteger(8 * 4_096, random).toString(32);
+      for (FakeNode node : nodes) {
+        store(node, BUILD, "r" + i, code, true);
+      }
+    }
+    nodes.get(0).throttleMs = 100;
+    nodes.get(1).fault = Fault.NOT_READY;
+    client(nodes);
+    eventually(() -> !recorder.entries.isEmpty());
+    nodes.get(1).fault = Fault.NONE;
+
+    eventually(() -> recorder.booted);
+    assertThat(recorder.entries).hasSize(40);
+    assertThat(nodes.get(1).requests(Request.Follow.class))
+        .as("a request for the middle of the pack")
+        .anyMatch(asked -> asked.cursor().chain() != 0 && asked.cursor().position().length == 0);
+  }
+
+  @Test
+  void follow_receiverThrows_saysSoOnceAndCarriesOn() throws Exception {
+    List<String> warnings = new CopyOnWriteArrayList<>();
+    List<FakeNode> nodes = cluster(1, "a", "b");
+    Receiver faulty =
+        new Receiver() {
+          @Override
+          public void received(List<Received> entries) {
+            recorder.received(entries);
+            throw new AssertionError("a bug in the receiver");
+          }
+
+          @Override
+          public void warn(String message) {
+            warnings.add(message);
+          }
+        };
+    CacheClient client = client(addresses(nodes), key, faulty);
+    store(nodes.get(0), BUILD, "c", "late", true);
+
+    eventually(() -> client.counters().failures() == 3);
+    assertThat(recorder.routines()).containsExactly("a", "b", "c");
+    assertThat(warnings).singleElement().asString().contains("a bug in the receiver", "FollowTest");
+  }
+
+  @Test
+  void follow_claimsPastTheBudget_areLeftAndCanBeHadByAsking() throws Exception {
+    FakeNode node = cluster(1).get(0);
+    for (int i = 0; i < 100; i++) {
+      store(node, BUILD, "r" + i, "code", List.of(bytes(i + "x".repeat(1_000))), true);
+    }
+    CacheClient.Config config = new CacheClient.Config(List.of(node.address()), key, BUILD, "");
+    CacheClient client = closing(new CacheClient(recorder, new Resolver(), 40_000).follow(config));
+    eventually(() -> recorder.booted);
+    assertThat(client.catalog().heapBytes()).isBetween(25_000L, 30_000L);
+    assertThat(client.counters().left()).isEqualTo(100 - recorder.entries.size());
+
+    client.requestVariants("r99");
+    eventually(() -> recorder.routines().contains("r99"));
+  }
+
+  @Test
+  void forget_variantThatWasDelivered_comesAgainWhenAskedFor() throws Exception {
+    CacheClient client = client(cluster(1, "a"));
+    eventually(() -> recorder.booted);
+
+    client.forget(recorder.entries.get(0).variant());
+    client.requestVariants("a");
+    eventually(() -> recorder.entries.size() == 2);
+    assertThat(client.catalog().claimCount()).isEqualTo(2);
+    assertThat(client.catalog().partCount()).isEqualTo(1);
   }
 
   @Test
@@ -221,8 +302,8 @@ class FollowTest extends Fixture {
         List.of(new Address("hangs.invalid", 1), node.address()),
         new Resolver() {
           @Override
-          InetAddress resolve(String host) throws UnknownHostException {
-            if (host.endsWith(".invalid")) {
+          InetAddress[] resolve(String host) throws UnknownHostException {
+            if (host.equalsIgnoreCase("hangs.invalid")) {
               hanging.incrementAndGet();
               lookupsEnd.acquireUninterruptibly();
               throw new UnknownHostException(host);
@@ -246,11 +327,11 @@ class FollowTest extends Fixture {
             List.of(new Address("later.invalid", node.address().port())),
             new Resolver() {
               @Override
-              InetAddress resolve(String host) throws UnknownHostException {
+              InetAddress[] resolve(String host) throws UnknownHostException {
                 if (recorder.reachable.isEmpty()) {
                   throw new UnknownHostException(host);
                 }
-                return InetAddress.getLoopbackAddress();
+                return new InetAddress[] {InetAddress.getLoopbackAddress()};
               }
             });
 
@@ -261,6 +342,6 @@ class FollowTest extends Fixture {
 
   private CacheClient start(List<Address> addresses, Resolver resolver) {
     CacheClient.Config config = new CacheClient.Config(addresses, key, BUILD, "");
-    return closing(CacheClient.start(config, recorder, resolver));
+    return closing(new CacheClient(recorder, resolver, Desk.standardBudget()).follow(config));
   }
 }

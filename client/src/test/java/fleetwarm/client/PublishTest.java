@@ -6,13 +6,19 @@ import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 import fleetwarm.client.FakeNode.Fault;
 import fleetwarm.client.Publication.State;
 import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PublishTest extends Fixture {
   @Test
@@ -91,13 +97,109 @@ class PublishTest extends Fixture {
   }
 
   @Test
-  void publish_cacheFull_isRefused() throws Exception {
+  void publish_cacheFull_saysSoOnceAndGoesAgainWhenThereIsRoom() throws Exception {
     List<FakeNode> nodes = cluster(3);
     nodes.forEach(node -> node.fault = Fault.FULL);
     CacheClient client = client(nodes);
+    Publication publication = publish(client, "a");
 
-    assertThat(publish(client, "a").await(PATIENCE_MS)).isEqualTo(State.REFUSED);
-    assertThat(client.counters().problem()).contains("the disk is full");
+    eventually(() -> nodes.get(0).requests(Request.Publish.class).size() >= 3);
+    assertThat(publication.state()).isEqualTo(State.QUEUED);
+    assertThat(client.counters().full()).isTrue();
+    assertThat(client.counters().refused()).isEqualTo(1);
+    assertThat(recorder.warnings).singleElement().asString().contains("the disk is full");
+
+    nodes.forEach(node -> node.fault = Fault.NONE);
+    assertThat(publication.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    assertThat(client.counters().full()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void publish_addressesNameOneNodeOfThree_saysSo(int copies) throws Exception {
+    FakeNode node = cluster(3).get(0);
+    CacheClient client = client(Collections.nCopies(copies, node));
+    publish(client, "a");
+
+    eventually(() -> node.holds(Note.Kind.MINORITY.routine()));
+    assertThat(recorder.warnings).singleElement().asString().contains("only 1 of its 3 nodes");
+    assertThat(client.counters().minority()).isTrue();
+    assertThat(client.save(0)).contains("1 of 1 publishes are not saved", "only 1 of its 3");
+  }
+
+  @Test
+  void publish_majorityDown_isNotTakenForAMinorityOfAddresses() throws Exception {
+    List<FakeNode> nodes = cluster(3);
+    nodes.get(0).fault = Fault.HANGS_UP;
+    nodes.get(1).fault = Fault.HANGS_UP;
+    publish(client(nodes), "a");
+
+    eventually(() -> nodes.get(2).requests(Request.Publish.class).size() >= 4);
+    assertThat(recorder.warnings).isEmpty();
+  }
+
+  @Test
+  void publish_answersSlowerThanTheFirstDeadline_isSaved() throws Exception {
+    List<FakeNode> nodes = cluster(1, "knows the parts");
+    nodes.get(0).delayMs = 2_200;
+
+    assertThat(publish(client(nodes), "a").await(PATIENCE_MS)).isEqualTo(State.SAVED);
+  }
+
+  @Test
+  void publish_held_isNotEncodedUntilItsTimeOrTheExit() throws Exception {
+    CacheClient client = client(cluster(1));
+    List<String> encoded = new CopyOnWriteArrayList<>();
+    long laterNs = Clock.after(3_600_000);
+    Publication held = client.publish("held", 1, content("held", encoded), laterNs);
+    Publication moved = client.publish("moved", 1, content("moved", encoded), laterNs);
+    client.publish("withdrawn", 1, content("withdrawn", encoded), laterNs).withdraw();
+
+    moved.sendAt(System.nanoTime());
+    assertThat(moved.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    assertThat(encoded).containsExactly("moved");
+
+    assertThat(client.save(PATIENCE_MS)).isEmpty();
+    assertThat(held.state()).isEqualTo(State.SAVED);
+    assertThat(encoded).containsExactly("moved", "held");
+  }
+
+  @Test
+  void publish_contentThrows_isRefusedAndTheNextIsSaved() throws Exception {
+    CacheClient client = client(cluster(1));
+    Publication broken = client.publish("a", 1, content("a", List.of()), System.nanoTime());
+
+    assertThat(publish(client, "b").await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    assertThat(broken.state()).isEqualTo(State.REFUSED);
+    assertThat(recorder.warnings).singleElement().asString().contains("UnsupportedOperation");
+  }
+
+  @Test
+  void publish_beforeTheConfigurationIsKnown_isSavedAfterwards() throws Exception {
+    var config = new CompletableFuture<CacheClient.Config>();
+    CacheClient client = closing(CacheClient.start(config::get, recorder));
+    Publication early = publish(client, "a");
+
+    config.complete(new CacheClient.Config(addresses(cluster(1)), key, BUILD, ""));
+    assertThat(early.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+  }
+
+  @Test
+  void start_configurationFails_saysSoAndAbandonsPublishes() throws Exception {
+    var config = CompletableFuture.<CacheClient.Config>failedFuture(new IOException("no key"));
+    CacheClient client = closing(CacheClient.start(config::get, recorder));
+
+    assertThat(publish(client, "a").await(PATIENCE_MS)).isEqualTo(State.ABANDONED);
+    assertThat(client.save(PATIENCE_MS)).contains("no key");
+    assertThat(recorder.warnings).singleElement().asString().contains("without the cache");
+  }
+
+  @Test
+  void save_deadCacheAndNothingToPublish_isNoSuccess() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    nodes.get(0).fault = Fault.HANGS_UP;
+
+    assertThat(client(nodes).save(100)).startsWith("the cache has not answered");
   }
 
   @Test
@@ -193,6 +295,21 @@ class PublishTest extends Fixture {
 
     assertThat(Clock.msUntil(attemptEndsNs)).isPositive();
     assertThat(publication.state()).isEqualTo(State.ABANDONED);
+  }
+
+  private static Publication.Content content(String code, List<String> encoded) {
+    return new Publication.Content() {
+      @Override
+      public byte[] code() {
+        encoded.add(code);
+        return bytes(code);
+      }
+
+      @Override
+      public List<List<byte[]>> parts() {
+        return PARTS;
+      }
+    };
   }
 
   private static Publication publish(CacheClient client, String routine) {

@@ -162,12 +162,16 @@ public sealed interface Answer
 
     /** Checks the entries, and returns their distinct variants over a catalog of their own. */
     public List<Received> toReceived(Hash fingerprint) {
+      return toReceived(fingerprint, new SegmentReader(fingerprint));
+    }
+
+    /** Does the same over the catalog of {@code reader}. */
+    public List<Received> toReceived(Hash fingerprint, SegmentReader reader) {
       Map<Hash, byte[]> byHash = check(fingerprint);
       SegmentWriter writer = new SegmentWriter(fingerprint, Deflater.NO_COMPRESSION);
       for (Entry entry : entries) {
         writer.add(entry, hash -> Objects.requireNonNull(byHash.get(hash)));
       }
-      SegmentReader reader = new SegmentReader(fingerprint);
       List<Received> received = new ArrayList<>();
       for (Segment segment : writer.flush()) {
         received.addAll(reader.read(segment));

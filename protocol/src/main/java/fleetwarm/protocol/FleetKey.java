@@ -122,6 +122,11 @@ public final class FleetKey {
     return new FleetKey(both);
   }
 
+  /** Whether nodes take publishes and retirements from the holder. */
+  public boolean mayPublish() {
+    return true;
+  }
+
   List<byte[]> secrets() {
     return secrets;
   }

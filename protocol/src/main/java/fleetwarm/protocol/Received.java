@@ -2,28 +2,25 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 
-/** An entry as an instance gets it. Its code still lies in the segment that brought it. */
+/** An entry as an instance gets it. It keeps nothing else of its segment alive. */
 public final class Received {
+  private static final int OWN_BYTES = 128;
+
   private final Catalog catalog;
-  private final byte[] buffer;
   private final String routine;
   private final long hotness;
   private final long publisher;
   private final long variant;
-  private final int codeLength;
-  private final int codeOffset;
+  private final byte[] code;
   private final int[] parts;
 
-  /** Reads one entry from {@code in}, which is a reader over {@code buffer}. */
-  Received(Catalog catalog, int partCount, byte[] buffer, ByteReader in) {
+  Received(Catalog catalog, int partCount, ByteReader in) {
     this.catalog = catalog;
-    this.buffer = buffer;
     routine = in.string();
     hotness = in.unsigned();
     publisher = in.unsigned();
     variant = in.unsigned();
-    codeLength = in.count();
-    codeOffset = in.skip(codeLength);
+    code = in.bytes();
     parts = SegmentReader.readIndexes(in, partCount);
   }
 
@@ -47,7 +44,7 @@ public final class Received {
 
   /** A new reader over exactly the code. */
   public ByteReader code() {
-    return new ByteReader(buffer, codeOffset, codeLength);
+    return new ByteReader(code);
   }
 
   /** The indexes of its parts in {@link #catalog}. The caller must not change the array. */
@@ -55,6 +52,12 @@ public final class Received {
     return parts;
   }
 
+  /** An estimate of the heap that it holds, beside the catalog. */
+  public int heapBytes() {
+    return OWN_BYTES + routine.length() + code.length + Integer.BYTES * parts.length;
+  }
+
+  /** The same for all entries of one client. */
   public Catalog catalog() {
     return catalog;
   }

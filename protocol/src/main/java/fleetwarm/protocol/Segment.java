@@ -71,7 +71,7 @@ public final class Segment {
     return fingerprint;
   }
 
-  /** The {@link #chain} of the segment before it, or 0 if it starts a new catalog. */
+  /** The {@link #chain} of the segment before it, or 0 if it starts a chain. */
   public long previous() {
     return previous;
   }

@@ -6,19 +6,36 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Reads one build's segments in the order of their chain, without hashing or copying a claim. It
- * belongs to one thread at a time.
+ * Reads one build's segments in the order of their chain, into a {@link Catalog}. It belongs to one
+ * thread at a time.
  */
 public final class SegmentReader {
   /** No writer puts more claims, parts or entries in a segment; it bounds a reader's memory. */
   private static final int MAX_ITEMS = 1 << 20;
 
   private final Hash fingerprint;
-  private Catalog catalog = new Catalog();
+  private final Catalog catalog;
+  private final long budgetBytes;
+  private Numbering numbering;
   private long chain;
+  private long left;
 
+  /** A reader with a catalog of its own, of any size. */
   public SegmentReader(Hash fingerprint) {
+    this(fingerprint, new Catalog(), Long.MAX_VALUE);
+  }
+
+  /** A reader that leaves out the entries whose claims would take the catalog past a budget. */
+  public SegmentReader(Hash fingerprint, Catalog catalog, long budgetBytes) {
     this.fingerprint = fingerprint;
+    this.catalog = catalog;
+    this.budgetBytes = budgetBytes;
+    numbering = new Numbering(catalog, budgetBytes);
+  }
+
+  /** How many entries it has left out. */
+  public long left() {
+    return left;
   }
 
   /** The {@link Segment#chain} of the last segment read, or 0. */
@@ -27,7 +44,7 @@ public final class SegmentReader {
   }
 
   /**
-   * Returns a segment's entries. One that starts a chain starts a new catalog.
+   * Returns a segment's entries. A new chain may start at any time.
    *
    * @throws MalformedException if the segment is of another build, out of order or damaged; the
    *     reader is then as it was before
@@ -39,7 +56,7 @@ public final class SegmentReader {
     if (segment.previous() != 0 && segment.previous() != chain) {
       throw new MalformedException("a segment does not continue the one before it");
     }
-    Catalog target = segment.previous() == 0 ? new Catalog() : catalog;
+    Numbering target = segment.previous() == 0 ? new Numbering(catalog, budgetBytes) : numbering;
     Segment.Inflated sections = segment.inflate();
     long[] spans = readSpans(new ByteReader(sections.claims()));
 
@@ -48,16 +65,23 @@ public final class SegmentReader {
     for (int i = 0; i < parts.length; i++) {
       parts[i] = readIndexes(in, target.claimCount() + spans.length);
     }
-    List<Received> entries = new ArrayList<>();
-    for (int left = count(in); left > 0; left--) {
-      entries.add(new Received(target, target.partCount() + parts.length, sections.entries(), in));
+    Received[] all = new Received[count(in)];
+    for (int i = 0; i < all.length; i++) {
+      all[i] = new Received(catalog, target.partCount() + parts.length, in);
     }
     in.expectEnd();
 
-    target.addClaims(sections.claims(), spans);
-    target.addParts(parts);
-    catalog = target;
+    chain = 0; // If the heap runs out halfway, the next segment must start a chain.
+    target.add(sections.claims(), spans, parts);
+    numbering = target;
     chain = segment.chain();
+    List<Received> entries = new ArrayList<>(all.length);
+    for (Received entry : all) {
+      if (target.translateParts(entry.parts())) {
+        entries.add(entry);
+      }
+    }
+    left += all.length - entries.size();
     return entries;
   }
 

@@ -9,7 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import fleetwarm.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SegmentTest {
@@ -49,6 +55,38 @@ class SegmentTest {
 
     assertThat(text(first)).containsExactly("f", "1", "a");
     assertThat(text(later)).containsExactly("g", "2", "z");
+  }
+
+  @Test
+  void read_chainsThatOverlapAtRandom_shareOneCatalogWithinItsBudget() {
+    Random random = new Random(1);
+    for (long budget : new long[] {Long.MAX_VALUE, 8_000}) {
+      Catalog catalog = new Catalog();
+      List<SegmentWriter> writers =
+          Stream.generate(() -> new SegmentWriter(BUILD)).limit(3).toList();
+      List<SegmentReader> readers =
+          Stream.generate(() -> new SegmentReader(BUILD, catalog, budget)).limit(3).toList();
+      Map<Received, List<String>> expected = new HashMap<>();
+      Set<String> claims = new HashSet<>();
+      for (int i = 0; i < 600; i++) {
+        int chain = i < 20 ? 0 : random.nextInt(3);
+        List<String> pair = List.of("c" + random.nextInt(200), "c" + random.nextInt(3));
+        String part = String.join(",", pair);
+        claims.addAll(pair);
+        for (Segment segment : write(writers.get(chain), samples.entry("r" + i, "1", part))) {
+          for (Received entry : readers.get(chain).read(segment)) {
+            expected.put(entry, List.of("r" + i, "1", part));
+          }
+        }
+      }
+
+      expected.forEach((entry, fields) -> assertThat(text(entry)).isEqualTo(fields));
+      long left = readers.stream().mapToLong(SegmentReader::left).sum();
+      assertThat(expected.size() + left).isEqualTo(600);
+      assertThat(catalog.heapBytes()).isLessThanOrEqualTo(budget);
+      assertThat(left == 0).isEqualTo(budget == Long.MAX_VALUE);
+      assertThat(catalog.claimCount() == claims.size()).isEqualTo(budget == Long.MAX_VALUE);
+    }
   }
 
   @Test

@@ -19,6 +19,8 @@ final class Metrics {
           "crowd",
           "compiles_queued",
           "cache_reachable",
+          "cache_full",
+          "cache_minority",
           "pack_bytes",
           "pack_fetch_ms");
 

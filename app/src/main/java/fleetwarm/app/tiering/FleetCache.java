@@ -28,7 +28,7 @@ final class FleetCache implements Cache, Receiver {
   private static final long PUBLISHING_EXIT_MS = 1000;
 
   private static final Counters NO_CLIENT =
-      new Counters(false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+      new Counters(false, "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, false);
 
   private record Publish(String name, long hotness, byte[] payload, List<List<byte[]>> parts) {}
 
@@ -146,16 +146,7 @@ final class FleetCache implements Cache, Receiver {
 
   @Override
   public void addStatistics(Map<String, Number> statistics) {
-    Counters counters = counters();
-    statistics.put("published_saved", counters.saved());
-    statistics.put("published_refused", counters.refused());
-    statistics.put("publishes_queued", counters.queued());
-    statistics.put("publish_ms", counters.publishNs() / 1e6);
-    statistics.put("cache_reachable", counters.reachable() ? 1 : 0);
-    statistics.put("cache_answers_refused", counters.malformed());
-    statistics.put("bytes_received", counters.packBytes() + counters.feedBytes());
-    statistics.put("pack_bytes", counters.packBytes());
-    statistics.put("pack_fetch_ms", counters.bootNs() / 1e6);
+    counters().addTo(statistics);
   }
 
   @Override

@@ -1,0 +1,90 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Note;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Decides which notes an instance with a name still owes the cache: that name, and its seeded
+ * share. What the pack or the feed shows is not sent again, so a crowd says each thing about once.
+ * Any thread may call it.
+ */
+final class Announcer {
+  /** Notes wait for up to twice this, for the feed to bring somebody else's. */
+  private static final int PAUSE_MS = 500;
+
+  private static final int PERCENT_STEP = 5;
+  private static final long UNKNOWN = -1;
+
+  private String name = "";
+  private boolean nameStored;
+  private int percent;
+  private long storedPercent;
+  private long firstEpoch = UNKNOWN;
+  private long epoch = UNKNOWN;
+  private long dueNs;
+
+  synchronized void start(String buildName) {
+    name = buildName;
+    postpone();
+  }
+
+  synchronized void seeded(double share) {
+    int now = (int) (100 * Math.min(share, 1));
+    percent = Math.max(percent, now < Note.SEEDED_PERCENT ? now - now % PERCENT_STEP : now);
+  }
+
+  /** Takes a note that the cache has. */
+  synchronized void saw(Note note) {
+    if (note.kind() == Note.Kind.NAME) {
+      nameStored |= note.text().equals(name);
+    } else if (note.kind() == Note.Kind.SEEDED) {
+      storedPercent = Math.max(storedPercent, note.number());
+    }
+  }
+
+  /** A new epoch has dropped the name, and the code that this instance took for saved. */
+  synchronized void learnEpoch(long now) {
+    if (firstEpoch == UNKNOWN) {
+      firstEpoch = now;
+    } else if (now > epoch) {
+      nameStored = false;
+    }
+    epoch = Math.max(epoch, now);
+  }
+
+  synchronized boolean lacksEpoch() {
+    return firstEpoch == UNKNOWN;
+  }
+
+  synchronized boolean hasNews() {
+    return !name.isEmpty() && (!nameStored || owesShare());
+  }
+
+  /** The epoch is asked for early even with nothing to say: a later one may not be the pack's. */
+  synchronized int waitMs() {
+    return hasNews() || (!name.isEmpty() && lacksEpoch())
+        ? Clock.msUntil(dueNs)
+        : Integer.MAX_VALUE;
+  }
+
+  synchronized void postpone() {
+    dueNs = Clock.after((long) PAUSE_MS + ThreadLocalRandom.current().nextInt(PAUSE_MS));
+  }
+
+  synchronized List<Note> news() {
+    List<Note> notes = new ArrayList<>();
+    if (!nameStored) {
+      notes.add(new Note(Note.Kind.NAME, name, System.currentTimeMillis() / 1_000));
+    }
+    if (owesShare()) {
+      notes.add(Note.seeded(percent));
+    }
+    return notes;
+  }
+
+  private boolean owesShare() {
+    return percent > storedPercent && epoch == firstEpoch;
+  }
+}

@@ -1,0 +1,141 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Request;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Takes one parcel or report at a time to all nodes. It belongs to the publisher's thread. */
+final class Courier {
+  enum Outcome {
+    SAVED,
+    /** No majority this time. */
+    FAILED,
+    /** No majority, and a node has no room. */
+    FULL,
+    /** The nodes will never take it. */
+    INVALID
+  }
+
+  private static final int LEAST_PATIENCE_MS = 2_000;
+
+  private final CacheClient.Config config;
+  private final List<Link> links;
+  private final Diagnosis diagnosis;
+  private final Patience patience = new Patience(LEAST_PATIENCE_MS);
+  private long epoch;
+
+  Courier(CacheClient.Config config, Network network, Inbox inbox) {
+    this.config = config;
+    links = network.newLinks();
+    diagnosis = new Diagnosis(links.size(), network.meters, inbox);
+  }
+
+  /** The build's epoch, as far as it is known. */
+  long epoch() {
+    return epoch;
+  }
+
+  Outcome deliver(Parcel parcel) throws InterruptedException {
+    PublishAttempt.State state = attempt(parcel);
+    if (state == PublishAttempt.State.OTHER_EPOCH) {
+      state = attempt(parcel);
+    }
+    if (state == PublishAttempt.State.SAVED) {
+      diagnosis.saved();
+      return Outcome.SAVED;
+    }
+    boolean full = diagnosis.failed();
+    tellOfMinority();
+    if (full) {
+      return Outcome.FULL;
+    }
+    return state == PublishAttempt.State.REFUSED ? Outcome.INVALID : Outcome.FAILED;
+  }
+
+  /** Returns whether they were saved. They are about the present {@link #epoch} and no other. */
+  boolean deliver(List<Note> notes) throws InterruptedException {
+    return attempt(Parcel.of(notes, config)) == PublishAttempt.State.SAVED;
+  }
+
+  /**
+   * Every node gets the report, so that they rank alike. One that is lost is not sent again.
+   * Returns whether a majority answered.
+   */
+  boolean report(List<Request.Outcome> outcomes) throws InterruptedException {
+    Request report = new Request.Report(config.fingerprint(), config.cohort(), outcomes);
+    Broadcast broadcast = new Broadcast(links, report, patience.begin());
+    Set<Integer> heard = new HashSet<>();
+    long highest = 0;
+    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
+      if (event.kind() == Call.Kind.ANSWERED
+          && event.call().answer() instanceof Answer.Acknowledged ack) {
+        diagnosis.heard(event.call().link, ack);
+        heard.add(ack.member().index());
+        highest = Math.max(highest, ack.epoch());
+        if (heard.size() >= ack.member().majority()) {
+          epoch = highest;
+          return true;
+        }
+      }
+    }
+    patience.end();
+    tellOfMinority();
+    return false;
+  }
+
+  /** Ends calls that are stuck in a write. */
+  void abortOverdue() {
+    for (Link link : links) {
+      link.abortIfOverdue();
+    }
+  }
+
+  void markActive() {
+    links.get(0).markActive();
+  }
+
+  /** How long nothing has happened on any link. Any thread may ask. */
+  long quietMs() {
+    long quietMs = Long.MAX_VALUE;
+    for (Link link : links) {
+      quietMs = Math.min(quietMs, link.quietMs());
+    }
+    return quietMs;
+  }
+
+  /** The note is never saved, but the nodes that do get it pass it on for {@code status}. */
+  private void tellOfMinority() throws InterruptedException {
+    if (diagnosis.takeMinority() && config.key().mayPublish()) {
+      long minute = System.currentTimeMillis() / 60_000;
+      deliver(List.of(new Note(Note.Kind.MINORITY, "", 60 * minute)));
+    }
+  }
+
+  private PublishAttempt.State attempt(Parcel parcel) throws InterruptedException {
+    diagnosis.begin();
+    PublishAttempt attempt = new PublishAttempt(parcel.entries, parcel.chunks, links.size(), epoch);
+    Broadcast broadcast = new Broadcast(links, attempt.request(), patience.begin());
+    while (attempt.state() == PublishAttempt.State.PENDING) {
+      Call.Event event = broadcast.next();
+      if (event == null) {
+        break;
+      }
+      Call call = event.call();
+      if (event.kind() == Call.Kind.FAILED) {
+        attempt.failed();
+        continue;
+      }
+      diagnosis.heard(call.link, call.answer());
+      Request more = attempt.answered(call.link.index, call.answer());
+      if (more != null) {
+        broadcast.send(call.link, more);
+      }
+    }
+    patience.end();
+    epoch = attempt.epoch();
+    return attempt.state();
+  }
+}

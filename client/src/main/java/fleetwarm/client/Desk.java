@@ -1,0 +1,43 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Catalog;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * What a client keeps for its instance. It is there from the first moment, before the key is read
+ * or the build is hashed, and all of it has a bound. Any thread may touch it.
+ */
+final class Desk {
+  private static final long MAX_BUDGET_BYTES = 64 << 20;
+
+  /** Of the catalog, and again of the outbox. */
+  final long budgetBytes;
+
+  final Meters meters = new Meters();
+  final Catalog catalog = new Catalog();
+  final Outbox outbox;
+  final Reports reports;
+  final Announcer announcer;
+  final Inbox inbox;
+
+  Desk(Receiver receiver, long budgetBytes) {
+    long publisherId = ThreadLocalRandom.current().nextLong();
+    this.budgetBytes = budgetBytes;
+    outbox = new Outbox(meters, publisherId, budgetBytes);
+    reports = new Reports();
+    announcer = new Announcer();
+    inbox = new Inbox(receiver, publisherId, meters, announcer);
+  }
+
+  /** An eighth of the heap. */
+  static long standardBudget() {
+    return Math.min(Runtime.getRuntime().maxMemory() / 8, MAX_BUDGET_BYTES);
+  }
+
+  /**
+   * What others publish may fill only so much of the catalog. The rest is for what is asked for.
+   */
+  long feedBudgetBytes() {
+    return budgetBytes / 4 * 3;
+  }
+}

@@ -1,0 +1,89 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Member;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the two reasons for which a healthy cache saves nothing, and makes them known: it is full,
+ * or the addresses name no majority of it. It belongs to the publisher's thread.
+ */
+final class Diagnosis {
+  private final Meters meters;
+  private final Inbox inbox;
+
+  /** Who last answered at each address. */
+  private final @Nullable Member[] members;
+
+  private String noRoom = "";
+  private boolean minorityIsNews;
+
+  Diagnosis(int addresses, Meters meters, Inbox inbox) {
+    this.meters = meters;
+    this.inbox = inbox;
+    members = new Member[addresses];
+  }
+
+  /** Call before each attempt. */
+  void begin() {
+    noRoom = "";
+  }
+
+  void heard(Link link, Answer answer) {
+    if (answer instanceof Answer.Published published) {
+      met(link, published.receipt().member());
+    } else if (answer instanceof Answer.Acknowledged acknowledged) {
+      met(link, acknowledged.member());
+    } else if (answer instanceof Answer.Refused refused && refused.reason() == Answer.Reason.FULL) {
+      noRoom = link.address + ": " + refused.message();
+    }
+  }
+
+  void saved() {
+    meters.minority = "";
+    if (meters.full) {
+      meters.full = false;
+      inbox.warn("the cache has room again");
+    }
+  }
+
+  /** Notes that an attempt found no majority, and returns whether a node was full. */
+  boolean failed() {
+    if (!noRoom.isEmpty() && !meters.full) {
+      meters.full = true;
+      inbox.warn("the cache is full, so publishes wait until there is room: " + noRoom);
+    }
+    return !noRoom.isEmpty();
+  }
+
+  /** Returns true once each time that the addresses are found to name a minority. */
+  boolean takeMinority() {
+    boolean news = minorityIsNews;
+    minorityIsNews = false;
+    return news;
+  }
+
+  /** An address that has not answered yet may be any member. */
+  private void met(Link link, Member member) {
+    members[link.index] = member;
+    Set<Integer> known = new HashSet<>();
+    int unknown = 0;
+    for (Member other : members) {
+      if (other == null) {
+        unknown++;
+      } else {
+        known.add(other.index());
+      }
+    }
+    int most = known.size() + unknown;
+    if (most < member.majority() && meters.minority.isEmpty()) {
+      meters.minority =
+          ("the cache's addresses name only " + most + " of its " + member.clusterSize())
+              + " nodes, and no publish is saved without a majority; name them all in --cache";
+      minorityIsNews = true;
+      inbox.warn(meters.minority);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package fleetwarm.client;
+
+/** The working parts of a client, which exist once its configuration is known. */
+final class Session {
+  final CacheClient.Config config;
+  final Network network;
+  final Publisher publisher;
+  final VariantFetcher variants;
+  final Follower follower;
+
+  Session(CacheClient.Config config, Desk desk, Resolver resolver) {
+    this.config = config;
+    network = new Network(config.addresses(), config.key(), resolver, desk.meters);
+    publisher = new Publisher(config, network, desk);
+    variants = new VariantFetcher(config, network, desk);
+    follower = new Follower(config, network, desk);
+    if (config.key().mayPublish()) {
+      desk.announcer.start(config.name());
+    } else {
+      desk.outbox.shut(Publication.State.REFUSED);
+    }
+  }
+}

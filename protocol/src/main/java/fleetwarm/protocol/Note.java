@@ -1,0 +1,80 @@
+package fleetwarm.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.codec.ByteReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something said about a build. It is stored as an entry of that build, under a routine name that
+ * no runtime may use, so it is saved, replicated and retired as code is. Equal notes are one entry.
+ * Notes only accumulate; of those with one kind and text, the highest number counts.
+ */
+public record Note(Kind kind, String text, long number) {
+  /** A build counts as seeded from this share on. */
+  public static final int SEEDED_PERCENT = 95;
+
+  private static final int NAME_CHARS = 128;
+  private static final String MARK = "\0note ";
+
+  /** The constants' names are part of the format. */
+  public enum Kind {
+    /** The text is a name of the build, given at that second of the epoch. */
+    NAME,
+    /** See {@link Note#seeded}. */
+    SEEDED,
+    /** The number counts pins and unpins, so the build is pinned while it is odd. */
+    PIN,
+    /** An instance named no majority of the nodes, at that second of the epoch. */
+    MINORITY;
+
+    public String routine() {
+      return MARK + name();
+    }
+  }
+
+  /** So much of an instance's work ran in saved code. */
+  public static Note seeded(int percent) {
+    // Packs hold one entry of each text, and instances should see the highest.
+    return new Note(Kind.SEEDED, Integer.toString(percent), percent);
+  }
+
+  /** Throws {@link IllegalArgumentException} with a message for the user. Empty means no name. */
+  public static void checkName(String name) {
+    boolean valid = name.length() <= NAME_CHARS && name.strip().equals(name);
+    for (int i = 0; valid && i < name.length(); i++) {
+      valid = !Character.isISOControl(name.charAt(i));
+    }
+    if (!valid) {
+      throw new IllegalArgumentException(
+          "a build's name has at most 128 characters, no control characters, and no space at"
+              + " either end");
+    }
+  }
+
+  public static boolean isNote(String routine) {
+    return routine.startsWith(MARK);
+  }
+
+  /** Returns null for a routine of a runtime, or a kind of note from a later release. */
+  public static @Nullable Note of(Received entry) {
+    for (Kind kind : Kind.values()) {
+      if (kind.routine().equals(entry.routine())) {
+        ByteReader code = entry.code();
+        return new Note(kind, new String(code.raw(code.remaining()), UTF_8), entry.hotness());
+      }
+    }
+    return null;
+  }
+
+  /** The entry's only chunk. */
+  public Chunk chunk() {
+    return Chunk.of(text.getBytes(UTF_8));
+  }
+
+  public Entry entry(Hash fingerprint, String cohort) {
+    return Entry.of(
+        new Label(fingerprint, kind.routine(), cohort, number, 0), chunk().hash(), List.of());
+  }
+}
