@@ -3,8 +3,8 @@ package fleetwarm.node.disk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keys in unsigned byte order, none starting with 0xFF. Whatever a read returns would survive a
- * power loss.
+ * Keys in unsigned byte order, none starting with 0xFE or 0xFF. Whatever a read returns would
+ * survive a power loss.
  */
 public interface Disk {
   /** Receives the pairs of a scan. */

@@ -2,24 +2,21 @@ package fleetwarm.node.disk;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Status;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -28,99 +25,141 @@ import org.rocksdb.WriteOptions;
  * before it shows a write to readers, so they see only what is durable.
  */
 public final class RocksDisk implements Disk, AutoCloseable {
-  private static final long WRITE_BUFFER_BYTES = 32 << 20;
-  private static final long BLOCK_CACHE_BYTES = 64 << 20;
+  /** How long a start reads the store to look for damage. The rest is read while it serves. */
+  private static final long SCRUB_AT_START_MS = 500;
+
+  private static final int SCRUB_PAUSES_PER_READ = 4;
   private static final byte[] NO_ROOM = new byte[0];
 
   private final DataFolder folder;
   private final Executor replicaThread;
-  private final LRUCache cache;
-  private final BloomFilter filter;
-  private final Options options;
+  private final Tuning tuning;
   private final WriteOptions synced;
   private final RocksDB db;
+  private final Scrubber scrubber;
+  private final Reclaimer reclaimer;
   private final CommitMark mark;
   private final long placeId;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "disk"));
+  private final ScheduledThreadPoolExecutor upkeep =
+      new ScheduledThreadPoolExecutor(
+          1, task -> new Thread(task, "upkeep"), new ThreadPoolExecutor.DiscardPolicy());
+
+  private record Opened(RocksDB db, Scrubber scrubber) {}
+
+  private interface Chore {
+    void run() throws RocksDBException;
+  }
 
   /** Opens the store in a data folder. One that is damaged is set aside for an empty one. */
   public RocksDisk(Path path, Executor replicaThread, Consumer<String> log) throws IOException {
+    this(path, replicaThread, log, SCRUB_AT_START_MS);
+  }
+
+  RocksDisk(Path path, Executor replicaThread, Consumer<String> log, long scrubMs)
+      throws IOException {
     this.replicaThread = replicaThread;
     folder = new DataFolder(path);
     try {
       NativeLibrary.load();
-      cache = new LRUCache(BLOCK_CACHE_BYTES);
-      filter = new BloomFilter(10);
-      options = options(cache, filter);
+      tuning = new Tuning();
       synced = new WriteOptions().setSync(true);
-      db = openOrReplace(folder, options, log);
+      Opened opened = openOrReplace(folder, tuning.options, scrubMs, log);
+      db = opened.db();
+      scrubber = opened.scrubber();
       mark = new CommitMark(db, folder.store());
       placeId = folder.placeId();
     } catch (RocksDBException | IOException e) {
       folder.close();
       throw new IOException("cannot open the store in " + path + ": " + e.getMessage(), e);
     }
+    reclaimer = new Reclaimer(db);
+    upkeep.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    keepUp(0, this::reclaim);
+    keepUp(0, this::scrub);
   }
 
-  private static Options options(LRUCache cache, BloomFilter filter) {
-    return new Options()
-        .setCreateIfMissing(true)
-        // A torn last write is normal after a power loss, so recovery stops at the first bad
-        // record. The commit mark shows if that lost anything that had been synced.
-        .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-        .setAllowFAllocate(false)
-        .setWriteBufferSize(WRITE_BUFFER_BYTES)
-        .setMaxWriteBufferNumber(3)
-        .setMemtablePrefixBloomSizeRatio(0.05)
-        .setMemtableWholeKeyFiltering(true)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setMaxOpenFiles(512)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setKeepLogFileNum(2)
-        .setTableFormatConfig(
-            new BlockBasedTableConfig()
-                .setBlockCache(cache)
-                // Otherwise they take memory in proportion to the store.
-                .setCacheIndexAndFilterBlocks(true)
-                .setPinL0FilterAndIndexBlocksInCache(true)
-                .setBlockSize(16 << 10)
-                .setFilterPolicy(filter));
-  }
-
-  private static RocksDB openOrReplace(DataFolder folder, Options options, Consumer<String> log)
+  private static Opened openOrReplace(
+      DataFolder folder, Options options, long scrubMs, Consumer<String> log)
       throws RocksDBException, IOException {
     try {
-      return openVerified(folder, options);
+      return open(folder, options, scrubMs);
     } catch (RocksDBException e) {
-      if (!isDamage(e)) {
+      if (!Scrubber.isDamage(e)) {
         throw e;
       }
       Path aside = folder.setStoreAside();
       log.accept("the store is damaged (" + e.getMessage() + "); moved it to " + aside);
-      return openVerified(folder, options);
+      return open(folder, options, scrubMs);
     }
   }
 
-  private static RocksDB openVerified(DataFolder folder, Options options)
+  private static Opened open(DataFolder folder, Options options, long scrubMs)
       throws RocksDBException, IOException {
     RocksDB db = RocksDB.open(options, folder.store().toString());
     try {
-      db.verifyChecksum();
+      Scrubber scrubber = new Scrubber(db, options, folder.store());
+      scrubber.readAtStart(scrubMs);
       CommitMark.check(db, folder.store());
-      return db;
+      return new Opened(db, scrubber);
     } catch (RocksDBException | IOException e) {
       db.close();
       throw e;
     }
   }
 
-  /** Bad or missing files are damage. A full disk or a lack of permission leaves the data whole. */
-  private static boolean isDamage(RocksDBException e) {
-    Status status = e.getStatus();
-    return status != null
-        && (status.getCode() == Status.Code.Corruption
-            || String.valueOf(e.getMessage()).contains("No such file or directory"));
+  private void keepUp(long delayNs, Chore chore) {
+    Runnable task =
+        () -> {
+          try {
+            chore.run();
+          } catch (RocksDBException e) {
+            if (!upkeep.isShutdown()) {
+              stop(failure("upkeep of the store failed", e));
+            }
+          } catch (DiskException e) {
+            stop(e);
+          }
+        };
+    var unused = upkeep.schedule(task, delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  private void scrub() throws RocksDBException {
+    if (scrubber.hasNext()) {
+      long startNs = System.nanoTime();
+      scrubber.readNext();
+      keepUp(SCRUB_PAUSES_PER_READ * (System.nanoTime() - startNs), this::scrub);
+    }
+  }
+
+  private void reclaim() throws RocksDBException {
+    List<Batch.DeleteRange> ranges = new ArrayList<>();
+    scan(
+        Reclaimer.REMINDERS,
+        Reclaimer.REMINDERS,
+        (key, value) -> ranges.add(Reclaimer.rangeOf(key, value)));
+    for (Batch.DeleteRange range : ranges) {
+      reclaimer.reclaim(range);
+    }
+  }
+
+  private DiskException failure(String what, Exception cause) {
+    if (cause instanceof RocksDBException e && Scrubber.isDamage(e)) {
+      try {
+        Scrubber.markSuspect(folder.store());
+      } catch (IOException unmarked) {
+        cause.addSuppressed(unmarked);
+      }
+    }
+    return new DiskException(what, cause);
+  }
+
+  private void stop(DiskException failure) {
+    replicaThread.execute(
+        () -> {
+          throw failure;
+        });
   }
 
   @Override
@@ -128,7 +167,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     try {
       return db.get(key);
     } catch (RocksDBException e) {
-      throw new DiskException("a read failed", e);
+      throw failure("a read failed", e);
     }
   }
 
@@ -137,7 +176,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     try {
       return db.get(key, NO_ROOM) != RocksDB.NOT_FOUND;
     } catch (RocksDBException e) {
-      throw new DiskException("a read failed", e);
+      throw failure("a read failed", e);
     }
   }
 
@@ -153,7 +192,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       // An iterator that met an error looks like one at its end.
       pairs.status();
     } catch (RocksDBException e) {
-      throw new DiskException("a scan failed", e);
+      throw failure("a scan failed", e);
     }
   }
 
@@ -170,10 +209,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
             write(batch);
             replicaThread.execute(whenDurable);
           } catch (RocksDBException | IOException e) {
-            replicaThread.execute(
-                () -> {
-                  throw new DiskException("a write failed", e);
-                });
+            stop(failure("a write failed", e));
           }
         });
   }
@@ -187,11 +223,15 @@ public final class RocksDisk implements Disk, AutoCloseable {
           rocks.delete(delete.key());
         } else if (change instanceof Batch.DeleteRange range) {
           rocks.deleteRange(range.from(), range.to());
+          Reclaimer.remind(rocks, range);
         }
       }
       mark.advance(rocks);
       db.write(synced, rocks);
       mark.note();
+    }
+    if (batch.changes().stream().anyMatch(Batch.DeleteRange.class::isInstance)) {
+      keepUp(0, this::reclaim);
     }
   }
 
@@ -209,8 +249,11 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public void close() throws IOException {
     writer.shutdown();
+    upkeep.shutdown();
+    reclaimer.cancel();
     try {
-      if (!writer.awaitTermination(5, TimeUnit.SECONDS)) {
+      if (!writer.awaitTermination(5, TimeUnit.SECONDS)
+          || !upkeep.awaitTermination(5, TimeUnit.SECONDS)) {
         throw new IOException("a write to the disk has not returned");
       }
     } catch (InterruptedException e) {
@@ -220,9 +263,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
     db.close();
     mark.close();
     synced.close();
-    options.close();
-    filter.close();
-    cache.close();
+    reclaimer.close();
+    tuning.close();
     folder.close();
   }
 }

@@ -1,15 +1,21 @@
 package fleetwarm.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.node.LocalCluster;
+import fleetwarm.node.replica.Quotas;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RocksDiskTest {
   @TempDir Path folder;
   private final List<String> log = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
   void open_lastWriteTorn_keepsAllBeforeIt() throws IOException {
@@ -80,6 +87,81 @@ class RocksDiskTest {
     }
   }
 
+  @Test
+  void open_damageBeyondWhatAStartReads_stopsTheNodeAndIsSetAsideNextTime() throws Exception {
+    try (RocksDisk disk = open()) {
+      fill(disk, 1, 1);
+    }
+    open().close();
+    Path table = newest(folder, ".sst");
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[bytes.length / 2] ^= 0x55;
+    Files.write(table, bytes);
+
+    CompletableFuture<Runnable> onReplicaThread = new CompletableFuture<>();
+    try (RocksDisk disk = new RocksDisk(folder, onReplicaThread::complete, log::add, 0)) {
+      assertThat(log).isEmpty();
+      assertThatThrownBy(onReplicaThread.get(30, TimeUnit.SECONDS)::run)
+          .isInstanceOf(DiskException.class);
+      assertThatThrownBy(() -> disk.scan(new byte[] {1}, new byte[] {1}, (key, value) -> true))
+          .isInstanceOf(DiskException.class);
+    }
+    new RocksDisk(folder, Runnable::run, log::add, 0).close();
+    assertThat(log).singleElement().asString().contains("the store is damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteRange_noLaterWrites_givesTheRoomBack(boolean stoppedAtOnce) throws Exception {
+    Callable<Boolean> isFreed = () -> storeBytes() < 8 << 20;
+    try (RocksDisk disk = open()) {
+      fill(disk, 2, 4);
+      fill(disk, 1, 80);
+      Batch batch = new Batch();
+      batch.deleteRange(new byte[] {1}, new byte[] {2});
+      commit(disk, batch);
+      LocalCluster.await("the room", () -> stoppedAtOnce || isFreed.call());
+    }
+    try (RocksDisk disk = open()) {
+      LocalCluster.await("the room after a start", isFreed);
+      List<byte[]> kept = new ArrayList<>();
+      disk.scan(new byte[] {2}, new byte[] {2}, (key, value) -> kept.add(key));
+      assertThat(kept).hasSize(4 * 256);
+    }
+  }
+
+  @Test
+  void commit_manyThatDoNotCompress_neverTakeMoreThanTheReserveBeyondTheirSize() throws Exception {
+    long excess = 0;
+    try (RocksDisk disk = open()) {
+      for (long mebibytes = 2; mebibytes <= Integer.getInteger("mebibytes", 600); mebibytes += 2) {
+        fill(disk, 1, 2);
+        excess = Math.max(excess, storeBytes() - (mebibytes << 20));
+      }
+    }
+    assertThat(excess).isLessThan(Quotas.RESERVE_BYTES / 2);
+  }
+
+  /** Writes values that do not compress, under random keys with one first byte. */
+  private void fill(Disk disk, int firstByte, int mebibytes) {
+    for (int i = 0; i < mebibytes; i++) {
+      Batch batch = new Batch();
+      for (int pair = 0; pair < 256; pair++) {
+        byte[] key = new byte[32];
+        byte[] value = new byte[4_096];
+        random.nextBytes(key);
+        random.nextBytes(value);
+        key[0] = (byte) firstByte;
+        batch.put(key, value);
+      }
+      commit(disk, batch);
+    }
+  }
+
+  private long storeBytes() {
+    return Stream.of(folder.resolve("store").toFile().listFiles()).mapToLong(File::length).sum();
+  }
+
   private void assertWholeOrSetAside(Path whole, Path file, byte[] damaged, String how)
       throws IOException {
     Path copy = folder.resolve(how);
@@ -100,6 +182,10 @@ class RocksDiskTest {
   private static void put(Disk disk, int key) {
     Batch batch = new Batch();
     batch.put(new byte[] {(byte) key}, new byte[100]);
+    commit(disk, batch);
+  }
+
+  private static void commit(Disk disk, Batch batch) {
     CompletableFuture<Void> durable = new CompletableFuture<>();
     disk.commit(batch, () -> durable.complete(null));
     durable.join();

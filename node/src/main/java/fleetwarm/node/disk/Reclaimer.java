@@ -1,0 +1,59 @@
+package fleetwarm.node.disk;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Gives the room of deleted ranges back to the file system. RocksDB would do so only when later
+ * writes happen to compact them, and a full node takes no writes. Each range has a reminder in the
+ * store until it is done, so that a crash leaves none behind.
+ */
+final class Reclaimer implements AutoCloseable {
+  /** A reminder's key is this and the range's start, and its value is the range's end. */
+  static final byte[] REMINDERS = {(byte) 0xFE};
+
+  private final RocksDB db;
+  private final CompactRangeOptions options =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setAllowWriteStall(true)
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+
+  Reclaimer(RocksDB db) {
+    this.db = db;
+    options.setCanceled(false);
+  }
+
+  static void remind(WriteBatch batch, Batch.DeleteRange range) throws RocksDBException {
+    batch.put(key(range), range.to());
+  }
+
+  static Batch.DeleteRange rangeOf(byte[] key, byte[] value) {
+    return new Batch.DeleteRange(Arrays.copyOfRange(key, REMINDERS.length, key.length), value);
+  }
+
+  private static byte[] key(Batch.DeleteRange range) {
+    byte[] from = range.from();
+    return ByteBuffer.allocate(REMINDERS.length + from.length).put(REMINDERS).put(from).array();
+  }
+
+  void reclaim(Batch.DeleteRange range) throws RocksDBException {
+    db.compactRange(db.getDefaultColumnFamily(), range.from(), range.to(), options);
+    db.delete(key(range));
+  }
+
+  /** Any thread may call this. The work in hand then ends with an exception. */
+  void cancel() {
+    options.setCanceled(true);
+  }
+
+  @Override
+  public void close() {
+    options.close();
+  }
+}

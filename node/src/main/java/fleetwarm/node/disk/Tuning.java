@@ -1,0 +1,63 @@
+package fleetwarm.node.disk;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WALRecoveryMode;
+
+/** RocksDB's options, and the native objects that they refer to. */
+final class Tuning implements AutoCloseable {
+  private static final long WRITE_BUFFER_BYTES = 32 << 20;
+  private static final long BLOCK_CACHE_BYTES = 64 << 20;
+
+  private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
+  private final BloomFilter filter = new BloomFilter(10);
+
+  final Options options =
+      withSmallCompactions(new Options())
+          .setCreateIfMissing(true)
+          // A torn last write is normal after a power loss, so recovery stops at the first bad
+          // record. The commit mark shows if that lost anything that had been synced.
+          .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+          .setAllowFAllocate(false)
+          .setWriteBufferSize(WRITE_BUFFER_BYTES)
+          .setMaxWriteBufferNumber(3)
+          .setMemtablePrefixBloomSizeRatio(0.05)
+          .setMemtableWholeKeyFiltering(true)
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setMaxOpenFiles(512)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setKeepLogFileNum(2)
+          .setTableFormatConfig(
+              new BlockBasedTableConfig()
+                  .setBlockCache(cache)
+                  // Otherwise they take memory in proportion to the store.
+                  .setCacheIndexAndFilterBlocks(true)
+                  .setPinL0FilterAndIndexBlocksInCache(true)
+                  .setBlockSize(16 << 10)
+                  .setFilterPolicy(filter));
+
+  /**
+   * A compaction keeps its inputs until it ends, so its size is room that must stay free. Keys are
+   * hashes, so the one out of level 0 takes all of that level and of the next, whatever the limit.
+   */
+  private static Options withSmallCompactions(Options options) {
+    return options
+        .setLevel0FileNumCompactionTrigger(2)
+        .setLevel0SlowdownWritesTrigger(3)
+        .setLevel0StopWritesTrigger(3)
+        .setMaxBytesForLevelBase(WRITE_BUFFER_BYTES)
+        .setTargetFileSizeBase(8 << 20)
+        .setMaxCompactionBytes(96 << 20);
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}
