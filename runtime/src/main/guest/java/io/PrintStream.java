@@ -1,87 +1,99 @@
 package java.io;
 
 /** Standard output or standard error. */
-public final class PrintStream {
+public final class PrintStream implements AutoCloseable {
   private boolean error;
+  private boolean closed;
 
   private PrintStream() {}
 
   public native void flush();
 
+  public void close() {
+    flush();
+    closed = true;
+  }
+
   public void println() {
-    emit("", true);
+    put("", true);
   }
 
   public void print(String value) {
-    emit(value, false);
+    put(value, false);
   }
 
   public void println(String value) {
-    emit(value, true);
+    put(value, true);
   }
 
   public void print(Object value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(Object value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
   }
 
   public void print(boolean value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(boolean value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
   }
 
   public void print(char value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(char value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
   }
 
   public void print(int value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(int value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
   }
 
   public void print(long value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(long value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
   }
 
   public void print(float value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(float value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
   }
 
   public void print(double value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(double value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
   }
 
   public void print(char[] value) {
-    emit(String.valueOf(value), false);
+    put(String.valueOf(value), false);
   }
 
   public void println(char[] value) {
-    emit(String.valueOf(value), true);
+    put(String.valueOf(value), true);
+  }
+
+  private void put(String text, boolean endsLine) {
+    if (!closed) {
+      emit(text, endsLine);
+    }
   }
 
   private native void emit(String text, boolean endsLine);

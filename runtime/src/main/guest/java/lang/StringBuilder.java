@@ -58,14 +58,28 @@ public final class StringBuilder implements Serializable, Comparable<StringBuild
   }
 
   public StringBuilder insert(int at, CharSequence text) {
-    return insert(at, characters(text));
+    return text == this ? insert(at, text, 0, length()) : insert(at, characters(text));
   }
 
   public StringBuilder insert(int at, CharSequence text, int from, int to) {
     if (at < 0 || at > length()) {
       throw new StringIndexOutOfBoundsException(at);
     }
-    return insert(at, characters(text, from, to));
+    String inserted = characters(text, from, to);
+    return text == this ? insertOwn(at, from, inserted.length()) : insert(at, inserted);
+  }
+
+  /** The stock JVM opens the gap first, and then fills it from the text as it is by then. */
+  private StringBuilder insertOwn(int at, int from, int count) {
+    char[] gap = new char[count];
+    for (int i = 0; i < count && at + i < length(); i++) {
+      gap[i] = charAt(at + i);
+    }
+    insert(at, new String(gap));
+    for (int i = 0; i < count; i++) {
+      setCharAt(at + i, charAt(from + i));
+    }
+    return this;
   }
 
   /** Reads a guest's own sequence by its characters, since its toString may say something else. */

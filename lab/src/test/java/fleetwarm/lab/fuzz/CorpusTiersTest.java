@@ -60,6 +60,7 @@ class CorpusTiersTest {
       strings = {
         "Calculator",
         "Control",
+        "Corners",
         "Failures",
         "Initializers",
         "Lambdas",

@@ -6,7 +6,7 @@ import static org.objectweb.asm.Opcodes.*;
  * The JVM's arithmetic on values as frames hold them, for the interpreter, the executor and
  * constant folding alike. The frequent operations have methods of their own, so that a loop which
  * has already dispatched on the opcode need not do so again. Division by zero throws the host's
- * exception.
+ * exception. Of two NaNs, a sum or product takes the right one, as the stock interpreter does.
  */
 public final class Arithmetic {
   /** For the conditions LE, GT, GE, LT, NE and EQ, whether each holds for more, equal and less. */
@@ -84,18 +84,18 @@ public final class Arithmetic {
 
   private static long floating(int opcode, long a, long b) {
     return switch (opcode) {
-      case FADD -> bits(asFloat(a) + asFloat(b));
-      case FSUB -> bits(asFloat(a) - asFloat(b));
-      case FMUL -> bits(asFloat(a) * asFloat(b));
-      case FDIV -> bits(asFloat(a) / asFloat(b));
-      case FREM -> bits(asFloat(a) % asFloat(b));
-      case FNEG -> bits(-asFloat(a));
+      case FADD -> NaNs.settle(asFloat(a) + asFloat(b), b, a);
+      case FSUB -> NaNs.settle(asFloat(a) - asFloat(b), a, b);
+      case FMUL -> NaNs.settle(asFloat(a) * asFloat(b), b, a);
+      case FDIV -> NaNs.settle(asFloat(a) / asFloat(b), a, b);
+      case FREM -> NaNs.settle(asFloat(a) % asFloat(b), a, b);
+      case FNEG -> a ^ Integer.MIN_VALUE;
       case DADD -> dadd(a, b);
       case DSUB -> dsub(a, b);
       case DMUL -> dmul(a, b);
-      case DDIV -> bits(asDouble(a) / asDouble(b));
-      case DREM -> bits(asDouble(a) % asDouble(b));
-      case DNEG -> bits(-asDouble(a));
+      case DDIV -> NaNs.settle(asDouble(a) / asDouble(b), a, b);
+      case DREM -> NaNs.settle(asDouble(a) % asDouble(b), a, b);
+      case DNEG -> a ^ Long.MIN_VALUE;
       case I2F, L2F -> bits((float) a);
       case I2D, L2D -> bits((double) a);
       case F2I -> (int) asFloat(a);
@@ -205,15 +205,15 @@ public final class Arithmetic {
   }
 
   public static long dadd(long a, long b) {
-    return bits(asDouble(a) + asDouble(b));
+    return NaNs.settle(asDouble(a) + asDouble(b), b, a);
   }
 
   public static long dsub(long a, long b) {
-    return bits(asDouble(a) - asDouble(b));
+    return NaNs.settle(asDouble(a) - asDouble(b), a, b);
   }
 
   public static long dmul(long a, long b) {
-    return bits(asDouble(a) * asDouble(b));
+    return NaNs.settle(asDouble(a) * asDouble(b), b, a);
   }
 
   public static long and(long a, long b) {

@@ -119,12 +119,34 @@ final class HostBridge implements Native {
     }
     Object value = invoke(routine.isStatic() ? null : frame.refs[0], arguments);
     if (result != null) {
-      return result.unbox(Objects.requireNonNull(value));
+      return result.unbox(
+          Objects.requireNonNull(isNaN(value) ? steadyNaN(value, arguments) : value));
     } else if (value instanceof String[] texts) {
       return frame.answer(
           ArrayNative.copy(routine.module.modules.require("[Ljava/lang/String;"), texts));
     }
     return frame.answer(value);
+  }
+
+  private static boolean isNaN(@Nullable Object value) {
+    return value instanceof Double wide
+        ? wide.isNaN()
+        : value instanceof Float narrow && narrow.isNaN();
+  }
+
+  /** Passes on the first argument that is a NaN: the host's choice changes once it has compiled. */
+  private @Nullable Object steadyNaN(@Nullable Object value, @Nullable Object[] arguments) {
+    if (routine.name.equals("abs")) {
+      return arguments[0] instanceof Float narrow
+          ? (Object) Math.copySign(narrow, 1f)
+          : (Object) Math.copySign((Double) Objects.requireNonNull(arguments[0]), 1d);
+    }
+    for (int i = 0; i < arguments.length && !routine.name.equals("copySign"); i++) {
+      if (parameters[i] == result && isNaN(arguments[i])) {
+        return arguments[i];
+      }
+    }
+    return value;
   }
 
   private @Nullable Object invoke(@Nullable Object receiver, @Nullable Object[] arguments) {

@@ -1,6 +1,7 @@
 package fleetwarm.runtime.library;
 
 import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.code.NaNs;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.Native;
 import java.util.Set;
@@ -25,7 +26,8 @@ final class InexactMath implements Native {
   @Override
   public long call(Frame frame) {
     double x = Arithmetic.asDouble(frame.prims[0]);
-    return Arithmetic.bits(
+    long second = frame.prims[name.equals("pow") ? 2 : 0];
+    return NaNs.settle(
         switch (name) {
           case "sin" -> Math.sin(x);
           case "cos" -> Math.cos(x);
@@ -33,7 +35,9 @@ final class InexactMath implements Native {
           case "exp" -> Math.exp(x);
           case "log" -> Math.log(x);
           case "log10" -> Math.log10(x);
-          default -> Math.pow(x, Arithmetic.asDouble(frame.prims[2]));
-        });
+          default -> Math.pow(x, Arithmetic.asDouble(second));
+        },
+        frame.prims[0],
+        second);
   }
 }

@@ -1,6 +1,7 @@
 package fleetwarm.runtime.library;
 
 import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.code.NaNs;
 import fleetwarm.runtime.model.Native;
 import fleetwarm.runtime.model.Routine;
 
@@ -48,19 +49,21 @@ final class NumberFunction extends Native.Function {
       case "Character.isWhitespace(C)" -> Primitive.bits(Character.isWhitespace((char) a));
       case "Character.toUpperCase(C)" -> Character.toUpperCase((char) a);
       case "Character.toLowerCase(C)" -> Character.toLowerCase((char) a);
-      default -> onDoubles(Arithmetic.asDouble(a), Arithmetic.asDouble(b));
+      default -> onDoubles(a, b);
     };
   }
 
-  private long onDoubles(double a, double b) {
+  private long onDoubles(long left, long right) {
+    double a = Arithmetic.asDouble(left);
+    double b = Arithmetic.asDouble(right);
     return switch (key) {
-      case "Math.min(DD)" -> Arithmetic.bits(Math.min(a, b));
-      case "Math.max(DD)" -> Arithmetic.bits(Math.max(a, b));
-      case "Math.abs(D)" -> Arithmetic.bits(Math.abs(a));
-      case "Math.floor(D)" -> Arithmetic.bits(Math.floor(a));
-      case "Math.ceil(D)" -> Arithmetic.bits(Math.ceil(a));
-      case "Math.rint(D)" -> Arithmetic.bits(Math.rint(a));
-      case "Math.sqrt(D)" -> Arithmetic.bits(Math.sqrt(a));
+      case "Math.min(DD)" -> NaNs.settle(Math.min(a, b), left, right);
+      case "Math.max(DD)" -> NaNs.settle(Math.max(a, b), left, right);
+      case "Math.abs(D)" -> left & Long.MAX_VALUE;
+      case "Math.floor(D)" -> NaNs.settle(Math.floor(a), left, left);
+      case "Math.ceil(D)" -> NaNs.settle(Math.ceil(a), left, left);
+      case "Math.rint(D)" -> NaNs.settle(Math.rint(a), left, left);
+      case "Math.sqrt(D)" -> NaNs.settle(Math.sqrt(a), left, left);
       case "Math.round(D)" -> Math.round(a);
       case "Double.compare(DD)" -> Double.compare(a, b);
       case "Double.hashCode(D)" -> Double.hashCode(a);
