@@ -12,6 +12,7 @@ final class Help {
         run       Run a program.
         replay    Answer each line of standard input with a service.
         serve     Answer HTTP requests with a service.
+        check     List what a build needs and an instance would not find.
         explain   Ask a serving instance why routines are cold.
 
       The cache
@@ -113,6 +114,22 @@ final class Help {
         fleetwarm explain --instance 127.0.0.1:8080 Fees.of
       """;
 
+  private static final String CHECK =
+      """
+      Usage: fleetwarm check [-cp PATH] [--plugin-path PATH]
+
+      Loads, verifies and links every class without running any. Lists each class, field and method
+      that the guest library lacks, that is missing, or that has changed since its user was
+      compiled, with the routines that want it. The exit status is 1 if there is any.
+
+      Options:
+        -cp PATH               The build: folders, jars or FOLDER/*, joined by ':'. Default: '.'.
+        --plugin-path PATH     Plugins to check against that build.
+
+      Example:
+        fleetwarm check -cp pay.jar --plugin-path 'plugins/*'
+      """;
+
   private static final String INSPECT =
       """
       Usage: fleetwarm inspect [OPTIONS] (-cp PATH | --build FINGERPRINT) (ROUTINE | ENTRY)
@@ -151,6 +168,7 @@ final class Help {
       case "serve" -> SERVE.replace("%s", INSTANCE_OPTIONS);
       case "explain" -> EXPLAIN.replace("%s", KEY_OPTION);
       case "inspect" -> INSPECT.replace("%s", KEY_OPTION);
+      case "check" -> CHECK;
       case "prepare" -> PREPARE;
       default -> OVERVIEW;
     };

@@ -37,6 +37,11 @@ public final class Main {
           new Instance(InstanceOptions.parse(command, arguments)).start();
       case "explain" -> print(ExplainCommand.run(arguments));
       case "inspect" -> print(InspectCommand.run(arguments));
+      case "check" -> {
+        CheckCommand.Report report = CheckCommand.run(arguments);
+        print(report.text());
+        System.exit(report.passed() ? 0 : 1);
+      }
       case "prepare" -> { // The launcher does this itself, and sends it here only with arguments.
         throw arguments.nextOption() == null
             ? new UsageException("prepare takes no arguments")

@@ -67,6 +67,11 @@ public final class BuildClasses {
     }
   }
 
+  /** Returns the internal names of all classes. */
+  public Set<String> names() {
+    return Set.copyOf(classes.keySet());
+  }
+
   /** Returns a class file, which the caller must not change. */
   public byte @Nullable [] classBytes(String internalName) {
     return classes.get(internalName);

@@ -47,12 +47,12 @@ public final class StandardLibrary implements Library {
   }
 
   @Override
-  public boolean omits(String name) {
+  public boolean stockHas(String name) {
     return StockLibrary.hasClass(name);
   }
 
   @Override
-  public boolean omits(GuestModule module, String name, String descriptor) {
+  public boolean stockHas(GuestModule module, String name, String descriptor) {
     return StockLibrary.hasMember(module.toString(), name, descriptor);
   }
 

@@ -11,11 +11,11 @@ public interface Library {
   /** Returns the class file of a library module, or null if the library has none of that name. */
   byte @Nullable [] classFile(String name);
 
-  /** Tells whether the stock JVM's library has a class, of which this one has no class file. */
-  boolean omits(String name);
+  /** Tells whether the stock JVM's library has a class, whether or not this one has. */
+  boolean stockHas(String name);
 
-  /** Tells whether the stock JVM's class of this name passes on a member that this one lacks. */
-  boolean omits(GuestModule module, String name, String descriptor);
+  /** Tells whether the stock JVM's class of this name passes on a member to its subclasses. */
+  boolean stockHas(GuestModule module, String name, String descriptor);
 
   /**
    * Tells whether the instances of a library module are objects of the host's class of the same

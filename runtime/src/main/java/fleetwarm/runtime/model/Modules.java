@@ -76,7 +76,7 @@ public final class Modules {
       return module;
     }
     String element = elementName(name);
-    throw element.startsWith("java/") || library.omits(element)
+    throw element.startsWith("java/") || library.stockHas(element)
         ? LinkException.unsupported("the class " + element.replace('/', '.'))
         : LinkException.missingClass(element);
   }

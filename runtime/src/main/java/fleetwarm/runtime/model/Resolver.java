@@ -62,7 +62,7 @@ public final class Resolver {
       GuestModule named, String name, String descriptor, String error, String what) {
     for (GuestModule ancestor : named.ancestors) {
       if (ancestor.isLibrary()
-          && (ancestor == named || named.modules.library.omits(ancestor, name, descriptor))) {
+          && (ancestor == named || named.modules.library.stockHas(ancestor, name, descriptor))) {
         return LinkException.unsupported(what);
       }
     }
