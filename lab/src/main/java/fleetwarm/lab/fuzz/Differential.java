@@ -1,6 +1,7 @@
 package fleetwarm.lab.fuzz;
 
 import fleetwarm.lab.fuzz.generator.Generator;
+import fleetwarm.lab.fuzz.generator.Upgrade;
 import fleetwarm.lab.fuzz.process.Fault;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.process.Pack;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/** Checks one generated program in every tier. */
+/** Checks the two programs of a seed in every tier. */
 final class Differential {
   /**
    * The generator writes nothing that the optimizer should give up on, or the gate find damaged.
@@ -32,21 +33,29 @@ final class Differential {
 
   /** Returns counts of what was exercised, or throws a {@link Fault}. */
   static Map<String, Long> check(long seed) {
-    Scenario scenario = Generator.scenario(seed);
+    Differential runs = new Differential(seed);
+    scenarios(seed).forEach(runs::check);
+    return runs.counts;
+  }
+
+  static List<Scenario> scenarios(long seed) {
+    return List.of(Generator.scenario(seed), Upgrade.scenario(seed));
+  }
+
+  private void check(Scenario scenario) {
+    cache.clear();
     Program program = new Program(scenario.source());
     Reference publisher = Reference.of(program, scenario.publisher());
     Reference consumer = Reference.of(program, scenario.consumer());
-    Differential runs = new Differential(seed);
-    Outcome first = runs.run(publisher, Compiles.AT_ONCE, 0);
+    Outcome first = run(publisher, Compiles.AT_ONCE, 0);
     int steps = (int) first.count(Outcome.STEPS);
     // A twin comes to every state that the publisher was in, so an entry still waiting was not
     // woken.
-    requireNone("waiting", runs.run(publisher, Compiles.AT_ONCE, steps));
-    runs.run(consumer, Compiles.NEVER, steps);
-    runs.run(consumer, Compiles.LATE, steps);
-    runs.cache.clear();
-    runs.run(consumer, Compiles.CONCURRENTLY, 0);
-    return runs.counts;
+    requireNone("waiting", run(publisher, Compiles.AT_ONCE, steps));
+    run(consumer, Compiles.NEVER, steps);
+    run(consumer, Compiles.LATE, steps);
+    cache.clear();
+    run(consumer, Compiles.CONCURRENTLY, 0);
   }
 
   /** Replays with all entries so far, and adds those that it publishes. */

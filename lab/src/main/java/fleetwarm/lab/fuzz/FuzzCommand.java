@@ -1,6 +1,5 @@
 package fleetwarm.lab.fuzz;
 
-import fleetwarm.lab.fuzz.generator.Generator;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.program.Scenario;
 import fleetwarm.lab.support.Commands;
@@ -76,8 +75,7 @@ public final class FuzzCommand implements Callable<Integer> {
   }
 
   private void check(long seed, Map<String, Long> totals) {
-    if (print) {
-      Scenario scenario = Generator.scenario(seed);
+    for (Scenario scenario : print ? Differential.scenarios(seed) : List.<Scenario>of()) {
       System.out.printf(
           "%s// publisher: %s%n// consumer: %s%n",
           scenario.source(), scenario.publisher(), scenario.consumer());

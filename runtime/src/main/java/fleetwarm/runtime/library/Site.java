@@ -1,5 +1,6 @@
 package fleetwarm.runtime.library;
 
+import fleetwarm.runtime.model.Access;
 import fleetwarm.runtime.model.ConstantPool;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.LinkException;
@@ -65,15 +66,31 @@ final class Site {
         Routine target = (Routine) pool.get(method);
         named.add((GuestModule) pool.get(pool.ownerIndex(method)));
         resolveTypes(Type.getType(handle.getDesc()), named);
-        if (target.isStatic() != (handle.getTag() == Opcodes.H_INVOKESTATIC)) {
-          throw new LinkException("IncompatibleClassChangeError", target.toString());
-        }
+        checkUse(handle.getTag(), target);
       } else if (argument instanceof Type type) {
         resolveTypes(type, named);
       }
     }
     resolveTypes(Type.getType(descriptor), named);
     return named;
+  }
+
+  /** A reference to another package's protected method works only on the host's own instances. */
+  private void checkUse(int kind, Routine target) {
+    if (target.isStatic() != (kind == Opcodes.H_INVOKESTATIC)) {
+      throw new LinkException("IncompatibleClassChangeError", target.toString());
+    } else if (target.isStatic()
+        || !target.is(Opcodes.ACC_PROTECTED)
+        || Access.samePackage(module, target.module)) {
+      return;
+    } else if (kind == Opcodes.H_NEWINVOKESPECIAL) {
+      throw new LinkException("IllegalAccessError", module + " cannot access " + target);
+    }
+    Type[] captured = Type.getArgumentTypes(descriptor);
+    Type receiver = captured.length > 0 ? captured[0] : ((Type) argument(2)).getArgumentTypes()[0];
+    if (!module.modules.require(receiver.getInternalName()).isSubtypeOf(module)) {
+      throw new LinkException("BootstrapMethodError", module + " cannot access " + target);
+    }
   }
 
   /** Leaves out the library's types: one that it lacks does no harm until it is used. */

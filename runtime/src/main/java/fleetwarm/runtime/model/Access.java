@@ -34,7 +34,7 @@ public final class Access {
             && ((access & ACC_STATIC) != 0 || named.isSubtypeOf(from) || from.isSubtypeOf(named)));
   }
 
-  static boolean samePackage(GuestModule one, GuestModule other) {
+  public static boolean samePackage(GuestModule one, GuestModule other) {
     int length = one.name.lastIndexOf('/') + 1;
     return other.name.lastIndexOf('/') + 1 == length
         && one.name.regionMatches(0, other.name, 0, length);

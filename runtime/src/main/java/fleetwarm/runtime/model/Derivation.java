@@ -74,7 +74,7 @@ final class Derivation {
     }
     List<Routine> finals = inherited;
     for (Routine routine : module.routines) {
-      if (routine.is(ACC_FINAL) && !routine.is(ACC_PRIVATE)) {
+      if (routine.is(ACC_FINAL) && !routine.is(ACC_PRIVATE | ACC_STATIC)) {
         finals = finals == inherited ? new ArrayList<>(inherited) : finals;
         finals.add(routine);
       }

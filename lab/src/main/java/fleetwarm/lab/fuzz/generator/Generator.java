@@ -14,7 +14,7 @@ import java.util.Objects;
 /** Turns a seed into a guest service, and the histories of a publisher and a consumer. */
 public final class Generator {
   private static final String IMPORTS = "import a.*; import b.*; import java.util.function.*;\n";
-  private static final String SUPPORT = readSupport();
+  private static final String SUPPORT = resource("support.txt");
 
   private final Dice dice;
   private final Outline outline;
@@ -134,8 +134,8 @@ public final class Generator {
     return text.append("} }\n").toString();
   }
 
-  private static String readSupport() {
-    try (InputStream in = Generator.class.getResourceAsStream("/guests/fuzz/support.txt")) {
+  static String resource(String name) {
+    try (InputStream in = Generator.class.getResourceAsStream("/guests/fuzz/" + name)) {
       return new String(Objects.requireNonNull(in).readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
