@@ -31,6 +31,11 @@
     </dependency>
     <dependency>
       <groupId>fleetwarm</groupId>
+      <artifactId>fleetwarm-sharing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>fleetwarm</groupId>
       <artifactId>fleetwarm-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -16,13 +16,15 @@ public final class Inbox {
     CROWD
   }
 
+  private final Transport transport;
   private final Budget budget;
   private final Runnable wake;
   private final Queue<Object> news = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean crowdInLine = new AtomicBoolean();
   private volatile int crowd;
 
-  Inbox(Budget budget, Runnable wake) {
+  Inbox(Transport transport, Budget budget, Runnable wake) {
+    this.transport = transport;
     this.budget = budget;
     this.wake = wake;
   }
@@ -34,6 +36,7 @@ public final class Inbox {
         news.add(offer);
       } else {
         budget.mark(offer.routine());
+ transport.forget(offer.variant());
       }
     }
     wake.run();

@@ -63,7 +63,7 @@ public final class Sharing<W> {
     random = wiring.random();
     crowd = new Crowd(connected ? 0 : 1, nowNs);
     budget = new Budget(wiring.budgetBytes());
-    inbox = new Inbox(budget, wiring.wake());
+    inbox = new Inbox(transport, budget, wiring.wake());
     turns = new Turns(crowd);
     drafts = new Drafts(wiring.transport(), crowd, counts);
     stock = new Stock<>(budget);
@@ -250,6 +250,7 @@ public final class Sharing<W> {
     Slot<W> slot = candidate.slot;
     gate.remove(candidate);
     if (candidate.isFromCache()) {
+      transport.forget(candidate.variant);
       budget.mark(slot.routine);
       slot.lacksVariants = true;
     }

@@ -27,8 +27,11 @@ public interface Transport {
   /** Keeps a draft until the given time, and then tries until it is saved. */
   Parcel publish(Draft draft, long notBeforeNs);
 
-  /** Asks for a routine's variants, whether or not they have been delivered before. */
+  /** Asks for a routine's variants. Those that came before may be left out, unless forgotten. */
   default void requestVariants(String routine) {}
+
+  /** Notes that a variant has been dropped from memory. Any thread may call this. */
+  default void forget(long variant) {}
 
   /** Tells the cache whether a variant was of use here. */
   default void report(long variant, boolean useful) {}

@@ -57,7 +57,7 @@ public final class EntryListing {
 
   private void addCode(Entry entry) {
     Payload payload = Payload.read(new ByteReader(chunk(entry.code())));
-    text.append("code, revision " + payload.revision() + ":\n");
+    text.append("code, grade " + payload.grade() + ":\n");
     text.append(CodePrinter.print(payload.code()).indent(2)).append('\n');
   }
 

@@ -33,7 +33,11 @@ final class CompileThread extends Thread implements Executor {
   public void run() {
     try {
       while (true) {
-        tasks.take().run();
+        try {
+          tasks.take().run();
+        } catch (OutOfMemoryError e) {
+          // The guest has filled the heap, and hears of it. One unit stays interpreted.
+        }
       }
     } catch (InterruptedException e) {
       interrupt();

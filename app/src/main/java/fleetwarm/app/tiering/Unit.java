@@ -1,112 +1,101 @@
 package fleetwarm.app.tiering;
 
+import fleetwarm.codec.MalformedException;
 import fleetwarm.runtime.code.Code;
+import fleetwarm.runtime.code.CodeReader;
+import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.LinkedCode;
+import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
-import java.util.ArrayList;
-import java.util.List;
+import fleetwarm.sharing.Candidate;
+import fleetwarm.sharing.Installer;
+import fleetwarm.sharing.Sharing;
+import fleetwarm.sharing.Slot;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** What is compiled as one: a routine, or a routine from the head of one of its loops. */
-final class Unit {
-  private static final int TOLERATED_BREAKS = 2;
+/**
+ * What is compiled as one: a routine, or a routine from the head of one of its loops. It links,
+ * installs and discards the unit's code.
+ */
+final class Unit implements Installer<Modules> {
+  final Routine routine;
+  final int loopPc;
+  final Heat heat;
+  final Compiles compiles;
+  final Slot<Modules> slot;
 
-  final String name;
+  /** Chains a routine's unit to those of its loops. */
+  @Nullable Unit nextLoop;
 
-  /** Null until the guest has run it. Until then its offers are left untouched. */
-  @Nullable Routine routine;
+  private @Nullable LinkedCode linked;
+  private int exits;
+  private int windowStart;
 
-  int loopPc = Code.CALL_ENTRY;
-
-  /** The units of a routine's loops. */
-  final List<Unit> loops = new ArrayList<>(0);
-
-  /** Entries that have not been to the gate, the most promising first. */
-  final List<Offer> offers = new ArrayList<>(0);
-
-  /** Code that waits for its claims, stands by, or is installed. */
-  final List<Candidate> candidates = new ArrayList<>(0);
-
-  @Nullable Candidate installed;
-
-  /** The latest code to be refused or discarded. */
-  @Nullable Candidate lastFailure;
-
-  /** Interpreted calls, or for a loop backward jumps, since it last had code. */
-  int heat;
-
-  /** How many calls and jumps the interpreter was told to let pass. */
-  int callsGranted;
-
-  int jumpsGranted;
-
-  /** Whether compiled callers have inlined it, so that its heat may be about to stop growing. */
-  boolean inlined;
-
-  /** The revision that code compiled here gets; see {@link Payload}. */
-  int revision;
-
-  /** How often code compiled here has been given up for its exits. */
-  int wrongGuesses;
-
-  /** How often installed code has been discarded because a claim broke. */
-  int brokenClaims;
-
-  boolean uncompilable;
-
-  /** Only then can the cache have variants that it has not sent. */
-  boolean wasInPack;
-
-  boolean askedForVariants;
-
-  /** Set by the guest thread when it asks for a compile; cleared when that is over or needless. */
-  volatile boolean queued;
-
-  /** Decides this instance's turn in the {@link Crowd}, and its order among equally hot units. */
-  final int lot = ThreadLocalRandom.current().nextInt(Crowd.LOTS);
-
-  /** Whether its heat is a good part of the way to hot, which it reached at {@link #wantedNs}. */
-  boolean warm;
-
-  long wantedNs;
-
-  long queuedNs;
-
-  /** Whether it is queued before it is hot, for the crowd's sake. */
-  boolean early;
-
-  /** The code last compiled here, if there is a cache to publish it to. */
-  @Nullable Draft draft;
-
-  Unit(String name) {
-    this.name = name;
+  Unit(Routine routine, int loopPc, Sharing<Modules> sharing, Compiles.Shop shop) {
+    this.routine = routine;
+    this.loopPc = loopPc;
+    heat = new Heat(routine, loopPc, shop.thresholds());
+    compiles = new Compiles(this, shop);
+    slot = sharing.want(loopPc == Code.CALL_ENTRY ? routine.toString() : routine + "@" + loopPc, this);
   }
 
-  Routine routine() {
-    return Objects.requireNonNull(routine);
+  @Nullable LinkedCode linked() {
+    return linked;
   }
 
-  /** Tells whether its facts change too often to be worth claiming. */
-  boolean isUnsteady() {
-    return brokenClaims >= TOLERATED_BREAKS;
-  }
-
-  /** Has the interpreter report the routine's next call. Loops report often enough. */
-  void askForAttention() {
+  @Override
+  public Outcome install(Candidate<Modules> candidate) {
+    boolean cached = candidate.isFromCache();
+    Code code = cached ? CodeReader.read(candidate.code()) : ((LocalCode) candidate.local()).code();
+    if (code.loopPc() != loopPc) {
+      throw new MalformedException("the code is for another entry point");
+    }
+    try {
+      linked = new LinkedCode(routine, code);
+    } catch (LinkException e) {
+      if (cached) {
+        return Outcome.LATER; // It names something that needs a plugin, such as a lambda's site.
+      }
+      compiles.giveUp();
+      return Outcome.REFUSED;
+    }
+    linked.tieringState = this;
+    exits = 0;
+    windowStart = 0;
     if (loopPc == Code.CALL_ENTRY) {
-      callsGranted -= Math.max(0, routine().callsUntilAttention);
-      routine().callsUntilAttention = 0;
+      routine.code = linked;
+    } else {
+      routine.jumpsUntilAttention = 0;
     }
+    compiles.cancel();
+    return Outcome.INSTALLED;
   }
 
-  void addOffer(Offer offer) {
-    wasInPack |= offer.isFromPack();
-    int offered = Payload.revision(offer.payload());
-    int at = offers.size();
-    while (at > 0 && Payload.revision(offers.get(at - 1).payload()) < offered) {
-      at--;
+  @Override
+  public void discard() {
+    Objects.requireNonNull(linked).valid = false;
+    linked = null;
+    if (loopPc == Code.CALL_ENTRY) {
+      routine.code = null;
     }
-    offers.add(at, offer);
+    heat.reset();
+    heat.askForAttention();
+  }
+
+  /** Entries are left for the unit's next call, unless they can spare a compile now. */
+  @Override
+  public boolean offered() {
+    heat.askForAttention();
+    return compiles.isQueued();
+  }
+
+  /** Counts an exit of the installed code, and tells whether they now come too often. */
+  boolean keepsExiting(int entries, Thresholds thresholds) {
+    if (entries - windowStart > thresholds.exitWindow()) {
+      windowStart = entries;
+      exits = 0;
+    }
+    return ++exits >= thresholds.exitLimit();
   }
 }

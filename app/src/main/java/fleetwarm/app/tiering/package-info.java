@@ -1,10 +1,9 @@
 /**
- * Decides which code each routine runs.
+ * Decides when the small runtime compiles, and plugs it into {@link fleetwarm.sharing.Sharing}.
  *
- * <p>Follow one entry: {@code Tiering} hears that a {@code Unit} is hot, {@code Compiler} compiles
- * and publishes it, and {@code FleetCache} hands it to another instance as an {@code Offer}. There
- * {@code Gate} makes it a {@code Candidate}, installs it once its claims hold, and discards it when
- * one breaks. The compile thread and the client's threads only post to {@code Tiering}'s mailbox;
- * all the rest happens on the guest thread.
+ * <p>{@code Tiering} counts the heat of each {@code Unit}, and puts an immutable {@code
+ * CompileRequest} in the {@code CompileQueue}. {@code Compiler} takes it on the compile thread, and
+ * leaves a result. Those three are all that the compile thread touches here; the rest belongs to
+ * the guest thread.
  */
 package fleetwarm.app.tiering;

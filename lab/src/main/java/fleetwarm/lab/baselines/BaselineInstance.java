@@ -7,7 +7,7 @@ import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.app.replay.Replay;
 import fleetwarm.app.requests.Handler;
-import fleetwarm.app.tiering.Policy;
+import fleetwarm.app.tiering.Thresholds;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.Host;
@@ -35,7 +35,7 @@ public final class BaselineInstance extends Thread {
   private final String serviceClass;
   private final GuestOutput output = new GuestOutput();
   private final Replay replay = new Replay(new FileInputStream(FileDescriptor.in), output.out);
-  private final Compiles compiles = new Compiles();
+  private final CompileWaiter compiles = new CompileWaiter();
 
   private BaselineInstance(String[] words) {
     super(null, null, "fleetwarm-guest", Guest.STACK_BYTES);
@@ -74,10 +74,10 @@ public final class BaselineInstance extends Thread {
     Recorder recorder = options.containsKey("--record") ? new Recorder(pack) : null;
     Tiering tiering =
         Tiering.start(
-            guest, Policy.standard(), compiles, recorder != null ? recorder : pack, new Waker());
+            guest, Thresholds.standard(), compiles, recorder != null ? recorder : pack, new Waker());
     Map<String, Number> extra = new HashMap<>();
     if (recorder != null) {
-      guest.machine().setTier(recorder.profiles());
+      guest.machine().setTier(recorder.recordProfiles(tiering));
     } else if (options.containsKey("--profiles")) {
       Profiles profiles = new Profiles(read("--profiles"));
       guest.machine().setTier(new EagerTier(tiering, compiles, profiles, guest.machine().modules));

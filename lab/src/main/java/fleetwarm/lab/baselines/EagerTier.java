@@ -26,7 +26,7 @@ final class EagerTier implements Tier {
   private static final int REPORTS = 256;
 
   private final Tiering tiering;
-  private final Compiles compiles;
+  private final CompileWaiter compiles;
   private final Modules modules;
 
   /** The hot routines that have not been compiled yet, with the modules that they use. */
@@ -34,7 +34,7 @@ final class EagerTier implements Tier {
 
   private final Map<Routine, Integer> calls = new HashMap<>();
 
-  EagerTier(Tiering tiering, Compiles compiles, Profiles profiles, Modules modules) {
+  EagerTier(Tiering tiering, CompileWaiter compiles, Profiles profiles, Modules modules) {
     this.tiering = tiering;
     this.compiles = compiles;
     this.modules = modules;

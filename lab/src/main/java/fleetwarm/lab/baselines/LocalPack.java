@@ -1,7 +1,9 @@
 package fleetwarm.lab.baselines;
 
-import fleetwarm.app.tiering.Cache;
-import fleetwarm.app.tiering.Offer;
+import fleetwarm.sharing.Draft;
+import fleetwarm.sharing.Inbox;
+import fleetwarm.sharing.Transport;
+import fleetwarm.sharing.Offer;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.claims.ClaimSource;
 import fleetwarm.codec.ByteReader;
@@ -13,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Entries in a file that is neither compressed nor sealed: claims, then parts, then entries. */
-final class LocalPack implements Cache, ClaimSource {
+final class LocalPack implements Transport, ClaimSource {
   private final byte[] file;
   private final byte[][] claims;
   private final int[][] parts;
@@ -31,7 +33,7 @@ final class LocalPack implements Cache, ClaimSource {
       parts[i] = readIndexes(in, claims.length);
     }
     while (in.remaining() > 0) {
-      offers.add(new FileOffer(in));
+      offers.add(new FileOffer(offers.size(), in));
     }
   }
 
@@ -66,12 +68,21 @@ final class LocalPack implements Cache, ClaimSource {
   }
 
   @Override
-  public void start(Tiering tiering) {
-    tiering.offer(List.copyOf(offers));
+  public void start(Inbox inbox) {
+    inbox.deliver(List.copyOf(offers));
+    inbox.packEnds();
+    inbox.crowd(1);
   }
 
   @Override
-  public void publish(String name, long hotness, byte[] payload, List<List<byte[]>> claimParts) {}
+  public Parcel publish(Draft draft, long notBeforeNs) {
+    return Parcel.SAVED;
+  }
+
+  @Override
+  public void report(long variant, boolean useful) {
+    offers.get((int) variant).used |= useful;
+  }
 
   @Override
   public void addStatistics(Map<String, Number> statistics) {
@@ -97,13 +108,15 @@ final class LocalPack implements Cache, ClaimSource {
   }
 
   private final class FileOffer implements Offer {
+    private final int number;
     private final String name;
     private final int[] partIndexes;
     private final int length;
     private final int offset;
     private boolean used;
 
-    FileOffer(ByteReader in) {
+    FileOffer(int number, ByteReader in) {
+ this.number = number;
       name = in.string();
       partIndexes = readIndexes(in, parts.length);
       length = in.count();
@@ -120,7 +133,7 @@ final class LocalPack implements Cache, ClaimSource {
     }
 
     @Override
-    public String name() {
+    public String routine() {
       return name;
     }
 
@@ -140,8 +153,8 @@ final class LocalPack implements Cache, ClaimSource {
     }
 
     @Override
-    public void report(boolean useful) {
-      used |= useful;
+    public long variant() {
+      return number;
     }
   }
 }

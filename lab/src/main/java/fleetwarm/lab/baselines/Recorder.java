@@ -1,6 +1,8 @@
 package fleetwarm.lab.baselines;
 
-import fleetwarm.app.tiering.Cache;
+import fleetwarm.sharing.Draft;
+import fleetwarm.sharing.Inbox;
+import fleetwarm.sharing.Transport;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.runtime.model.Modules;
 import java.io.IOException;
@@ -14,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps all code that a run installs or compiles, and its profiles, and saves them at its end. */
-final class Recorder implements Cache {
+final class Recorder implements Transport {
   // The files that it leaves. The packs differ only in their claims; see ClaimTrimmer.
   static final String CHECKED_PACK = "checked.pack";
   static final String WAITING_PACK = "waiting.pack";
@@ -22,7 +24,7 @@ final class Recorder implements Cache {
   static final String PROFILES = "profiles";
 
   private final @Nullable LocalPack given;
-  private final Queue<Entry> compiled = new ConcurrentLinkedQueue<>();
+  private final List<Entry> compiled = new ArrayList<>();
   private @Nullable ProfileRecorder profiles;
 
   Recorder(@Nullable LocalPack given) {
@@ -30,11 +32,22 @@ final class Recorder implements Cache {
   }
 
   @Override
-  public void start(Tiering tiering) {
-    profiles = new ProfileRecorder(tiering);
+  public void start(Inbox inbox) {
     if (given != null) {
-      given.start(tiering);
+      given.start(inbox);
     }
+  }
+
+  @Override
+  public void report(long variant, boolean useful) {
+    if (given != null) {
+      given.report(variant, useful);
+    }
+  }
+
+  ProfileRecorder recordProfiles(Tiering tiering) {
+    profiles = new ProfileRecorder(tiering);
+    return profiles;
   }
 
   ProfileRecorder profiles() {
@@ -42,8 +55,9 @@ final class Recorder implements Cache {
   }
 
   @Override
-  public void publish(String name, long hotness, byte[] payload, List<List<byte[]>> parts) {
-    compiled.add(new Entry(name, payload, parts));
+  public Parcel publish(Draft draft, long notBeforeNs) {
+    compiled.add(new Entry(draft.routine(), draft.payload(), draft.parts()));
+    return Parcel.SAVED;
   }
 
   void save(Path folder, Modules modules) throws IOException {

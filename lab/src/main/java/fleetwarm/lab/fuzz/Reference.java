@@ -2,7 +2,7 @@ package fleetwarm.lab.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import fleetwarm.app.tiering.Offer;
+import fleetwarm.sharing.Offer;
 import fleetwarm.lab.fuzz.process.Fault;
 import fleetwarm.lab.fuzz.process.GuestProcess;
 import fleetwarm.lab.fuzz.process.Outcome;

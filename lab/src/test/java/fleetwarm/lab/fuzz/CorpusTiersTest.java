@@ -2,7 +2,7 @@ package fleetwarm.lab.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.app.tiering.Policy;
+import fleetwarm.app.tiering.Thresholds;
 import fleetwarm.lab.fuzz.process.GuestProcess;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.process.Pack;
@@ -78,7 +78,7 @@ class CorpusTiersTest {
             history,
             GuestProcess.onGuestThread(() -> GuestProcess.interpret(program, history)));
 
-    Stress everything = new Stress(new Policy(2, 17, 4, 64), Compiles.AT_ONCE, Exits.NOWHERE, 0, 0);
+    Stress everything = new Stress(new Thresholds(2, 17, 4, 64), Compiles.AT_ONCE, Exits.NOWHERE, 0, 0);
     Outcome local = reference.check(everything, List.of());
     Outcome cached = reference.check(Stress.calm(Compiles.NEVER), Pack.offers(local.published()));
     reference.check(Stress.calm(Compiles.AT_ONCE).exiting(Exits.AT_RANDOM, 1), List.of());

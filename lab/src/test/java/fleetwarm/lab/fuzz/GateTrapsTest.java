@@ -3,7 +3,7 @@ package fleetwarm.lab.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import fleetwarm.app.tiering.Offer;
+import fleetwarm.sharing.Offer;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.lab.fuzz.process.Outcome;

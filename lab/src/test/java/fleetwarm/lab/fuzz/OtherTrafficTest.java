@@ -2,7 +2,7 @@ package fleetwarm.lab.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.app.tiering.Offer;
+import fleetwarm.sharing.Offer;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.process.Stress;
 import fleetwarm.lab.fuzz.process.Stress.Compiles;

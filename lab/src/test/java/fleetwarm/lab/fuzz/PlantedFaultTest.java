@@ -76,7 +76,7 @@ class PlantedFaultTest {
   void audit_afterEveryInstallAndChangeOfFact_findsNothing() throws ReflectiveOperationException {
     List<Patch> hooks =
         List.of(
-            audited("fleetwarm.app.tiering.Gate", "install"),
+            audited("fleetwarm.sharing.Gate", "install"),
             audited("fleetwarm.runtime.model.Field", "set"),
             audited("fleetwarm.runtime.model.Modules", "beginInitialization"),
             audited("fleetwarm.runtime.model.Modules", "endInitialization"));

@@ -2,7 +2,7 @@ package fleetwarm.lab.fuzz.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.app.tiering.Offer;
+import fleetwarm.sharing.Offer;
 import fleetwarm.lab.fuzz.program.History;
 import fleetwarm.lab.fuzz.program.Program;
 import fleetwarm.lab.fuzz.program.Transcript;

@@ -1,6 +1,7 @@
 package fleetwarm.lab.fuzz.process;
 
-import fleetwarm.app.tiering.Offer;
+import fleetwarm.sharing.Offer;
+import fleetwarm.sharing.ReceivedOffer;
 import fleetwarm.claims.ClaimSource;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.protocol.Catalog;
@@ -27,35 +28,6 @@ public final class Pack {
   private final List<Segment> segments;
   private final Map<Hash, byte[]> chunks = new HashMap<>();
 
-  private record Claims(Catalog catalog) implements ClaimSource {
-    @Override
-    public int[] part(int index) {
-      return catalog.part(index);
-    }
-
-    @Override
-    public ByteReader claim(int index) {
-      return catalog.claim(index);
-    }
-  }
-
-  private record PackedOffer(Received entry, ClaimSource claims) implements Offer {
-    @Override
-    public String name() {
-      return entry.routine();
-    }
-
-    @Override
-    public ByteReader payload() {
-      return entry.code();
-    }
-
-    @Override
-    public int[] parts() {
-      return entry.parts();
-    }
-  }
-
   public Pack(Hash fingerprint, List<Published> entries) {
     SegmentWriter writer = new SegmentWriter(fingerprint);
     for (Published entry : entries) {
@@ -78,11 +50,7 @@ public final class Pack {
     SegmentReader reader = new SegmentReader(fingerprint);
     List<Received> entries = new ArrayList<>();
     segments.forEach(segment -> entries.addAll(reader.read(segment)));
-    if (entries.isEmpty()) {
-      return List.of();
-    }
-    ClaimSource claims = new Claims(entries.get(0).catalog());
-    return entries.stream().<Offer>map(entry -> new PackedOffer(entry, claims)).toList();
+    return ReceivedOffer.listOf(entries);
   }
 
   private Hash store(byte[] bytes) {

@@ -1,7 +1,10 @@
 package fleetwarm.lab.fuzz.process;
 
-import fleetwarm.app.tiering.Cache;
-import fleetwarm.app.tiering.Offer;
+import fleetwarm.sharing.Draft;
+import fleetwarm.sharing.Inbox;
+import fleetwarm.sharing.Transport;
+import java.util.Objects;
+import fleetwarm.sharing.Offer;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.lab.fuzz.process.Stress.Compiles;
 import fleetwarm.lab.fuzz.program.Transcript;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Stands between the interpreter and the real tiering, and takes control at every step: it delivers
  * entries, runs compiles, audits and forces exits. The tiering hears only what it asked to hear.
  */
-final class Stepper implements Tier, Cache, AutoCloseable {
+final class Stepper implements Tier, Transport, AutoCloseable {
   private static final int MOST_STEPS_LATE = 40;
 
   private final Stress stress;
@@ -37,7 +40,7 @@ final class Stepper implements Tier, Cache, AutoCloseable {
   private final Tiering tiering;
   private final Audit audit;
   private final ForcedExits exits;
-  private final List<Published> published = Collections.synchronizedList(new ArrayList<>());
+  private final List<Published> published = new ArrayList<>();
   private final Queue<Runnable> compiles = new ArrayDeque<>();
   private final ExecutorService compileThread = Executors.newSingleThreadExecutor();
 
@@ -45,6 +48,7 @@ final class Stepper implements Tier, Cache, AutoCloseable {
   private final Map<Routine, Countdowns> countdowns = new HashMap<>();
 
   private CompletableFuture<Void> compiling = CompletableFuture.completedFuture(null);
+  private @Nullable Inbox inbox;
   private int steps;
   private int gateClosedUntil;
 
@@ -58,7 +62,7 @@ final class Stepper implements Tier, Cache, AutoCloseable {
     this.offers = offers;
     random = new SplittableRandom(stress.seed());
     exits = new ForcedExits(stress);
-    tiering = Tiering.start(guest, stress.policy(), this::schedule, this, () -> {});
+    tiering = Tiering.start(guest, stress.thresholds(), this::schedule, this, () -> {});
     audit = new Audit(guest.machine().modules, tiering);
     guest.machine().setTier(this);
   }
@@ -103,7 +107,7 @@ final class Stepper implements Tier, Cache, AutoCloseable {
   private boolean step(boolean idle) {
     boolean arrived = steps++ == stress.deliveryStep();
     if (arrived) {
-      tiering.offer(offers);
+      Objects.requireNonNull(inbox).deliver(offers);
     }
     boolean late = stress.compiles() == Compiles.LATE;
     if (!compiles.isEmpty() && (!late || random.nextInt(MOST_STEPS_LATE) == 0)) {
@@ -133,11 +137,13 @@ final class Stepper implements Tier, Cache, AutoCloseable {
   }
 
   @Override
-  public void start(Tiering started) {}
+  public void start(Inbox started) {
+ inbox = started; started.crowd(1);}
 
   @Override
-  public void publish(String name, long hotness, byte[] payload, List<List<byte[]>> parts) {
-    published.add(new Published(name, payload, parts));
+  public Parcel publish(Draft draft, long notBeforeNs) {
+    published.add(new Published(draft.routine(), draft.payload(), draft.parts()));
+    return Parcel.SAVED;
   }
 
   Outcome finish(Transcript transcript) {

@@ -1,6 +1,6 @@
 package fleetwarm.lab.fuzz.process;
 
-import fleetwarm.app.tiering.Policy;
+import fleetwarm.app.tiering.Thresholds;
 import java.util.SplittableRandom;
 
 /**
@@ -10,9 +10,9 @@ import java.util.SplittableRandom;
  * @param deliveryStep the step at which the cache's entries arrive
  * @param seed for the remaining choices; with {@link Exits#AT_POINT}, the number of the point
  */
-public record Stress(Policy policy, Compiles compiles, Exits exits, int deliveryStep, long seed) {
+public record Stress(Thresholds thresholds, Compiles compiles, Exits exits, int deliveryStep, long seed) {
   /** Compiles within a short history, and late enough to trust some profiles. */
-  public static final Policy QUICK = new Policy(17, 17, 4, 64);
+  public static final Thresholds QUICK = new Thresholds(17, 17, 4, 64);
 
   /** When the optimizer runs. */
   public enum Compiles {
@@ -43,23 +43,23 @@ public record Stress(Policy policy, Compiles compiles, Exits exits, int delivery
 
   /** Draws thresholds and exits, and a delivery at the start or among the given number of steps. */
   public static Stress random(SplittableRandom random, Compiles compiles, int steps) {
-    int[] thresholds = {1, 3, 8, 17, 17, 24, 40};
-    Policy policy =
-        new Policy(
-            thresholds[random.nextInt(thresholds.length)],
-            thresholds[random.nextInt(thresholds.length)],
+    int[] counts = {1, 3, 8, 17, 17, 24, 40};
+    Thresholds thresholds =
+        new Thresholds(
+            counts[random.nextInt(counts.length)],
+            counts[random.nextInt(counts.length)],
             random.nextBoolean() ? 2 : 32,
             64);
     Exits exits = random.nextBoolean() ? Exits.NOWHERE : Exits.values()[random.nextInt(1, 4)];
     int deliveryStep = random.nextInt(3) == 0 ? 0 : random.nextInt(steps / 2 + 1);
-    return new Stress(policy, compiles, exits, deliveryStep, random.nextInt(1 << 20));
+    return new Stress(thresholds, compiles, exits, deliveryStep, random.nextInt(1 << 20));
   }
 
   public Stress deliveringAt(int step) {
-    return new Stress(policy, compiles, exits, step, seed);
+    return new Stress(thresholds, compiles, exits, step, seed);
   }
 
   public Stress exiting(Exits where, int point) {
-    return new Stress(policy, compiles, where, deliveryStep, point);
+    return new Stress(thresholds, compiles, where, deliveryStep, point);
   }
 }

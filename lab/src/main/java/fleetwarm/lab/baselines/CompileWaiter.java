@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 
 /** A compile thread, named and sized as the product's, for which the guest can wait. */
-final class Compiles implements Executor, ThreadFactory {
+final class CompileWaiter implements Executor, ThreadFactory {
   private static final long STACK_BYTES = 16L << 20;
 
   private final Executor thread = Executors.newSingleThreadExecutor(this);

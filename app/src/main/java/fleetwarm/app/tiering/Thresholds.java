@@ -8,10 +8,10 @@ package fleetwarm.app.tiering;
  * @param hotJumps the backward jumps in one call that make a loop worth entering while it runs
  * @param exitLimit code that exits this often within {@code exitWindow} entries is discarded
  */
-public record Policy(int hotCalls, int hotJumps, int exitLimit, int exitWindow) {
+public record Thresholds(int hotCalls, int hotJumps, int exitLimit, int exitWindow) {
   /** Returns the defaults, which the host's system properties can override for a sweep. */
-  public static Policy standard() {
-    return new Policy(
+  public static Thresholds standard() {
+    return new Thresholds(
         Integer.getInteger("fleetwarm.hotCalls", 32),
         Integer.getInteger("fleetwarm.hotJumps", 2000),
         Integer.getInteger("fleetwarm.exitLimit", 32),

@@ -1,0 +1,155 @@
+package fleetwarm.sharing;
+
+import fleetwarm.client.CacheClient;
+import fleetwarm.client.Publication;
+import fleetwarm.client.Receiver;
+import fleetwarm.protocol.Received;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/** The real cache, through the client. It tells the user when the cache comes or goes. */
+public final class ClientTransport implements Transport {
+  private final Callable<CacheClient.Config> config;
+  private final PrintStream log;
+  private @Nullable CacheClient client;
+
+  /** The client's thread calls {@code config}, which may read the key and hash the build. */
+  public ClientTransport(Callable<CacheClient.Config> config, PrintStream log) {
+    this.config = config;
+    this.log = log;
+  }
+
+  @Override
+  public synchronized void start(Inbox inbox) {
+    client = CacheClient.start(config, new Arrivals(inbox));
+  }
+
+  /** The client's thread can get here before {@link #start} has returned. */
+  private synchronized CacheClient client() {
+    return Objects.requireNonNull(client);
+  }
+
+  @Override
+  public Parcel publish(Draft draft, long notBeforeNs) {
+    return new Queued(
+        client().publish(draft.routine(), draft.hotness(), new Content(draft), notBeforeNs));
+  }
+
+  @Override
+  public void requestVariants(String routine) {
+    client().requestVariants(routine);
+  }
+
+  @Override
+  public void forget(long variant) {
+    client().forget(variant);
+  }
+
+  @Override
+  public void report(long variant, boolean useful) {
+    client().report(variant, useful);
+  }
+
+  @Override
+  public void reportSeeded(double share) {
+    client().reportSeeded(share);
+  }
+
+  @Override
+  public void addStatistics(Map<String, Number> statistics) {
+    client().counters().addTo(statistics);
+  }
+
+  @Override
+  public String save(long timeoutMs) throws InterruptedException {
+    return client().save(timeoutMs);
+  }
+
+  @Override
+  public void close() {
+    client().close();
+  }
+
+  private record Content(Draft draft) implements Publication.Content {
+    @Override
+    public byte[] code() {
+      return draft.payload();
+    }
+
+    @Override
+    public List<List<byte[]>> parts() {
+      return draft.parts();
+    }
+  }
+
+  private record Queued(Publication publication) implements Parcel {
+    @Override
+    public void sendAt(long notBeforeNs) {
+      publication.sendAt(notBeforeNs);
+    }
+
+    @Override
+    public void withdraw() {
+      publication.withdraw();
+    }
+
+    @Override
+    public boolean isPending() {
+      return publication.state() == Publication.State.QUEUED;
+    }
+
+    @Override
+    public boolean isSaved() {
+      return publication.state() == Publication.State.SAVED;
+    }
+  }
+
+  private final class Arrivals implements Receiver {
+    private final Inbox inbox;
+    private boolean warned;
+    private boolean known;
+
+    Arrivals(Inbox inbox) {
+      this.inbox = inbox;
+    }
+
+    @Override
+    public void received(List<Received> entries) {
+      inbox.deliver(ReceivedOffer.listOf(entries));
+    }
+
+    @Override
+    public void booted() {
+      inbox.packEnds();
+    }
+
+    @Override
+    public void crowd(int instances) {
+      inbox.crowd(instances);
+    }
+
+    @Override
+    public void reachable(boolean reachable) {
+      if (reachable && known) {
+        warn("the cache is back");
+      } else if (!reachable) {
+        inbox.crowd(0);
+        if (known || !warned) { // A client that cannot start has said so.
+          String problem = client().counters().problem();
+          warn("the cache is away, so code is compiled here for now: " + problem);
+        }
+      }
+      known = true;
+    }
+
+    @Override
+    public void warn(String message) {
+      warned = true;
+      log.println("fleetwarm: " + message);
+    }
+  }
+}

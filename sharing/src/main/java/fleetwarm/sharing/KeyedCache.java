@@ -1,0 +1,215 @@
+package fleetwarm.sharing;
+
+import fleetwarm.claims.ClaimSet;
+import fleetwarm.claims.ClaimTree;
+import fleetwarm.claims.Ledger;
+import fleetwarm.client.CacheClient;
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Hash;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * "Get, or compile and publish", for code that depends on nothing but its key and the build's
+ * fingerprint, such as the classes of a query. Any thread may call it. It keeps each value for its
+ * own life.
+ */
+public final class KeyedCache<V> implements AutoCloseable {
+  /** From the start, a miss waits so long at most for the boot pack. The promise is 200 ms. */
+  private static final long PACK_WAIT_NS = 180_000_000;
+
+  private static final long RECHECK_NS = 1_000_000;
+
+  /** A key that is longer, or not plain ASCII, is named by its hash. */
+  private static final int NAME_CHARS = 200;
+
+  /** Compiles what a key stands for. */
+  public interface Compiler<E extends Exception> {
+    byte[] compile() throws E;
+  }
+
+  private final Function<byte[], V> load;
+  private final Map<String, Item> items = new ConcurrentHashMap<>();
+  private final long startNs = System.nanoTime();
+
+  /** Whoever holds this is the machine's one thread. */
+  private final ReentrantLock machine = new ReentrantLock();
+
+  private final Sharing<Object> sharing;
+
+  /**
+   * Starts to fetch, and returns at once.
+   *
+   * @param load makes a value of compiled bytes; if it throws for bytes from the cache, the key is
+   *     compiled here
+   */
+  public KeyedCache(CacheClient.Config config, Function<byte[], V> load) {
+    this(new ClientTransport(() -> config, System.err), load);
+  }
+
+  /** The same over any transport, such as a {@link MemoryCache}'s. */
+  public KeyedCache(Transport transport, Function<byte[], V> load) {
+    this.load = load;
+    Ledger<Object> ledger = new Ledger<>(new Object(), in -> {
+      throw new MalformedException("keyed code makes no claims");
+    });
+    machine.lock();
+    try {
+      sharing =
+          Sharing.start(ledger, new Observer<>() {}, new Sharing.Wiring(transport, this::wake), startNs);
+    } finally {
+      machine.unlock();
+    }
+  }
+
+  /**
+   * Returns a key's value: from memory, from the cache, or compiled on this thread and then
+   * published. Threads that ask for one key together share one compile. If that throws, nothing is
+   * kept.
+   */
+  public <E extends Exception> V get(String key, Compiler<E> compiler) throws E {
+    Item item = items.computeIfAbsent(key, Item::new);
+    V value = item.value;
+    return value != null ? value : item.make(compiler);
+  }
+
+  /** Such as {@code installed_from_cache} and {@code published_saved}. */
+  public Map<String, Number> statistics() {
+    Map<String, Number> statistics = new LinkedHashMap<>();
+    sharing.addStatistics(statistics);
+    return statistics;
+  }
+
+  /** Waits until all that was compiled here is saved. Returns why it is not, or "". */
+  public String save(long timeoutMs) throws InterruptedException {
+    return sharing.save(timeoutMs);
+  }
+
+  /** Saves what it can, within the client's deadlines. */
+  @Override
+  public void close() {
+    sharing.close();
+  }
+
+  /** If the machine is busy, the news waits for the next miss or the feed's next answer. */
+  private void wake() {
+    if (!machine.isHeldByCurrentThread() && machine.tryLock()) {
+      try {
+        drain();
+      } finally {
+        machine.unlock();
+      }
+    }
+  }
+
+  private void drain() {
+    for (boolean more = true; more; ) {
+      more = sharing.work(System.nanoTime());
+    }
+  }
+
+  private <T> T onMachine(Function<Sharing<Object>, T> step) {
+    machine.lock();
+    try {
+      drain();
+      return step.apply(sharing);
+    } finally {
+      machine.unlock();
+    }
+  }
+
+  private record Bytes(byte[] encode) implements Compiled<Object> {
+    @Override
+    public ClaimSet<Object> claims() {
+      return new ClaimTree<>().seal();
+    }
+  }
+
+  private final class Item implements Installer<Object> {
+    private final String name;
+    private @Nullable Slot<Object> wanted;
+
+    /** What the gate has let in, until it is loaded. */
+    private volatile byte @Nullable [] bytes;
+
+    private volatile @Nullable V value;
+
+    Item(String key) {
+      boolean plain = key.length() <= NAME_CHARS && key.chars().allMatch(c -> c >= ' ' && c <= '~');
+      name = plain ? "=" + key : "#" + Hash.of(charsOf(key));
+    }
+
+    synchronized <E extends Exception> V make(Compiler<E> compiler) throws E {
+      V made = value;
+      if (made != null) {
+        return made;
+      }
+      Slot<Object> slot = wanted != null ? wanted : onMachine(locked -> locked.want(name, this));
+      wanted = slot;
+      made = loadCached(slot);
+      if (made == null) {
+        byte[] compiled = compiler.compile().clone();
+        made = load.apply(compiled.clone());
+        onMachine(locked -> submit(slot, compiled));
+      }
+      bytes = null;
+      value = made;
+      return made;
+    }
+
+    private @Nullable V loadCached(Slot<Object> slot) {
+      while (onMachine(locked -> !slot.fill() && locked.awaitsPack())
+          && System.nanoTime() - startNs < PACK_WAIT_NS) {
+        LockSupport.parkNanos(RECHECK_NS);
+      }
+      for (byte[] cached = bytes; cached != null; cached = bytes) {
+        try {
+          return load.apply(cached);
+        } catch (RuntimeException | LinkageError unusable) {
+          onMachine(locked -> reject(slot));
+        }
+      }
+      return null;
+    }
+
+    private boolean reject(Slot<Object> slot) {
+      slot.lose(Slot.Loss.WRONG_GUESS);
+      return slot.fill();
+    }
+
+    private Turn submit(Slot<Object> slot, byte[] compiled) {
+      long nowNs = System.nanoTime();
+      Turn turn = slot.turnWhenHot(nowNs);
+      slot.submit(new Bytes(compiled), turn, /* hotness= */ 1, nowNs);
+      return turn;
+    }
+
+    @Override
+    public Outcome install(Candidate<Object> candidate) {
+      if (candidate.isFromCache()) {
+        ByteReader code = candidate.code();
+        bytes = code.raw(code.remaining());
+      }
+      return Outcome.INSTALLED;
+    }
+
+    @Override
+    public void discard() {
+      bytes = null;
+    }
+  }
+
+  /** UTF-8 would give all unpaired surrogates the same bytes. */
+  private static byte[] charsOf(String key) {
+    ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * key.length());
+    chars.asCharBuffer().put(key);
+    return chars.array();
+  }
+}
