@@ -110,8 +110,7 @@ public final class ClientTransport implements Transport {
 
   private final class Arrivals implements Receiver {
     private final Inbox inbox;
-    private boolean warned;
-    private boolean known;
+    private boolean away;
 
     Arrivals(Inbox inbox) {
       this.inbox = inbox;
@@ -134,21 +133,25 @@ public final class ClientTransport implements Transport {
 
     @Override
     public void reachable(boolean reachable) {
-      if (reachable && known) {
-        warn("the cache is back");
-      } else if (!reachable) {
+      if (!reachable) {
         inbox.crowd(0);
-        if (known || !warned) { // A client that cannot start has said so.
-          String problem = client().counters().problem();
-          warn("the cache is away, so code is compiled here for now: " + problem);
-        }
+        warn(
+            "the cache is away, so code is compiled here for now: "
+                + client().counters().problem());
+      } else if (away) {
+        warn("the cache is back");
       }
-      known = true;
+      away = !reachable;
+    }
+
+    @Override
+    public void unavailable(String why) {
+      inbox.crowd(0);
+      Receiver.super.unavailable(why);
     }
 
     @Override
     public void warn(String message) {
-      warned = true;
       log.println("fleetwarm: " + message);
     }
   }

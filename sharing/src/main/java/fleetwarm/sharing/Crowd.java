@@ -52,6 +52,12 @@ final class Crowd {
     return afterRounds(Math.max(1, ahead(lot) / FIRST), fromNs);
   }
 
+  long earlyTurnNs(int lot, long fromNs) {
+    long startNs = fromNs - sinceNs > 0 ? fromNs : sinceNs;
+    double growth = Math.max(1, ahead(lot) / Turns.FIRST);
+    return startNs + (long) (Turns.ROUND_NS * Math.log(growth) / Math.log(2));
+  }
+
   /** The same with nobody sharing the first turn, which divides work among as few as two. */
   long soleTurnNs(int lot, long fromNs) {
     return afterRounds(1 + ahead(lot), fromNs);

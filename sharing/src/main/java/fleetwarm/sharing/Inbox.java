@@ -36,7 +36,7 @@ public final class Inbox {
         news.add(offer);
       } else {
         budget.mark(offer.routine());
- transport.forget(offer.variant());
+        transport.forget(offer.variant());
       }
     }
     wake.run();

@@ -57,13 +57,17 @@ public final class KeyedCache<V> implements AutoCloseable {
   /** The same over any transport, such as a {@link MemoryCache}'s. */
   public KeyedCache(Transport transport, Function<byte[], V> load) {
     this.load = load;
-    Ledger<Object> ledger = new Ledger<>(new Object(), in -> {
-      throw new MalformedException("keyed code makes no claims");
-    });
+    Ledger<Object> ledger =
+        new Ledger<>(
+            new Object(),
+            in -> {
+              throw new MalformedException("keyed code makes no claims");
+            });
     machine.lock();
     try {
       sharing =
-          Sharing.start(ledger, new Observer<>() {}, new Sharing.Wiring(transport, this::wake), startNs);
+          Sharing.start(
+              ledger, new Observer<>() {}, new Sharing.Wiring(transport, this::wake), startNs);
     } finally {
       machine.unlock();
     }

@@ -93,12 +93,16 @@ public final class Slot<W> {
   }
 
   /**
-   * For a routine that is a good part of the way to hot. Returns a turn only if this instance is to
-   * compile it now, on behalf of a crowd. Ask again as it gets warmer.
+   * For a routine that runs without code and is not hot yet. Returns a turn only if this instance
+   * is to compile it now, on behalf of a crowd. Ask from its first call on, and again as it warms.
+   *
+   * @param warmth its heat as a share of what makes it hot
    */
-  public @Nullable Turn turnWhenWarm(long nowNs) {
-    need(nowNs);
-    return sharing.turns.whenWarm(this, nowNs);
+  public @Nullable Turn turnWhenWarm(double warmth, long nowNs) {
+    if (Turns.FROM_FIRST || warmth >= Turns.WARM) {
+      need(nowNs);
+    }
+    return sharing.turns.whenWarm(this, warmth, nowNs);
   }
 
   /** For a routine that is hot and has no code. The turn is less than 200 ms away. */

@@ -11,7 +11,12 @@ final class Turns {
   private static final int CROWD_TO_WAIT_FOR = 16;
 
   /** Higher lots never compile for the others, however long it takes. */
-  private static final int LAST_EARLY_LOT = Crowd.LOTS / 4;
+  private static final int LAST_EARLY_LOT = Crowd.LOTS / Integer.getInteger("fleetwarm.cap", 4);
+
+  static final double WARM = Integer.getInteger("fleetwarm.warm", 4) / 32.0;
+  static final boolean FROM_FIRST = Boolean.getBoolean("fleetwarm.fromFirst");
+  static final double FIRST = Integer.getInteger("fleetwarm.first", 200) / 100.0;
+  static final double ROUND_NS = Integer.getInteger("fleetwarm.round", 1000) * 1e6;
 
   private final Crowd crowd;
 
@@ -19,8 +24,11 @@ final class Turns {
     this.crowd = crowd;
   }
 
-  @Nullable Turn whenWarm(Slot<?> slot, long nowNs) {
-    return slot.grade == Grade.FULL && goesFirst(slot, nowNs) && !slot.hasChecked()
+  @Nullable Turn whenWarm(Slot<?> slot, double warmth, long nowNs) {
+    return warmth >= WARM
+            && slot.grade == Grade.FULL
+            && goesFirst(slot, nowNs)
+            && !slot.hasChecked()
         ? new Turn(nowNs, crowd.size(), slot.lot, Grade.EARLY)
         : null;
   }
@@ -40,6 +48,6 @@ final class Turns {
   private boolean goesFirst(Slot<?> slot, long nowNs) {
     return crowd.size() > 1
         && slot.lot < LAST_EARLY_LOT
-        && nowNs - crowd.turnNs(slot.lot, slot.neededNs) >= 0;
+        && nowNs - crowd.earlyTurnNs(slot.lot, slot.neededNs) >= 0;
   }
 }

@@ -31,7 +31,8 @@ final class SimCrowd {
     for (int i = 0; i < size; i++) {
       long startNs = (long) (random.nextDouble() * SPREAD_NS);
       long budget = BUDGET_BYTES_A_ROUTINE * service.routines();
-      instances.add(new SimInstance(service, cache, startNs, budget, new Random(random.nextLong())));
+      instances.add(
+          new SimInstance(service, cache, startNs, budget, new Random(random.nextLong())));
     }
   }
 

@@ -39,7 +39,8 @@ final class CompileQueue {
   synchronized @Nullable CompileRequest take() throws InterruptedException {
     CompileRequest request = poll(System.nanoTime());
     while (request == null && !waiting.isEmpty()) {
-      TimeUnit.NANOSECONDS.timedWait(this, waiting.first().turn().notBeforeNs() - System.nanoTime());
+      TimeUnit.NANOSECONDS.timedWait(
+          this, waiting.first().turn().notBeforeNs() - System.nanoTime());
       request = poll(System.nanoTime());
     }
     return request;

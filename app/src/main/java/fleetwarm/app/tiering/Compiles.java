@@ -46,8 +46,8 @@ final class Compiles {
   }
 
   /** Asks for a compile of a unit that has no code if it is time, or hurries one that is queued. */
-  void consider() {
-    if (uncompilable || !unit.heat.isWarm()) {
+  void consider(boolean inCrowd) {
+    if (uncompilable || !(inCrowd || unit.heat.isHot())) {
       return;
     }
     CompileRequest queued = pending;
@@ -66,7 +66,9 @@ final class Compiles {
     if (unit.heat.isHot() && (queued == null || queued.turn().grade() == Grade.EARLY)) {
       return unit.slot.turnWhenHot(System.nanoTime());
     }
-    return queued != null ? queued.turn() : unit.slot.turnWhenWarm(System.nanoTime());
+    return queued != null
+        ? queued.turn()
+        : unit.slot.turnWhenWarm(unit.heat.warmth(), System.nanoTime());
   }
 
   private boolean isOutdated(CompileRequest queued, Turn turn) {
@@ -88,12 +90,10 @@ final class Compiles {
     }
   }
 
-  /** Drops a request that the compiler has not taken, if the unit no longer has the heat for it. */
+  /** Drops a request that the compiler has not taken, unless the unit is still hot. */
   void cancelIfCooled() {
     CompileRequest queued = pending;
-    if (queued != null
-        && !(queued.turn().grade() == Grade.EARLY ? unit.heat.isWarm() : unit.heat.isHot())
-        && shop.compiler.queue.cancel(queued)) {
+    if (queued != null && !unit.heat.isHot() && shop.compiler.queue.cancel(queued)) {
       pending = null;
     }
   }

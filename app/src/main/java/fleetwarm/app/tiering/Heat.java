@@ -16,9 +16,6 @@ final class Heat {
   /** A routine that callers have inlined must be this much hotter to get code of its own. */
   private static final int INLINED_FACTOR = 8;
 
-  /** In a crowd, those whose turn it is compile a unit at this fraction of its heat. */
-  private static final int WARM_FACTOR = 8;
-
   private static final int MAX_DEGREES = Integer.MAX_VALUE / 2;
 
   private final Routine routine;
@@ -95,17 +92,18 @@ final class Heat {
   }
 
   boolean isHot() {
-    return isHotAt(degrees);
+    return degrees >= hotDegrees();
   }
 
-  boolean isWarm() {
-    return isHotAt((long) degrees * WARM_FACTOR);
+  /** Its heat as a share of what makes it hot. */
+  double warmth() {
+    return (double) degrees / hotDegrees();
   }
 
-  private boolean isHotAt(long heat) {
+  private long hotDegrees() {
     return isLoop
-        ? heat >= thresholds.hotJumps()
-        : heat / (inlined ? INLINED_FACTOR : 1) >= thresholds.hotCalls();
+        ? thresholds.hotJumps()
+        : (long) thresholds.hotCalls() * (inlined ? INLINED_FACTOR : 1);
   }
 
   private void add(int more) {

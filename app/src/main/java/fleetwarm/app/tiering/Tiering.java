@@ -83,7 +83,11 @@ public final class Tiering implements Tier {
    * Starts tiering whose compiles run, one at a time, when and where {@code compiles} runs them.
    */
   public static Tiering start(
-      Guest guest, Thresholds thresholds, Executor compiles, @Nullable Transport cache, Runnable wake) {
+      Guest guest,
+      Thresholds thresholds,
+      Executor compiles,
+      @Nullable Transport cache,
+      Runnable wake) {
     Sharing.Wiring wiring = new Sharing.Wiring(cache, wake);
     return new Tiering(guest, thresholds, compiles, wiring, /* timed= */ false).attach();
   }
@@ -167,7 +171,7 @@ public final class Tiering implements Tier {
   private void attend(Unit unit) {
     work();
     if (!unit.slot.fill()) {
-      unit.compiles.consider();
+      unit.compiles.consider(sharing.crowd() > 1);
     }
   }
 
@@ -216,7 +220,8 @@ public final class Tiering implements Tier {
       LinkedCode linked = unit.linked();
       if (candidate != null && linked != null) {
         installed.add(
-            new Installed(unit.slot.routine(), linked, candidate.isFromCache(), candidate.ticket()));
+            new Installed(
+                unit.slot.routine(), linked, candidate.isFromCache(), candidate.ticket()));
       }
     }
     return installed;

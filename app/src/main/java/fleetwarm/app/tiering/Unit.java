@@ -37,7 +37,8 @@ final class Unit implements Installer<Modules> {
     this.loopPc = loopPc;
     heat = new Heat(routine, loopPc, shop.thresholds());
     compiles = new Compiles(this, shop);
-    slot = sharing.want(loopPc == Code.CALL_ENTRY ? routine.toString() : routine + "@" + loopPc, this);
+    slot =
+        sharing.want(loopPc == Code.CALL_ENTRY ? routine.toString() : routine + "@" + loopPc, this);
   }
 
   @Nullable LinkedCode linked() {

@@ -19,7 +19,8 @@ final class Workload {
 
   private final List<Unit> units = new ArrayList<>();
 
-  // By the index of a unit: its code's count of entries, and its work in the open and the last window.
+  // By the index of a unit: its code's count of entries, and its work in the open and the last
+  // window.
   private int[] entries = new int[0];
   private long[] open = new long[0];
   private long[] last = new long[0];

@@ -74,7 +74,11 @@ public final class BaselineInstance extends Thread {
     Recorder recorder = options.containsKey("--record") ? new Recorder(pack) : null;
     Tiering tiering =
         Tiering.start(
-            guest, Thresholds.standard(), compiles, recorder != null ? recorder : pack, new Waker());
+            guest,
+            Thresholds.standard(),
+            compiles,
+            recorder != null ? recorder : pack,
+            new Waker());
     Map<String, Number> extra = new HashMap<>();
     if (recorder != null) {
       guest.machine().setTier(recorder.recordProfiles(tiering));

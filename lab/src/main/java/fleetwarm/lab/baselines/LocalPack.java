@@ -1,13 +1,12 @@
 package fleetwarm.lab.baselines;
 
-import fleetwarm.sharing.Draft;
-import fleetwarm.sharing.Inbox;
-import fleetwarm.sharing.Transport;
-import fleetwarm.sharing.Offer;
-import fleetwarm.app.tiering.Tiering;
 import fleetwarm.claims.ClaimSource;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.sharing.Draft;
+import fleetwarm.sharing.Inbox;
+import fleetwarm.sharing.Offer;
+import fleetwarm.sharing.Transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,7 +115,7 @@ final class LocalPack implements Transport, ClaimSource {
     private boolean used;
 
     FileOffer(int number, ByteReader in) {
- this.number = number;
+      this.number = number;
       name = in.string();
       partIndexes = readIndexes(in, parts.length);
       length = in.count();

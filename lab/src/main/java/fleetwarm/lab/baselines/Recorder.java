@@ -1,18 +1,16 @@
 package fleetwarm.lab.baselines;
 
+import fleetwarm.app.tiering.Tiering;
+import fleetwarm.runtime.model.Modules;
 import fleetwarm.sharing.Draft;
 import fleetwarm.sharing.Inbox;
 import fleetwarm.sharing.Transport;
-import fleetwarm.app.tiering.Tiering;
-import fleetwarm.runtime.model.Modules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps all code that a run installs or compiles, and its profiles, and saves them at its end. */

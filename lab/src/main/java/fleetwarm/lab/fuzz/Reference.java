@@ -2,7 +2,6 @@ package fleetwarm.lab.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import fleetwarm.sharing.Offer;
 import fleetwarm.lab.fuzz.process.Fault;
 import fleetwarm.lab.fuzz.process.GuestProcess;
 import fleetwarm.lab.fuzz.process.Outcome;
@@ -12,6 +11,7 @@ import fleetwarm.lab.fuzz.program.History;
 import fleetwarm.lab.fuzz.program.Program;
 import fleetwarm.lab.fuzz.program.StockJvm;
 import fleetwarm.lab.fuzz.program.Transcript;
+import fleetwarm.sharing.Offer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

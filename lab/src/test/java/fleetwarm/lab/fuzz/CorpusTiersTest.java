@@ -78,7 +78,8 @@ class CorpusTiersTest {
             history,
             GuestProcess.onGuestThread(() -> GuestProcess.interpret(program, history)));
 
-    Stress everything = new Stress(new Thresholds(2, 17, 4, 64), Compiles.AT_ONCE, Exits.NOWHERE, 0, 0);
+    Stress everything =
+        new Stress(new Thresholds(2, 17, 4, 64), Compiles.AT_ONCE, Exits.NOWHERE, 0, 0);
     Outcome local = reference.check(everything, List.of());
     Outcome cached = reference.check(Stress.calm(Compiles.NEVER), Pack.offers(local.published()));
     reference.check(Stress.calm(Compiles.AT_ONCE).exiting(Exits.AT_RANDOM, 1), List.of());

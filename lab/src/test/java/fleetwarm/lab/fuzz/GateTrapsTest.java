@@ -3,7 +3,6 @@ package fleetwarm.lab.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import fleetwarm.sharing.Offer;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.lab.fuzz.process.Outcome;
@@ -17,6 +16,7 @@ import fleetwarm.runtime.ClassSource;
 import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.Host;
 import fleetwarm.runtime.Service;
+import fleetwarm.sharing.Offer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

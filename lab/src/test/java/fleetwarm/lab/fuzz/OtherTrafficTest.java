@@ -2,10 +2,10 @@ package fleetwarm.lab.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.sharing.Offer;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.process.Stress;
 import fleetwarm.lab.fuzz.process.Stress.Compiles;
+import fleetwarm.sharing.Offer;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

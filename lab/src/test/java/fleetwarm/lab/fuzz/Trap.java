@@ -2,7 +2,6 @@ package fleetwarm.lab.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.sharing.Offer;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.process.Pack;
 import fleetwarm.lab.fuzz.process.Stress;
@@ -10,6 +9,7 @@ import fleetwarm.lab.fuzz.process.Stress.Compiles;
 import fleetwarm.lab.fuzz.process.Stress.Exits;
 import fleetwarm.lab.fuzz.program.History;
 import fleetwarm.lab.fuzz.program.Program;
+import fleetwarm.sharing.Offer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,13 +2,13 @@ package fleetwarm.lab.fuzz.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.sharing.Offer;
 import fleetwarm.lab.fuzz.program.History;
 import fleetwarm.lab.fuzz.program.Program;
 import fleetwarm.lab.fuzz.program.Transcript;
 import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.Host;
 import fleetwarm.runtime.Service;
+import fleetwarm.sharing.Offer;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;

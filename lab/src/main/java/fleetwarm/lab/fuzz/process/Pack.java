@@ -1,10 +1,5 @@
 package fleetwarm.lab.fuzz.process;
 
-import fleetwarm.sharing.Offer;
-import fleetwarm.sharing.ReceivedOffer;
-import fleetwarm.claims.ClaimSource;
-import fleetwarm.codec.ByteReader;
-import fleetwarm.protocol.Catalog;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
@@ -14,6 +9,8 @@ import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
 import fleetwarm.protocol.SegmentWriter;
+import fleetwarm.sharing.Offer;
+import fleetwarm.sharing.ReceivedOffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,5 @@
 package fleetwarm.lab.fuzz.process;
 
-import fleetwarm.sharing.Draft;
-import fleetwarm.sharing.Inbox;
-import fleetwarm.sharing.Transport;
-import java.util.Objects;
-import fleetwarm.sharing.Offer;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.lab.fuzz.process.Stress.Compiles;
 import fleetwarm.lab.fuzz.program.Transcript;
@@ -12,13 +7,17 @@ import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.exec.Tier;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Routine;
+import fleetwarm.sharing.Draft;
+import fleetwarm.sharing.Inbox;
+import fleetwarm.sharing.Offer;
+import fleetwarm.sharing.Transport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -138,7 +137,9 @@ final class Stepper implements Tier, Transport, AutoCloseable {
 
   @Override
   public void start(Inbox started) {
- inbox = started; started.crowd(1);}
+    inbox = started;
+    started.crowd(1);
+  }
 
   @Override
   public Parcel publish(Draft draft, long notBeforeNs) {

@@ -10,7 +10,8 @@ import java.util.SplittableRandom;
  * @param deliveryStep the step at which the cache's entries arrive
  * @param seed for the remaining choices; with {@link Exits#AT_POINT}, the number of the point
  */
-public record Stress(Thresholds thresholds, Compiles compiles, Exits exits, int deliveryStep, long seed) {
+public record Stress(
+    Thresholds thresholds, Compiles compiles, Exits exits, int deliveryStep, long seed) {
   /** Compiles within a short history, and late enough to trust some profiles. */
   public static final Thresholds QUICK = new Thresholds(17, 17, 4, 64);
 
