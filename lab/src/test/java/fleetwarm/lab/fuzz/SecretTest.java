@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.app.tiering.Offer;
 import fleetwarm.app.tiering.Payload;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.lab.fuzz.process.Outcome;
@@ -14,6 +13,7 @@ import fleetwarm.lab.fuzz.process.Stress;
 import fleetwarm.lab.fuzz.process.Stress.Compiles;
 import fleetwarm.runtime.claims.ClaimKinds;
 import fleetwarm.runtime.code.CodePrinter;
+import fleetwarm.sharing.Offer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
