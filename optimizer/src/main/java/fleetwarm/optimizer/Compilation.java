@@ -2,6 +2,7 @@ package fleetwarm.optimizer;
 
 import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.model.Body;
+import fleetwarm.runtime.model.Liveness;
 import fleetwarm.runtime.model.Routine;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -71,6 +72,9 @@ final class Compilation {
   Liveness liveness(Body body) {
     Liveness known = liveness.get(body);
     if (known == null) {
+      if (!Liveness.fits(body)) {
+        throw new Bailout("too many locals and instructions");
+      }
       known = new Liveness(body);
       liveness.put(body, known);
     }

@@ -217,8 +217,9 @@ final class InstructionParser {
       return leave(path, Op.HAND_OVER);
     } else {
       initialize(path, type);
-      path.push(
-          graph.append(path, new Node(Op.NEW_OBJECT, Kinds.REFERENCE).subject(type).nonNull()), 1);
+      Node object = new Node(Op.NEW_OBJECT, Kinds.REFERENCE).subject(type).nonNull();
+      object.state = path.guardState(); // For a full heap.
+      path.push(graph.append(path, object), 1);
     }
     return true;
   }

@@ -20,7 +20,8 @@ public final class Optimizer {
   }
 
   /**
-   * Returns null for a routine that is too large for the form of the code.
+   * Returns null for a routine that is too large for the form of the code, or for what the guest
+   * has left of the heap.
    *
    * @param loopPc the head of the loop to enter at, or {@link Code#CALL_ENTRY}
    */
@@ -36,7 +37,7 @@ public final class Optimizer {
       RoutineParser.parseRoot(compilation, routine, loopPc);
       Code code = new Emitter(compilation).emit(loopPc);
       return new Result(code, facts.seal(), compilation.inlined);
-    } catch (Bailout e) {
+    } catch (Bailout | OutOfMemoryError e) {
       return null;
     }
   }

@@ -1,6 +1,7 @@
 package fleetwarm.optimizer;
 
 import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Liveness;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

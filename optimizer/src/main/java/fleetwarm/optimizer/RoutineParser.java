@@ -6,6 +6,7 @@ import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.code.Op;
 import fleetwarm.runtime.model.Body;
 import fleetwarm.runtime.model.Kinds;
+import fleetwarm.runtime.model.Liveness;
 import fleetwarm.runtime.model.Routine;
 import java.util.ArrayList;
 import java.util.Arrays;

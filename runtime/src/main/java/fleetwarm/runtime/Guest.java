@@ -136,6 +136,6 @@ public final class Guest {
     Frame frame = machine.frameAt(0);
     frame.refs[0] = throwable;
     machine.callVirtual(Objects.requireNonNull(type.dispatch.resolve(name, descriptor)), frame);
-    return frame.result;
+    return frame.takeResult();
   }
 }

@@ -30,7 +30,7 @@ public final class Service {
     frame.refs[0] = request;
     try {
       machine.call(handle, frame);
-      return String.valueOf(frame.result);
+      return String.valueOf(frame.takeResult());
     } catch (Thrown thrown) {
       throw new Escaped(thrown.throwable);
     }

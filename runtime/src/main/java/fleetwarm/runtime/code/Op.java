@@ -127,7 +127,7 @@ public final class Op {
       case GET_STATIC_REF -> "RF--";
       case PUT_STATIC -> "PF-S";
       case PUT_STATIC_REF -> "RF-S";
-      case NEW_OBJECT -> "RM--";
+      case NEW_OBJECT -> "RM-S";
       case NEW_ARRAY -> "RMPS";
       case ARRAY_LENGTH, STRING_LENGTH -> "PR-S";
       case INSTANCE_OF -> "PRM-";
@@ -155,6 +155,10 @@ public final class Op {
       default ->
           !Arithmetic.isArithmetic(opcode) ? null : Arithmetic.isUnary(opcode) ? "PP--" : "PPP-";
     };
+  }
+
+  public static boolean isArgument(int opcode) {
+    return opcode == ARGUMENT || opcode == ARGUMENT_REF;
   }
 
   /** Tells whether control never goes on to the next instruction. */

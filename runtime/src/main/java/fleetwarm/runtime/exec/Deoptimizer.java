@@ -5,6 +5,7 @@ import fleetwarm.runtime.code.FrameState;
 import fleetwarm.runtime.code.Op;
 import fleetwarm.runtime.model.Body;
 import fleetwarm.runtime.model.Frame;
+import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Routine;
 import java.util.Arrays;
@@ -39,7 +40,8 @@ final class Deoptimizer {
       machine.tier.exited(linked);
     }
     long prim = frame.prims[Op.a(word)];
-    Object ref = frame.refs[Op.a(word)];
+    Object ref =
+        call && problem == null && returnsReference(linked, word) ? frame.refs[Op.a(word)] : null;
     Routine[] routines = rebuild(linked, frame, Op.d(word));
     Thrown thrown = null;
     if (problem != null && (call || opcode == Op.INITIALIZE)) {
@@ -56,6 +58,7 @@ final class Deoptimizer {
         if (level == 0) {
           throw thrown;
         }
+        rebuilt.end(0);
         continue;
       }
       if (thrown == null && returned) {
@@ -63,6 +66,7 @@ final class Deoptimizer {
             PoolInstructions.pushResult(
                 calleeAt(routine, rebuilt.pc), prim, ref, rebuilt, rebuilt.sp);
         rebuilt.pc++;
+        ref = null;
       }
       frames++;
       if (level == 0) {
@@ -73,13 +77,20 @@ final class Deoptimizer {
       }
       try {
         prim = machine.interpreter.resume(routine, rebuilt);
-        ref = rebuilt.result;
+        ref = rebuilt.takeResult();
         thrown = null;
         returned = true;
       } catch (Thrown next) {
         thrown = next;
+      } finally {
+        rebuilt.end(0);
       }
     }
+  }
+
+  private static boolean returnsReference(LinkedCode linked, long call) {
+    return linked.links[Op.b(call)] instanceof Routine callee
+        && callee.resultKind == Kinds.REFERENCE;
   }
 
   private static Routine calleeAt(Routine caller, int pc) {
@@ -91,6 +102,7 @@ final class Deoptimizer {
     Code code = linked.code;
     long[] prims = Arrays.copyOf(frame.prims, code.registers());
     @Nullable Object[] refs = Arrays.copyOf(frame.refs, code.registers());
+    frame.end(linked.routine.argumentSlots);
     int levels = 0;
     for (int index = innermost; index >= 0; index = code.states()[index].caller()) {
       levels++;
@@ -100,8 +112,8 @@ final class Deoptimizer {
       FrameState state = code.states()[index];
       Routine routine = (Routine) Objects.requireNonNull(linked.links[state.routine()]);
       routines[--levels] = routine;
-      Frame rebuilt = machine.frameAt(frame.depth + levels);
-      rebuilt.reserve(routine.body().slots);
+      Frame rebuilt = machine.inlinedFrameAt(frame.depth + levels);
+      rebuilt.begin(routine.body());
       rebuilt.pc = state.pc();
       rebuilt.sp = state.sp();
       rebuilt.profileWeight = 0;

@@ -8,7 +8,6 @@ import fleetwarm.runtime.code.Op;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Literal;
@@ -44,7 +43,7 @@ final class Executor {
       reportStatics(linked);
     }
     linked.entries++;
-    frame.reserve(linked.registers);
+    frame.begin(linked);
     System.arraycopy(linked.constants, 0, frame.prims, linked.firstConstant, linked.preloaded);
     frame.pc = 0;
     frame.sp = -1;
@@ -84,7 +83,7 @@ final class Executor {
         }
         case Op.CALL, Op.CALL_VIRTUAL -> {
           pc = call(words, pc, (Routine) links[Op.b(word)], frame);
-          if (!linked.valid) {
+          if (!mayGoOn(linked, frame)) {
             return exit(frame);
           }
         }
@@ -103,7 +102,12 @@ final class Executor {
     }
   }
 
-  private static long exit(Frame frame) {
+  /** During a call the code may have been discarded, or the frame told to {@link #exit}. */
+  private static boolean mayGoOn(LinkedCode linked, Frame frame) {
+    return linked.valid && frame.sp < 0;
+  }
+
+  static long exit(Frame frame) {
     frame.sp = 0;
     return 0;
   }
@@ -144,8 +148,9 @@ final class Executor {
       }
     }
     long result = machine.call(target, callee);
+    Object reference = callee.takeResult();
     if (routine.resultKind == Kinds.REFERENCE) {
-      frame.refs[Op.a(call)] = callee.result;
+      frame.refs[Op.a(call)] = reference;
     } else if (routine.resultKind != Kinds.VOID) {
       frame.prims[Op.a(call)] = result;
     }
@@ -169,8 +174,14 @@ final class Executor {
       case Op.PUT_STATIC_REF -> {
         return ((Field) links[b]).setQuietly(0, r[a]);
       }
-      case Op.NEW_OBJECT -> r[a] = new GuestObject((GuestModule) links[b]);
-      case Op.NEW_ARRAY -> r[a] = heap.newArray((GuestModule) links[b], (int) p[c]);
+      case Op.NEW_OBJECT, Op.NEW_ARRAY -> {
+        GuestModule type = (GuestModule) links[b];
+        try {
+          r[a] = opcode == Op.NEW_OBJECT ? heap.newObject(type) : heap.newArray(type, (int) p[c]);
+        } catch (OutOfMemoryError e) {
+          return false; // The interpreter tries again, without the dead registers.
+        }
+      }
       case Op.INSTANCE_OF -> p[a] = heap.isInstance(r[b], (GuestModule) links[c]) ? 1 : 0;
       case Op.CHECK_CAST -> {
         return r[a] == null || heap.isInstance(r[a], (GuestModule) links[b]);
@@ -179,7 +190,7 @@ final class Executor {
       case Op.TYPE_OF -> r[a] = machine.modules.typeOf(machine.throwables.nonNull(r[b]));
       case Op.INITIALIZE -> {
         machine.initialize((GuestModule) links[b], frame.depth + c);
-        return linked.valid;
+        return mayGoOn(linked, frame);
       }
       case AASTORE -> heap.storeRef(r[b], (int) p[c], r[a]);
       case Op.EXIT, Op.HAND_OVER, Op.CHECK_NULL -> {

@@ -5,17 +5,23 @@ import static org.objectweb.asm.Opcodes.*;
 import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.model.GuestArray;
 import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Modules;
 import java.lang.reflect.Array;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Arrays and type checks, with the exceptions that the JVM specifies. Both tiers use it. */
+/**
+ * Allocation, arrays and type checks, with the exceptions that the JVM specifies. Both tiers use
+ * it.
+ */
 public final class Heap {
   private final Modules modules;
   private final Throwables throwables;
+  private final Headroom headroom;
 
-  Heap(Modules modules, Throwables throwables) {
+  Heap(Modules modules, Throwables throwables, Headroom headroom) {
+    this.headroom = headroom;
     this.modules = modules;
     this.throwables = throwables;
   }
@@ -25,25 +31,32 @@ public final class Heap {
     return "[" + "ZCFDBSIJ".charAt(operand - T_BOOLEAN);
   }
 
+  /** Throws the host's {@link OutOfMemoryError}; see {@link Machine#makeRoom}. */
+  GuestObject newObject(GuestModule type) {
+    GuestObject object = new GuestObject(type);
+    headroom.require();
+    return object;
+  }
+
+  /** Throws the host's {@link OutOfMemoryError}; see {@link Machine#makeRoom}. */
   public Object newArray(GuestModule type, int length) {
     if (length < 0) {
       throw throwables.make("NegativeArraySizeException", Integer.toString(length));
     }
-    try {
-      return switch (type.name.charAt(1)) {
-        case 'Z' -> new boolean[length];
-        case 'B' -> new byte[length];
-        case 'C' -> new char[length];
-        case 'S' -> new short[length];
-        case 'I' -> new int[length];
-        case 'J' -> new long[length];
-        case 'F' -> new float[length];
-        case 'D' -> new double[length];
-        default -> new GuestArray(type, new Object[length]);
-      };
-    } catch (OutOfMemoryError e) {
-      throw throwables.make("OutOfMemoryError", "Java heap space");
-    }
+    Object array =
+        switch (type.name.charAt(1)) {
+          case 'Z' -> new boolean[length];
+          case 'B' -> new byte[length];
+          case 'C' -> new char[length];
+          case 'S' -> new short[length];
+          case 'I' -> new int[length];
+          case 'J' -> new long[length];
+          case 'F' -> new float[length];
+          case 'D' -> new double[length];
+          default -> new GuestArray(type, new Object[length]);
+        };
+    headroom.require();
+    return array;
   }
 
   /** Makes nested arrays whose lengths stand from {@code from} up to {@code to}. */

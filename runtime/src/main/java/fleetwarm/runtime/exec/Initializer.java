@@ -1,5 +1,6 @@
 package fleetwarm.runtime.exec;
 
+import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Routine;
@@ -61,14 +62,17 @@ final class Initializer {
     if (routine == null) {
       return;
     }
+    Frame frame = machine.frameAt(depth);
     try {
-      machine.interpreter.enter(routine, machine.frameAt(depth));
+      machine.interpreter.enter(routine, frame);
     } catch (Thrown thrown) {
       if (thrown.throwable.module.extendsNamed("java/lang/Error")) {
         throw thrown;
       }
       GuestModule wrapper = machine.modules.require("java/lang/ExceptionInInitializerError");
       throw machine.throwables.make(wrapper, null, thrown.throwable);
+    } finally {
+      frame.end(0);
     }
   }
 }

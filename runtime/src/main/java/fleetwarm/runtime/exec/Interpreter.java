@@ -12,6 +12,7 @@ import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Routine;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class Interpreter {
 
   long enter(Routine routine, Frame frame) {
     Body body = routine.body();
-    frame.reserve(body.slots);
+    frame.begin(body);
     frame.pc = 0;
     frame.sp = body.locals;
     frame.profileWeight = 1;
@@ -71,6 +72,7 @@ final class Interpreter {
     int handler = body.handlerFor(frame.pc, thrown.throwable.module);
     if (handler >= 0) {
       frame.pc = handler;
+      Arrays.fill(frame.refs, body.locals, body.slots, null);
       frame.refs[body.locals] = thrown.throwable;
       frame.sp = body.locals + 1;
     }
@@ -159,23 +161,33 @@ final class Interpreter {
       }
       case DUP_X1, DUP_X2, DUP2, DUP2_X1, DUP2_X2, SWAP -> {
         OperandStack.shuffle(opcode, p, sp);
-        yield OperandStack.shuffle(opcode, r, sp);
+        int free = OperandStack.shuffle(opcode, r, sp);
+        r[free] = null;
+        yield free;
       }
       case AASTORE -> {
         heap.storeRef(r[sp - 3], (int) p[sp - 2], r[sp - 1]);
+        r[sp - 3] = null;
+        r[sp - 1] = null;
         yield sp - 3;
       }
       case ARRAYLENGTH -> {
         p[sp - 1] = heap.length(r[sp - 1]);
+        r[sp - 1] = null;
         yield sp;
       }
       case ATHROW -> throw new Thrown((GuestObject) machine.throwables.nonNull(r[sp - 1]));
       case MONITORENTER, MONITOREXIT -> {
         machine.throwables.nonNull(r[sp - 1]);
+        r[sp - 1] = null;
         yield sp - 1;
       }
-      case NEW, NEWARRAY, ANEWARRAY, MULTIANEWARRAY, CHECKCAST, INSTANCEOF ->
-          instructions.typed(opcode, pool, operand, frame, sp);
+      case NEW, NEWARRAY, ANEWARRAY, MULTIANEWARRAY ->
+          instructions.allocate(opcode, pool, operand, frame, sp);
+      case CHECKCAST, INSTANCEOF -> {
+        instructions.testType(opcode, pool, operand, frame, sp - 1);
+        yield sp;
+      }
       default -> arithmetic(opcode, p, sp);
     };
   }

@@ -2,6 +2,7 @@ package fleetwarm.runtime.exec;
 
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
+import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
@@ -21,6 +22,9 @@ public final class Machine {
   /** The depth at which a call throws {@code StackOverflowError}. */
   public static final int DEPTH_LIMIT = 25_000;
 
+  /** So many frames fit well into the {@link Headroom}. */
+  private static final int MAX_FRAMES_ADDED = 1024;
+
   public final Modules modules;
   public final Throwables throwables;
   public final Heap heap;
@@ -31,12 +35,16 @@ public final class Machine {
   Tier tier = new Tier() {};
 
   private final Initializer initializer;
+  private final Headroom headroom = new Headroom();
   private Frame[] frames = {};
+
+  /** Set once the runtime's own work has been cut short for lack of memory. */
+  private boolean exhausted;
 
   public Machine(Modules modules) {
     this.modules = modules;
     this.throwables = new Throwables(modules);
-    this.heap = new Heap(modules, throwables);
+    this.heap = new Heap(modules, throwables, headroom);
     this.initializer = new Initializer(this);
     this.interpreter = new Interpreter(this);
     this.deoptimizer = new Deoptimizer(this);
@@ -53,27 +61,49 @@ public final class Machine {
   }
 
   public Frame frameAt(int depth) {
+    return depth < frames.length ? frames[depth] : deepen(depth);
+  }
+
+  private Frame deepen(int depth) {
+    if (depth >= DEPTH_LIMIT) {
+      throw throwables.make("StackOverflowError", null);
+    }
+    try {
+      headroom.require();
+    } catch (OutOfMemoryError e) {
+      throw outOfMemory();
+    }
+    return grow(depth);
+  }
+
+  /** Returns the frame of an inlined call. That call has begun, so this cannot fail it. */
+  Frame inlinedFrameAt(int depth) {
     return depth < frames.length ? frames[depth] : grow(depth);
   }
 
   private Frame grow(int depth) {
-    if (depth >= DEPTH_LIMIT) {
-      throw throwables.make("StackOverflowError", null);
-    }
     int first = frames.length;
-    frames = Arrays.copyOf(frames, Math.min(DEPTH_LIMIT, 2 * depth + 32));
+    int added = Math.min(depth + 32, MAX_FRAMES_ADDED);
+    frames = Arrays.copyOf(frames, Math.min(DEPTH_LIMIT, depth + added));
     for (int i = first; i < frames.length; i++) {
       frames[i] = new Frame(i);
     }
     return frames[depth];
   }
 
-  /** Runs a routine. A reference result is left in {@link Frame#result}. */
+  /** Runs a routine. A reference result is left for {@link Frame#takeResult}. */
   public long call(Routine routine, Frame frame) {
     LinkedCode code = routine.code;
-    return code != null && fits(code, frame)
-        ? executor.run(code, frame)
-        : callSlowly(routine, frame);
+    try {
+      return code != null && fits(code, frame)
+          ? executor.run(code, frame)
+          : callSlowly(routine, frame);
+    } catch (OutOfMemoryError e) {
+      exhausted = true;
+      throw e;
+    } finally {
+      frame.end(routine.argumentSlots);
+    }
   }
 
   static boolean fits(LinkedCode code, Frame frame) {
@@ -97,15 +127,41 @@ public final class Machine {
     if (routine.is(Opcodes.ACC_ABSTRACT)) {
       throw throwables.make("AbstractMethodError", routine.toString());
     }
-    try {
-      return routine.nativeCode().call(frame);
-    } catch (Thrown e) {
-      throw e;
-    } catch (LinkException e) {
-      throw throwables.make(e);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      throw throwables.translate(e, routine);
+    for (boolean first = true; ; first = false) {
+      try {
+        frame.repeatable = true;
+        if (routine.resultKind == Kinds.REFERENCE) {
+          headroom.require();
+        }
+        return routine.nativeCode().call(frame);
+      } catch (Thrown e) {
+        throw e;
+      } catch (LinkException e) {
+        throw throwables.make(e);
+      } catch (RuntimeException e) {
+        throw throwables.translate(e, routine);
+      } catch (OutOfMemoryError e) {
+        makeRoom(e, first && frame.repeatable);
+      }
     }
+  }
+
+  /**
+   * Deals with an allocation for the guest that has failed: returns if it is worth another attempt,
+   * and otherwise throws the guest's {@code OutOfMemoryError}. A failure anywhere else may have
+   * left a change of fact half done, so it goes on up and ends the process.
+   */
+  void makeRoom(OutOfMemoryError failure, boolean mayRepeat) {
+    if (exhausted) {
+      throw failure;
+    } else if (!mayRepeat) {
+      throw outOfMemory();
+    }
+    DeadReferences.clear(frames);
+  }
+
+  private Thrown outOfMemory() {
+    return throwables.make("OutOfMemoryError", "Java heap space");
   }
 
   /** Returns what a virtual call of {@code resolved} runs on an object of the given type. */
@@ -126,7 +182,12 @@ public final class Machine {
   /** Initializes a module, unless that is done or under way, for a caller at the given depth. */
   public void initialize(GuestModule module, int callerDepth) {
     if (!module.isUsable()) {
-      initializer.initialize(module, callerDepth + 1);
+      try {
+        initializer.initialize(module, callerDepth + 1);
+      } catch (OutOfMemoryError e) {
+        exhausted = true;
+        throw e;
+      }
     }
   }
 }

@@ -7,7 +7,6 @@ import fleetwarm.runtime.model.ConstantPool;
 import fleetwarm.runtime.model.Field;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.Literal;
 import fleetwarm.runtime.model.Provenance;
@@ -62,6 +61,7 @@ final class PoolInstructions {
     frame.sp -= Kinds.slots(field.kind);
     boolean reference = field.kind == Kinds.REFERENCE;
     field.set(reference ? 0 : frame.prims[frame.sp], reference ? frame.refs[frame.sp] : null);
+    frame.refs[frame.sp] = null;
     // Java assigns no final in a loop, whose next trip would depend on what has been read.
     if (frame.sp == 0 && field.isFinal() && routine.name.equals("<clinit>")) {
       provenance.forget();
@@ -86,8 +86,9 @@ final class PoolInstructions {
     for (int slot = first; slot < sp; slot++) {
       callee.prims[slot - first] = frame.prims[slot];
       callee.refs[slot - first] = frame.refs[slot];
+      frame.refs[slot] = null;
     }
-    return pushResult(target, machine.call(target, callee), callee.result, frame, first);
+    return pushResult(target, machine.call(target, callee), callee.takeResult(), frame, first);
   }
 
   /** Pushes what {@code callee} returned, once its arguments are gone from the operands. */
@@ -101,49 +102,48 @@ final class PoolInstructions {
     return at + Kinds.slots(callee.resultKind);
   }
 
-  int typed(int opcode, ConstantPool pool, int operand, Frame frame, int sp) {
-    long[] p = frame.prims;
-    @Nullable Object[] r = frame.refs;
-    Heap heap = machine.heap;
-    int top = sp - 1;
-    switch (opcode) {
-      case NEW -> {
-        r[sp] = newObject((GuestModule) pool.get(operand), frame);
-        return sp + 1;
-      }
-      case NEWARRAY ->
-          r[top] =
-              heap.newArray(
-                  machine.modules.require(Heap.primitiveArrayName(operand)), (int) p[top]);
-      case ANEWARRAY ->
-          r[top] =
-              heap.newArray(machine.modules.arrayOf((GuestModule) pool.get(operand)), (int) p[top]);
-      case MULTIANEWARRAY -> {
-        int first = sp - (operand >> 16 & 0xFF);
-        r[first] = heap.newArrays((GuestModule) pool.get(operand & 0xFFFF), p, first, sp);
-        return first + 1;
-      }
-      case CHECKCAST -> {
-        if (r[top] != null) {
-          heap.checkCast(r[top], (GuestModule) pool.get(operand));
+  int allocate(int opcode, ConstantPool pool, int operand, Frame frame, int sp) {
+    GuestModule type =
+        switch (opcode) {
+          case NEW -> instantiable((GuestModule) pool.get(operand), frame);
+          case NEWARRAY -> machine.modules.require(Heap.primitiveArrayName(operand));
+          case ANEWARRAY -> machine.modules.arrayOf((GuestModule) pool.get(operand));
+          default -> (GuestModule) pool.get(operand & 0xFFFF);
+        };
+    int dimensions = opcode == NEW ? 0 : opcode == MULTIANEWARRAY ? operand >> 16 & 0xFF : 1;
+    int at = sp - dimensions;
+    for (boolean first = true; ; first = false) {
+      try {
+        if (dimensions > 0) {
+          frame.refs[at] = machine.heap.newArrays(type, frame.prims, at, sp);
+        } else if (!type.hostValued) { // Otherwise the constructor makes it.
+          frame.refs[at] = machine.heap.newObject(type);
         }
+        return at + 1;
+      } catch (OutOfMemoryError e) {
+        machine.makeRoom(e, first);
       }
-      default ->
-          p[top] =
-              r[top] != null && heap.isInstance(r[top], (GuestModule) pool.get(operand)) ? 1 : 0;
     }
-    return sp;
   }
 
-  private @Nullable GuestObject newObject(GuestModule type, Frame frame) {
-    if (type.hostValued) {
-      return null; // The constructor makes it.
-    }
+  private GuestModule instantiable(GuestModule type, Frame frame) {
     if (type.is(ACC_ABSTRACT | ACC_INTERFACE)) {
       throw machine.throwables.make("InstantiationError", type.toString());
+    } else if (!type.hostValued) {
+      machine.initialize(type, frame.depth);
     }
-    machine.initialize(type, frame.depth);
-    return new GuestObject(type);
+    return type;
+  }
+
+  void testType(int opcode, ConstantPool pool, int operand, Frame frame, int top) {
+    Object value = frame.refs[top];
+    if (opcode == INSTANCEOF) {
+      frame.prims[top] =
+          value != null && machine.heap.isInstance(value, (GuestModule) pool.get(operand)) ? 1 : 0;
+      frame.refs[top] = null;
+    } else if (value != null) {
+      machine.heap.checkCast(value, (GuestModule) pool.get(operand));
+    }
   }
 
   private Thrown incompatible(Object member) {

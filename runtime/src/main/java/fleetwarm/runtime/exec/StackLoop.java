@@ -15,7 +15,8 @@ import fleetwarm.runtime.model.Routine;
 /**
  * The {@link Interpreter}'s inner loop: the instructions that need no call in the host, for the
  * reason given in {@link RegisterLoop}. A null or a bad index makes the host throw, and the
- * interpreter turns that into the guest's exception.
+ * interpreter turns that into the guest's exception. An operand's reference is cleared when it is
+ * taken, or it would keep its object alive.
  */
 @SuppressWarnings("NullAway") // As above: the host's null checks are the guest's.
 final class StackLoop {
@@ -58,22 +59,34 @@ final class StackLoop {
           sp -= 2;
           p[operand] = p[sp];
         }
-        case ASTORE -> r[operand] = r[--sp];
+        case ASTORE -> {
+          r[operand] = r[--sp];
+          r[sp] = null;
+        }
         case IINC -> p[operand] = Arithmetic.iadd(p[operand], Body.operand(code[pc++]));
-        case POP -> sp--;
-        case POP2 -> sp -= 2;
+        case POP -> r[--sp] = null;
+        case POP2 -> {
+          r[--sp] = null;
+          r[--sp] = null;
+        }
         case DUP -> {
           p[sp] = p[sp - 1];
           r[sp] = r[sp - 1];
           sp++;
         }
-        case IALOAD, FALOAD, BALOAD, CALOAD, SALOAD ->
-            p[--sp - 1] = Heap.load(opcode, r[sp - 1], (int) p[sp]);
-        case LALOAD, DALOAD -> p[sp - 2] = Heap.load(opcode, r[sp - 2], (int) p[sp - 1]);
+        case IALOAD, FALOAD, BALOAD, CALOAD, SALOAD -> {
+          p[--sp - 1] = Heap.load(opcode, r[sp - 1], (int) p[sp]);
+          r[sp - 1] = null;
+        }
+        case LALOAD, DALOAD -> {
+          p[sp - 2] = Heap.load(opcode, r[sp - 2], (int) p[sp - 1]);
+          r[sp - 2] = null;
+        }
         case AALOAD -> r[--sp - 1] = ((GuestArray) r[sp - 1]).elements[(int) p[sp]];
         case IASTORE, LASTORE, FASTORE, DASTORE, BASTORE, CASTORE, SASTORE -> {
           sp -= Heap.operandSlots(opcode);
           Heap.store(opcode, r[sp], (int) p[sp + 1], p[sp + 2]);
+          r[sp] = null;
         }
         case IADD -> p[--sp - 1] = Arithmetic.iadd(p[sp - 1], p[sp]);
         case ISUB -> p[--sp - 1] = Arithmetic.isub(p[sp - 1], p[sp]);
@@ -134,19 +147,16 @@ final class StackLoop {
                   : pc;
         }
         case IF_ACMPEQ, IF_ACMPNE -> {
-          sp -= 2;
-          pc =
-              body.countBranch(
-                      pc - 1, (r[sp] == r[sp + 1]) == (opcode == IF_ACMPEQ), frame.profileWeight)
-                  ? operand
-                  : pc;
+          boolean taken = (r[sp - 2] == r[sp - 1]) == (opcode == IF_ACMPEQ);
+          r[--sp] = null;
+          r[--sp] = null;
+          pc = body.countBranch(pc - 1, taken, frame.profileWeight) ? operand : pc;
         }
-        case IFNULL, IFNONNULL ->
-            pc =
-                body.countBranch(
-                        pc - 1, (r[--sp] == null) == (opcode == IFNULL), frame.profileWeight)
-                    ? operand
-                    : pc;
+        case IFNULL, IFNONNULL -> {
+          boolean taken = (r[--sp] == null) == (opcode == IFNULL);
+          r[sp] = null;
+          pc = body.countBranch(pc - 1, taken, frame.profileWeight) ? operand : pc;
+        }
         case GOTO -> pc = operand;
         default -> {
           return false;
@@ -168,6 +178,7 @@ final class StackLoop {
 
   private static int getField(Field field, long[] p, Object[] r, int at) {
     GuestObject object = (GuestObject) r[at];
+    r[at] = null;
     if (field.kind == Kinds.REFERENCE) {
       r[at] = object.refs[field.index];
     } else {
@@ -178,8 +189,10 @@ final class StackLoop {
 
   private static int putField(Field field, long[] p, Object[] r, int at) {
     GuestObject object = (GuestObject) r[at];
+    r[at] = null;
     if (field.kind == Kinds.REFERENCE) {
       object.refs[field.index] = r[at + 1];
+      r[at + 1] = null;
     } else {
       object.prims[field.index] = p[at + 1];
     }

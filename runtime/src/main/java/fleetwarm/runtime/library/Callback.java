@@ -19,16 +19,21 @@ final class Callback {
 
   /** Calls a routine from one reference to another. */
   @Nullable Object apply(Frame caller, @Nullable Object argument) {
-    Frame frame = machine.frameAt(caller.depth + 1);
+    Frame frame = below(caller);
     frame.refs[0] = argument;
     machine.call(routine, frame);
-    return frame.result;
+    return frame.takeResult();
   }
 
   /** Calls a routine from references to a primitive. */
   long ask(Frame caller, @Nullable Object... arguments) {
-    Frame frame = machine.frameAt(caller.depth + 1);
+    Frame frame = below(caller);
     System.arraycopy(arguments, 0, frame.refs, 0, arguments.length);
     return machine.call(routine, frame);
+  }
+
+  private Frame below(Frame caller) {
+    caller.repeatable = false;
+    return machine.frameAt(caller.depth + 1);
   }
 }

@@ -40,7 +40,7 @@ final class ClassNative implements Native {
   private long onClass(GuestModule type, Frame frame) {
     return switch (key) {
       case "Class.isInstance(L)" -> Primitive.bits(machine.heap.isInstance(frame.refs[1], type));
-      case "Class.getName()" -> frame.answer(modules.intern(type.toString()));
+      case "Class.getName()" -> frame.answer(modules.strings.literal(type.toString()));
       case "Class.getSimpleName()" -> frame.answer(simpleName(type));
       case "Class.toString()" ->
           frame.answer(
@@ -112,7 +112,7 @@ final class ClassNative implements Native {
     machine.initialize(type, frame.depth);
     Frame callee = machine.frameAt(frame.depth + 1);
     machine.call(values, callee);
-    return callee.result;
+    return callee.takeResult();
   }
 
   private GuestObject constructor(GuestModule type, @Nullable Object parameters) {

@@ -74,8 +74,7 @@ final class Concatenation implements Native {
       long bits = frame.prims[slot];
       switch (types[i]) {
         case 'L', '[' ->
-            text.append(
-                frame.refs[slot] instanceof String part ? part : describe(frame.refs[slot], frame));
+            text.append(frame.refs[slot] instanceof String part ? part : describe(frame, slot));
         case 'Z' -> text.append(bits != 0);
         case 'C' -> text.append((char) bits);
         case 'F' -> text.append(Arithmetic.asFloat(bits));
@@ -89,9 +88,15 @@ final class Concatenation implements Native {
     return frame.answer(text.length() == 0 ? String.valueOf(new char[0]) : text.toString());
   }
 
-  private @Nullable String describe(@Nullable Object value, Frame frame) {
-    return value == null || value instanceof Number
-        ? String.valueOf(value)
-        : (String) valueOf.apply(frame, value);
+  /** Leaves the text in the object's place, so that a second attempt calls no guest code twice. */
+  private @Nullable String describe(Frame frame, int slot) {
+    Object value = frame.refs[slot];
+    String text =
+        value == null || value instanceof Number
+            ? String.valueOf(value)
+            : (String) valueOf.apply(frame, value);
+    frame.refs[slot] = text;
+    frame.repeatable = true;
+    return text;
   }
 }

@@ -55,6 +55,7 @@ final class Instantiation implements Native {
       throw machine.throwables.make("IllegalArgumentException", "wrong number of arguments");
     }
     GuestObject object = type.hostValued ? null : new GuestObject(type);
+    frame.repeatable = false;
     Frame callee = machine.frameAt(frame.depth + 1);
     callee.refs[0] = object;
     try {
@@ -63,7 +64,7 @@ final class Instantiation implements Native {
       GuestModule wrapper = machine.modules.require("java/lang/reflect/InvocationTargetException");
       throw machine.throwables.make(wrapper, null, thrown.throwable);
     }
-    return frame.answer(type.hostValued ? callee.result : object);
+    return frame.answer(type.hostValued ? callee.takeResult() : object);
   }
 
   private boolean isAccessible(Routine constructor) {

@@ -36,7 +36,7 @@ public final class StandardLibrary implements Library {
   public void attach(Machine attached) {
     machine = attached;
     for (String literal : HOST_LITERALS) {
-      attached.modules.intern(literal);
+      attached.modules.strings.literal(literal);
     }
   }
 

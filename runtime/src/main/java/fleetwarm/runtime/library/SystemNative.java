@@ -50,6 +50,7 @@ final class SystemNative implements Native {
         yield 0;
       }
       case "PrintStream.emit(LZ)" -> {
+        frame.repeatable = false;
         if (p[2] != 0) {
           stream(frame).println((String) frame.refs[1]);
         } else {

@@ -56,7 +56,7 @@ final class TextNative implements Native {
       case "String.split(L)" -> frame.answer(ArrayNative.copy(strings, text.split((String) r[1])));
       case "String.toCharArray()" -> frame.answer(text.toCharArray());
       case "String.replaceText(LL)" -> frame.answer(text.replace((String) r[1], (String) r[2]));
-      case "String.intern()" -> frame.answer(machine.modules.intern(text));
+      case "String.intern()" -> frame.answer(machine.modules.strings.intern(text));
       default -> throw StandardLibrary.unimplemented(key);
     };
   }

@@ -24,7 +24,7 @@ public final class Literal {
   public String value() {
     String value = interned;
     if (value == null) {
-      value = modules.intern(text);
+      value = modules.strings.literal(text);
       interned = value;
     }
     return value;

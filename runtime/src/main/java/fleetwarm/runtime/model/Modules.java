@@ -26,6 +26,7 @@ public final class Modules {
 
   public final Library library;
   public final Provenance provenance;
+  public final InternedStrings strings = new InternedStrings();
 
   /** Scratch space for reading texts, under this object's lock. */
   final char[] textBuffer = new char[Character.MAX_VALUE];
@@ -35,7 +36,6 @@ public final class Modules {
   private final Set<String> loading = new HashSet<>();
   private final Map<String, @Nullable Routine> bridged = new HashMap<>();
   private final Map<Class<?>, GuestModule> hostTypes = new ConcurrentHashMap<>();
-  private final Map<String, String> interned = new HashMap<>();
   private final Map<String, Fact> initializationFacts = new HashMap<>();
   private final Fact pluginsFact = new Fact();
   private final Set<@Nullable String> unresolved = new HashSet<>();
@@ -296,12 +296,6 @@ public final class Modules {
       }
     }
     return type;
-  }
-
-  /** Returns the guest's one string with this text. Guest thread only. */
-  public String intern(String text) {
-    String earlier = interned.putIfAbsent(text, text);
-    return earlier != null ? earlier : text;
   }
 
   /**

@@ -1,13 +1,13 @@
-package fleetwarm.optimizer;
+package fleetwarm.runtime.model;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import fleetwarm.runtime.model.Body;
-import fleetwarm.runtime.model.Kinds;
 import java.util.Arrays;
 
 /** Which locals the interpreter may still read from each instruction on, in handlers too. */
-final class Liveness {
+public final class Liveness {
+  private static final int MAX_LONGS = 1 << 22;
+
   private final Body body;
 
   /** Longs for each instruction. A local has one bit as a primitive and one as a reference. */
@@ -16,11 +16,11 @@ final class Liveness {
   private final long[] live;
   private boolean changed;
 
-  Liveness(Body body) {
+  /** The body must be one that {@link #fits}. */
+  public Liveness(Body body) {
     this.body = body;
-    this.width = body.locals / 32 + 1;
-    this.live =
-        new long[width * Bailout.unlessBelow((1 << 22) / width, body.instructions.length + 1)];
+    this.width = width(body);
+    this.live = new long[width * (body.instructions.length + 1)];
     long[] next = new long[width];
     do {
       changed = false;
@@ -30,10 +30,19 @@ final class Liveness {
     } while (changed);
   }
 
+  /** Tells whether a body is small enough to be analysed. */
+  public static boolean fits(Body body) {
+    return body.instructions.length + 1 < MAX_LONGS / width(body);
+  }
+
+  private static int width(Body body) {
+    return body.locals / 32 + 1;
+  }
+
   /**
    * Returns how a local will be read: as a primitive, a reference, or ({@code VOID}) not at all.
    */
-  char kindAt(int pc, int local) {
+  public char kindAt(int pc, int local) {
     long bits = live[pc * width + local / 32] >>> (2 * local) & 3;
     return bits == 0 ? Kinds.VOID : bits == 1 ? Kinds.NARROW : Kinds.REFERENCE;
   }
