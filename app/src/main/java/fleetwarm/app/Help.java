@@ -26,7 +26,7 @@ final class Help {
       Other
         demo      Show a cache-free and a warm start side by side.
         lab       Benchmarks, rollouts and fault tests.
-        prepare   Make the class-data archive that shortens every start on this JDK.
+        prepare   Do once, in an image, the work that would slow every start.
 
       'fleetwarm COMMAND --help' gives options and examples. New here? Try 'fleetwarm demo'.
       """;
@@ -149,14 +149,19 @@ final class Help {
 
   private static final String PREPARE =
       """
-      Usage: fleetwarm prepare
+      Usage: fleetwarm prepare [-cp PATH]
 
-      Makes the class-data archive for this JDK and this installation, and prints its path.
-      Instances start faster with it. Run it when you install, or in the build of an image;
+      Makes the class-data archive for this JDK and this installation, or mends it, and prints its
+      path. Instances start faster with it. Run it when you install, or in the build of an image;
       otherwise the first instance does without, and makes it in idle time.
 
-      Example:
+      Options:
+        -cp PATH               Also read and fingerprint this build, and print where it is kept.
+                               An instance with the same -cp then reads only the classes it uses.
+
+      Examples:
         JAVA_HOME=/usr/lib/jvm/temurin-25-jdk /opt/fleetwarm/fleetwarm prepare
+        fleetwarm prepare -cp '/app/pay.jar:/app/lib/*'
       """;
 
   private Help() {}

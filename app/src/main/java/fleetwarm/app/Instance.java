@@ -1,7 +1,7 @@
 package fleetwarm.app;
 
-import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.classpath.PluginPath;
+import fleetwarm.app.classpath.PreparedBuilds;
 import fleetwarm.app.replay.Replay;
 import fleetwarm.app.requests.Handler;
 import fleetwarm.app.requests.RequestLoop;
@@ -94,7 +94,8 @@ final class Instance extends Thread {
       loop = newLoop();
       InstanceClasses source =
           new InstanceClasses(
-              BuildClasses.read(options.classPath), new PluginPath(options.pluginPath));
+              PreparedBuilds.ofLauncher().open(options.classPath, System.err),
+              new PluginPath(options.pluginPath));
       classes = source;
       Guest guest =
           new Guest(

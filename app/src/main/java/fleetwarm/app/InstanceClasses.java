@@ -1,6 +1,6 @@
 package fleetwarm.app;
 
-import fleetwarm.app.classpath.BuildClasses;
+import fleetwarm.app.classpath.Classes;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.protocol.Hash;
 import fleetwarm.runtime.ClassSource;
@@ -11,18 +11,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives the runtime its classes, and any thread the fingerprint of those in the build. */
 public final class InstanceClasses implements ClassSource, Supplier<Hash> {
-  private final BuildClasses build;
+  private final Classes build;
   private final PluginPath plugins;
   private @Nullable Hash fingerprint;
 
-  public InstanceClasses(BuildClasses build, PluginPath plugins) {
+  public InstanceClasses(Classes build, PluginPath plugins) {
     this.build = build;
     this.plugins = plugins;
   }
 
   @Override
   public byte @Nullable [] buildClass(String internalName) {
-    return build.classBytes(internalName);
+    try {
+      return build.classBytes(internalName);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   @Override

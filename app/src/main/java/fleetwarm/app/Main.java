@@ -42,11 +42,7 @@ public final class Main {
         print(report.text());
         System.exit(report.passed() ? 0 : 1);
       }
-      case "prepare" -> { // The launcher does this itself, and sends it here only with arguments.
-        throw arguments.nextOption() == null
-            ? new UsageException("prepare takes no arguments")
-            : arguments.unknownOption();
-      }
+      case "prepare" -> print(PrepareCommand.run(arguments));
       case "--help", "-h", "help" -> throw new UsageException.HelpWanted();
       default -> {
         System.err.println("fleetwarm: no command '" + command + "'. See 'fleetwarm --help'.");

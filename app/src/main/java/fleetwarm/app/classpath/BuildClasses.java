@@ -18,15 +18,23 @@ import org.jspecify.annotations.Nullable;
  * The classes of a class path, read once and kept in memory. What is loaded is therefore what was
  * fingerprinted, whatever happens to the files afterwards.
  */
-public final class BuildClasses {
+public final class BuildClasses implements Classes {
   private Map<String, byte[]> classes = new HashMap<>();
   private final Set<File> filesRead = new HashSet<>();
+  private final @Nullable Sources sources;
 
-  private BuildClasses() {}
+  private BuildClasses(@Nullable Sources sources) {
+    this.sources = sources;
+  }
 
   /** Reads a class path. Of two classes with one name, the first on the path is the build's. */
   public static BuildClasses read(String classPath) throws IOException {
-    BuildClasses build = new BuildClasses();
+    return read(classPath, null);
+  }
+
+  /** Also tells {@code sources} of every place that it looks in. */
+  static BuildClasses read(String classPath, @Nullable Sources sources) throws IOException {
+    BuildClasses build = new BuildClasses(sources);
     for (File entry : SearchPath.entries(classPath)) {
       if (!entry.exists()) {
         throw new IOException("the class path names " + entry + ", which does not exist");
@@ -57,6 +65,9 @@ public final class BuildClasses {
   private Place.@Nullable Contents readOnce(Place place) throws IOException {
     File file = place.file();
     try {
+      if (sources != null) {
+        sources.add(place);
+      }
       boolean folder = place.isFolder();
       if (!(folder || place.isJar()) || !filesRead.add(file)) {
         return null;
@@ -72,17 +83,18 @@ public final class BuildClasses {
     return Set.copyOf(classes.keySet());
   }
 
-  /** Returns a class file, which the caller must not change. */
+  @Override
   public byte @Nullable [] classBytes(String internalName) {
     return classes.get(internalName);
   }
 
   /**
-   * Returns the SHA-256 that identifies this build as run by this engine on this Java release.
+   * {@inheritDoc}
    *
    * <p>The release counts because the optimizer folds library calls with the host's own library,
    * and {@code Double.toString} or {@code Character.isLetter} differ between releases.
    */
+  @Override
   public byte[] fingerprint() {
     return fingerprint(EngineDigest.read(), System.getProperty("java.specification.version"));
   }

@@ -46,7 +46,7 @@ final class ClassJar implements Closeable {
   private final CRC32 checksum = new CRC32();
 
   // The part of the file last read. Entries mostly lie in order, so one read serves many.
-  private byte[] window = new byte[WINDOW_BYTES];
+  private byte[] window;
   private long windowStart;
   private int windowLength;
 
@@ -55,14 +55,15 @@ final class ClassJar implements Closeable {
 
   private byte[] manifest = {};
 
-  private ClassJar(File jar) throws IOException {
+  private ClassJar(File jar, byte[] buffer) throws IOException {
+    this.window = buffer;
     this.file = new RandomAccessFile(jar, "r");
     this.fileLength = file.length();
   }
 
   /** Returns the classes of {@code jar} as its manifest presents them. */
   static Place.Contents read(File jar) throws IOException {
-    try (ClassJar reader = new ClassJar(jar)) {
+    try (ClassJar reader = new ClassJar(jar, newBuffer())) {
       Map<String, byte[]> classes = reader.readClasses();
       return JarManifest.apply(reader.manifest, jar, classes);
     } catch (IndexOutOfBoundsException e) {
@@ -71,9 +72,20 @@ final class ClassJar implements Closeable {
   }
 
   static boolean isJar(File file) throws IOException {
-    try (ClassJar reader = new ClassJar(file)) {
+    try (ClassJar reader = new ClassJar(file, newBuffer())) {
       return reader.findEndRecord() >= 0;
     }
+  }
+
+  /** Returns the CRC of a jar's directory, or -1 for another file. Jars may share a buffer. */
+  static long checksumOfDirectory(File file, byte[] buffer) throws IOException {
+    try (ClassJar reader = new ClassJar(file, buffer)) {
+      return reader.findEndRecord() < 0 ? -1 : reader.checksumOfDirectory();
+    }
+  }
+
+  static byte[] newBuffer() {
+    return new byte[WINDOW_BYTES];
   }
 
   @Override
@@ -105,6 +117,22 @@ final class ClassJar implements Closeable {
   }
 
   private byte[] readDirectory() throws IOException {
+    byte[] directory = new byte[seekDirectory()];
+    file.readFully(directory);
+    return directory;
+  }
+
+  private long checksumOfDirectory() throws IOException {
+    for (int left = seekDirectory(); left > 0; left -= window.length) {
+      int length = Math.min(left, window.length);
+      file.readFully(window, 0, length);
+      checksum.update(window, 0, length);
+    }
+    return checksum.getValue();
+  }
+
+  /** Moves the file's position to the directory, and returns its size. */
+  private int seekDirectory() throws IOException {
     int end = findEndRecord();
     if (end < 0) {
       throw new ZipException("it is not a jar, or it is cut short");
@@ -124,10 +152,8 @@ final class ClassJar implements Closeable {
       throw new ZipException("the jar's directory is damaged");
     }
     archiveStart = start - offset;
-    byte[] directory = new byte[(int) size];
     file.seek(start);
-    file.readFully(directory);
-    return directory;
+    return (int) size;
   }
 
   private boolean isEndRecord(int at) {

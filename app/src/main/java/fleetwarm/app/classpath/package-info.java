@@ -1,6 +1,6 @@
 /**
- * Reads a guest's classes from folders and jars, and fingerprints its build. A {@link
- * fleetwarm.app.classpath.BuildClasses} is immutable, so any thread may use it; the plugin path
- * serves one thread at a time.
+ * Reads a guest's classes from folders and jars, or from the table that {@code prepare} made of
+ * them, and fingerprints its build. Any thread may use a build's {@link
+ * fleetwarm.app.classpath.Classes}; the plugin path serves one thread at a time.
  */
 package fleetwarm.app.classpath;

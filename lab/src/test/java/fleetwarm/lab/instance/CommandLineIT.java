@@ -175,6 +175,7 @@ class CommandLineIT {
         "replay Echo requests.txt | 2 | 'requests.txt' is one word too many",
         "serve Echo | 2 | serve needs --listen",
         "serve --listen 8080 Echo | 2 | --listen needs HOST:PORT",
+        "prepare lib | 2 | 'lib' is one word too many",
         "run -cp gone.jar Echo | 1 | gone.jar, which does not exist",
         "run -cp Echo.java Echo | 1 | Echo.java on the class path: it is not a jar",
         "replay -cp classes Absent | 1 | Absent is not on the class path",

@@ -72,6 +72,27 @@ class FingerprintIT {
     assertThat(fingerprint()).isEqualTo(seeded);
   }
 
+  @Test
+  void instance_preparedAndThenOverwritten_sharesCodeAndKeepsItsOwnBuild() throws Exception {
+    box.jar("one", "prepared.jar", 6);
+    Path table = Path.of(box.run("prepare -cp ./prepared.jar").out().lines().toList().get(1));
+    try {
+      Running serve = serve("prepared.jar");
+      String address = serve.address();
+      box.awaitCachedCode(address);
+      box.jar("two", "prepared.jar", 6);
+      assertThat(box.curl(address + "/handle", "-d", "late")).isEqualTo("version one");
+      assertThat(serve.terminate().err()).doesNotContain("prepare");
+      assertThat(fingerprint()).isEqualTo(seeded);
+
+      Result next = box.start("replay -cp prepared.jar Prices").send("late\n").endInput();
+      assertThat(next.out()).isEqualTo("version onf\n");
+      assertThat(next.err()).contains(table + ": the class path or fleetwarm has changed");
+    } finally {
+      Files.delete(table);
+    }
+  }
+
   /** Changes a class of the engine, and has the digest made again as the build would. */
   @ParameterizedTest
   @ValueSource(strings = {"", "fleetwarm/runtime", "fleetwarm/optimizer", "fleetwarm/protocol"})

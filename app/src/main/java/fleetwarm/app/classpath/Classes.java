@@ -1,0 +1,13 @@
+package fleetwarm.app.classpath;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A build's classes, as they were when they were fingerprinted. Any thread may use them. */
+public interface Classes {
+  /** Returns a class file, which the caller must not change. */
+  byte @Nullable [] classBytes(String internalName) throws IOException;
+
+  /** Returns the SHA-256 that identifies this build as run by this engine on this Java release. */
+  byte[] fingerprint();
+}
