@@ -73,4 +73,38 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The host's library and its JIT differ between releases, and neither may show. -->
+    <profile>
+      <id>also-on-jdk-25</id>
+      <activation>
+        <property>
+          <name>env.JAVA25_HOME</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>on-jdk-25</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <jvm>${env.JAVA25_HOME}/bin/java</jvm>
+                  <reportNameSuffix>jdk25</reportNameSuffix>
+                  <includes>
+                    <include>CorpusTest,StandardLibraryTest,HostJitTest</include>
+                  </includes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
