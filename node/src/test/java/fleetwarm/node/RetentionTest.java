@@ -94,8 +94,9 @@ class RetentionTest {
         TestInstance other = new TestInstance(cluster.addresses(), cluster.key, OTHER_BUILD, "");
         CacheAdmin admin = cluster.admin()) {
       fillUp(publisher);
-      assertThat(other.publish("r", 1, "c").await(30_000)).isEqualTo(Publication.State.REFUSED);
+      Publication refused = publishInVain(other, "r");
       admin.retire(BUILD);
+      assertThat(refused.await(30_000)).isEqualTo(Publication.State.SAVED);
       assertThat(other.save("r", 1)).hasSize(1);
     }
   }
@@ -120,7 +121,15 @@ class RetentionTest {
         assertThat(one.fetch(BUILD, "large", "").entries()).hasSize(1);
       }
     }
-    assertThat(publisher.publish("more", 1, "c").await(30_000))
-        .isEqualTo(Publication.State.REFUSED);
+    publishInVain(publisher, "more").withdraw();
+  }
+
+  private static Publication publishInVain(TestInstance publisher, String routine)
+      throws Exception {
+    Publication publication = publisher.publish(routine, 1, "c");
+    LocalCluster.await("a refusal", () -> publisher.client.counters().refused() == 1);
+    assertThat(publisher.client.counters().full()).isTrue();
+    assertThat(publication.state()).isEqualTo(Publication.State.QUEUED);
+    return publication;
   }
 }
