@@ -2,6 +2,7 @@ package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
@@ -52,6 +53,8 @@ final class Call implements Runnable {
   private volatile String problem = "no answer in time";
   private @Nullable Socket socket;
   private boolean aborted;
+  private int heartbeatsLeft;
+  private long heldNs;
   private @Nullable Connection connection;
   private @Nullable Outgoing outgoing;
   private @Nullable Answer answer;
@@ -63,6 +66,7 @@ final class Call implements Runnable {
     this.deadlineNs = deadlineNs;
     this.silenceMs = silenceMs;
     this.events = events;
+    heartbeatsLeft = Heartbeat.mostFor(request);
     link.latest = this;
   }
 
@@ -82,6 +86,11 @@ final class Call implements Runnable {
     } finally {
       readyNs = System.nanoTime();
     }
+  }
+
+  /** How long heartbeats kept {@link #startOnKeptConnection} waiting, which is no delay. */
+  long heldNs() {
+    return heldNs;
   }
 
   /** Notes that the call has to wait for an earlier one on its link. */
@@ -206,6 +215,9 @@ final class Call implements Runnable {
   private Answer exchange() throws IOException {
     for (int keysLeft = link.network.sealer().keys(); ; ) {
       Connection current = connectAndSend();
+      while (takeHeartbeat(current)) {
+        // These came too late: the owner has turned to other nodes, and the deadline stands.
+      }
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
         return Objects.requireNonNull(outgoing).openAnswer(current.readFrame(deadlineNs));
@@ -294,7 +306,23 @@ final class Call implements Runnable {
     }
     link.network.markAsked();
     chosen.post(link.address, outgoing.body());
-    return chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));
+    for (long sinceNs = System.nanoTime();
+        chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));
+        sinceNs = System.nanoTime()) {
+      if (!takeHeartbeat(chosen)) {
+        return true;
+      }
+      link.network.markAnswered();
+      heldNs += System.nanoTime() - sinceNs;
+      excuseSince(sinceNs);
+    }
+    return false;
+  }
+
+  private boolean takeHeartbeat(Connection from) throws IOException {
+    boolean taken = heartbeatsLeft > 0 && from.takeHeartbeat(deadlineNs);
+    heartbeatsLeft -= taken ? 1 : 0;
+    return taken;
   }
 
   private synchronized Socket own(Socket next) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import java.io.BufferedInputStream;
@@ -66,6 +67,16 @@ final class Connection {
     } finally {
       in.reset();
     }
+  }
+
+  /** Consumes a heartbeat if that is what comes next. */
+  boolean takeHeartbeat(long deadlineNs) throws IOException {
+    in.mark(MAX_HEAD_BYTES);
+    boolean isHeartbeat = readHead(deadlineNs) == Heartbeat.HTTP_STATUS;
+    if (!isHeartbeat) {
+      in.reset();
+    }
+    return isHeartbeat;
   }
 
   /** Reads the response's head, and returns its status code. */

@@ -3,7 +3,7 @@ package fleetwarm.client;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
-import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
@@ -50,6 +50,7 @@ final class Follower implements Runnable {
   private byte[] position = Cursor.START.position();
   private int node;
   private int failures;
+  private int emptyAnswers;
   private boolean connected;
   private boolean justBooted;
   private boolean movedForSpeed;
@@ -129,6 +130,7 @@ final class Follower implements Runnable {
     }
     justBooted = position.length == 0;
     position = answer.position();
+    emptyAnswers = answer.nonces().isEmpty() ? emptyAnswers + 1 : 0;
     reports.oneIn = Math.max(1, answer.reportOneIn());
     connected = node == call.link.index;
     failures = 0;
@@ -153,8 +155,9 @@ final class Follower implements Runnable {
     try {
       if (connected) {
         // A node that is cut off still serves a pack, so the poll after one is not a long poll.
-        int waitMs = justBooted ? 0 : Limits.FOLLOW_WAIT_MS;
-        race.startOnKeptConnection(request(waitMs), waitMs + POLL_SLACK_MS);
+        int waitMs = justBooted ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
+        int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + POLL_SLACK_MS;
+        patience.excuse(race.startOnKeptConnection(request(waitMs), silenceMs));
       }
       return race.run(request(0), Answer.Segments.class);
     } finally {

@@ -25,6 +25,11 @@ final class Patience {
     return Clock.after(ms);
   }
 
+  /** Leaves time out of the present wait. */
+  void excuse(long ns) {
+    startNs += ns;
+  }
+
   /** Ends a wait, with or without an answer. One that ran out makes the next twice as long. */
   void end() {
     long tookMs = Clock.msSince(startNs);

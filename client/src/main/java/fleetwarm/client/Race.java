@@ -21,7 +21,7 @@ final class Race {
   private final List<Link> links;
   private final int first;
   private final int width;
-  private final long deadlineNs;
+  private long deadlineNs;
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
 
@@ -39,15 +39,20 @@ final class Race {
   /**
    * Asks the first link on its kept connection and on this thread, which is all that a healthy long
    * poll needs. Its silence counts after {@code silenceMs}. Then {@link #run} must be called.
+   * Returns how long heartbeats held it, by which the deadline has moved.
    */
-  void startOnKeptConnection(Request request, int silenceMs) {
+  long startOnKeptConnection(Request request, int silenceMs) {
     Call call = newCall(request, silenceMs);
-    if (call.startOnKeptConnection()) {
+    boolean hasStarted = call.startOnKeptConnection();
+    long heldNs = call.heldNs();
+    deadlineNs += heldNs;
+    if (hasStarted) {
       call.run();
     } else {
       call.link.submit(call);
       events.add(new Call.Event(call, Call.Kind.SILENT));
     }
+    return heldNs;
   }
 
   /** Returns the first call whose answer is of the wanted kind, and aborts all others. */

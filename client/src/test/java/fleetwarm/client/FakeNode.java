@@ -8,6 +8,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
@@ -25,6 +26,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +64,9 @@ final class FakeNode implements AutoCloseable {
 
   /** After each 4 KiB of an answer. */
   volatile int throttleMs;
+
+  /** If positive, a long poll gets so many heartbeats, and then silence. */
+  volatile int heartbeats;
 
   private final Sealer sealer;
   private final Member member;
@@ -134,7 +139,7 @@ final class FakeNode implements AutoCloseable {
       socket.setTcpNoDelay(true);
       InputStream in = new BufferedInputStream(socket.getInputStream());
       while (true) {
-        send(respond(readBody(in)), socket.getOutputStream());
+        send(respond(readBody(in), socket.getOutputStream()), socket.getOutputStream());
       }
     } catch (IOException | InterruptedException gone) {
       // The client hung up, or the fault says to.
@@ -153,7 +158,7 @@ final class FakeNode implements AutoCloseable {
     return in.readNBytes(Integer.parseInt(head.substring(head.lastIndexOf(" ")).strip()));
   }
 
-  private byte[] respond(byte[] body) throws InterruptedException {
+  private byte[] respond(byte[] body, OutputStream early) throws InterruptedException, IOException {
     Incoming incoming;
     try {
       incoming = new Incoming(sealer, body);
@@ -161,6 +166,13 @@ final class FakeNode implements AutoCloseable {
       return response(401, new byte[0]);
     }
     requests.add(incoming.request());
+    if (heartbeats > 0 && Heartbeat.mostFor(incoming.request()) > 0) {
+      for (int i = 0; i < heartbeats; i++) {
+        Thread.sleep(Heartbeat.INTERVAL_MS);
+        early.write(Heartbeat.RESPONSE.getBytes(StandardCharsets.UTF_8));
+      }
+      Thread.sleep(Heartbeat.LONGEST_WAIT_MS);
+    }
     ByteWriter out = new ByteWriter();
     if (fault != Fault.NOT_READY && incoming.request() instanceof Request.Follow follow) {
       incoming.answer(new byte[] {1}, 1, 1, segmentsAfter(follow)).forEach(out::raw);
@@ -174,7 +186,7 @@ final class FakeNode implements AutoCloseable {
       throws InterruptedException {
     long chain = follow.cursor().chain();
     int next = segments.stream().map(SealedSegment::chain).toList().indexOf(chain) + 1;
-    long deadlineNs = Clock.after(follow.waitMs());
+    long deadlineNs = Clock.after(Math.min(follow.waitMs(), Heartbeat.INTERVAL_MS));
     while (next == segments.size() && Clock.msUntil(deadlineNs) > 0) {
       wait(10);
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import fleetwarm.client.FakeNode.Fault;
 import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Received;
@@ -51,6 +52,21 @@ class FollowTest extends Fixture {
     assertThat(node.requests(Request.Follow.class))
         .extracting(Request.Follow::waitMs)
         .startsWith(0, 0, Limits.FOLLOW_WAIT_MS);
+  }
+
+  @Test
+  void follow_heartbeatsStopAfterTheUsualDeadline_movesOnWithoutAnOutage() throws Exception {
+    List<FakeNode> nodes = cluster(2, "a");
+    nodes.forEach(node -> node.heartbeats = 7);
+    client(nodes);
+    eventually(() -> nodes.stream().allMatch(FollowTest::hasHadALongPoll));
+
+    assertThat(recorder.reachable).containsExactly(true);
+  }
+
+  private static boolean hasHadALongPoll(FakeNode node) {
+    return node.requests(Request.Follow.class).stream()
+        .anyMatch(follow -> follow.waitMs() == Heartbeat.LONGEST_WAIT_MS);
   }
 
   @Test

@@ -88,6 +88,21 @@ class ServingTest {
   }
 
   @Test
+  void follow_idleFeed_stopsAskingAndStillGetsTheNextEntry() throws Exception {
+    try (TestInstance follower = new TestInstance(cluster).awaitBoot()) {
+      LocalCluster.await(
+          "3.5 s without a request",
+          () -> {
+            long requests = follower.client.counters().requests();
+            Thread.sleep(3_500);
+            return follower.client.counters().requests() == requests;
+          });
+      TestInstance.seed(cluster, "late", 1);
+      follower.awaitRoutine("late0");
+    }
+  }
+
+  @Test
   void boot_afterOddPublishersCameFirstAndInNumbers_hasTheOrdinaryVariant() throws Exception {
     try (TestInstance odd = new TestInstance(cluster);
         TestInstance ordinary = new TestInstance(cluster)) {

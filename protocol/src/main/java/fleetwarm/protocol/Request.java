@@ -67,7 +67,8 @@ public sealed interface Request {
 
   /**
    * Reads the boot pack (from {@link Cursor#START}) or the feed; answered by {@link
-   * Answer.Segments}. A node with nothing new holds the request for up to {@code waitMs}.
+   * Answer.Segments}. A node with nothing new holds the request for up to {@code waitMs}; see
+   * {@link Heartbeat}.
    */
   record Follow(Hash fingerprint, String cohort, Cursor cursor, int waitMs) implements Request {
     static final int KIND = 2;
@@ -77,7 +78,7 @@ public sealed interface Request {
           Hash.read(in),
           Fields.readCohort(in),
           new Cursor(in.unsigned(), Fields.readPosition(in)),
-          in.below(Limits.FOLLOW_WAIT_MS + 1));
+          in.below(Heartbeat.LONGEST_WAIT_MS + 1));
     }
 
     @Override

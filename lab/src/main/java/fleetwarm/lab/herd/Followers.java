@@ -6,6 +6,7 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.support.LabException;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Received;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class Followers extends Scenario {
       crowd.readLine();
     }
     Thread.sleep(IDLE_MS);
-    double idleCores = nodeCores(stage, () -> Thread.sleep(IDLE_MS));
+    // Long enough for every follower to ask again.
+    double idleCores = nodeCores(stage, () -> Thread.sleep(Heartbeat.LONGEST_WAIT_MS));
     double busyCores = nodeCores(stage, () -> publish(stage));
 
     Delays lightDelays = new Delays();

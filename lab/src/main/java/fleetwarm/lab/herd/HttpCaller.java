@@ -3,6 +3,7 @@ package fleetwarm.lab.herd;
 import static java.util.Objects.requireNonNull;
 
 import fleetwarm.client.Address;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -33,6 +34,7 @@ final class HttpCaller extends SimpleChannelInboundHandler<HttpObject> {
   private volatile CompletableFuture<Long> done = new CompletableFuture<>();
   private volatile Consumer<ByteBuf> onContent = content -> {};
   private long bytes;
+  private boolean isHeartbeat;
 
   static CompletableFuture<HttpCaller> connect(EventLoopGroup loops, Address address) {
     HttpCaller caller = new HttpCaller();
@@ -88,7 +90,8 @@ final class HttpCaller extends SimpleChannelInboundHandler<HttpObject> {
   protected void channelRead0(ChannelHandlerContext context, HttpObject piece) throws IOException {
     if (piece instanceof HttpResponse head) {
       bytes = 0;
-      if (!head.status().equals(HttpResponseStatus.OK)) {
+      isHeartbeat = head.status().code() == Heartbeat.HTTP_STATUS;
+      if (!isHeartbeat && !head.status().equals(HttpResponseStatus.OK)) {
         throw new IOException("HTTP status " + head.status());
       }
     }
@@ -96,7 +99,7 @@ final class HttpCaller extends SimpleChannelInboundHandler<HttpObject> {
       bytes += content.content().readableBytes();
       onContent.accept(content.content());
     }
-    if (piece instanceof LastHttpContent && piece.decoderResult().isSuccess()) {
+    if (piece instanceof LastHttpContent && piece.decoderResult().isSuccess() && !isHeartbeat) {
       done.complete(bytes);
     }
   }

@@ -5,7 +5,7 @@ import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
@@ -40,6 +40,7 @@ final class LightFollower {
   private final Address node;
   private final BitSet routines = new BitSet();
   private long chain;
+  private int emptyAnswers;
   private byte[] position = Cursor.START.position();
 
   LightFollower(Shared shared, Address node) {
@@ -62,7 +63,7 @@ final class LightFollower {
 
   private void poll(HttpCaller caller) {
     long startMs = System.currentTimeMillis();
-    int waitMs = position.length == 0 ? 0 : Limits.FOLLOW_WAIT_MS;
+    int waitMs = position.length == 0 ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
     Request request =
         new Request.Follow(shared.fingerprint(), "", new Cursor(chain, position), waitMs);
     Response response = new Response(new Outgoing(shared.sealer(), 0, request));
@@ -76,10 +77,11 @@ final class LightFollower {
                     retry();
                     return;
                   }
-                  if (position.length == 0) {
+                  if (position.length == 0 && response.head.position().length > 0) {
                     shared.booted().countDown();
                   }
                   position = response.head.position();
+                  emptyAnswers = response.head.nonces().isEmpty() ? emptyAnswers + 1 : 0;
                   long pauseMs = startMs + response.head.pollGapMs() - System.currentTimeMillis();
                   var unusedPoll =
                       caller.loop().schedule(() -> poll(caller), pauseMs, TimeUnit.MILLISECONDS);

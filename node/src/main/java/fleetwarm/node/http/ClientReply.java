@@ -37,6 +37,11 @@ final class ClientReply implements Reply {
   }
 
   @Override
+  public void heartbeat() {
+    responder.heartbeat();
+  }
+
+  @Override
   public void answer(Answer meant) {
     boolean fits = !(meant instanceof Answer.Found found) || responder.reserve(size(found));
     Answer answer = fits ? meant : TOO_MUCH_TO_SEND;

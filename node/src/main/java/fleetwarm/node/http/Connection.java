@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.serve.Stretch;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -36,6 +37,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private static final byte[] EMPTY = new byte[0];
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final String BYTES = "application/octet-stream";
+  private static final ByteBuf HEARTBEAT =
+      Unpooled.unreleasableBuffer(
+          Unpooled.directBuffer().writeBytes(Heartbeat.RESPONSE.getBytes(UTF_8)));
 
   private final SocketChannel socket;
   private final Deadline deadline;
@@ -138,6 +142,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   @Override
   public void frames(Supplier<byte[]> first, @Nullable Stretch rest) {
     later(() -> write(OK, BYTES, first.get(), rest));
+  }
+
+  /** It goes past the HTTP encoder, so that an idle follower costs a system call and no more. */
+  @Override
+  public void heartbeat() {
+    later(
+        () -> {
+          if (socket.isActive()) {
+            ChannelHandlerContext raw = socket.pipeline().firstContext();
+            var unused = raw.writeAndFlush(HEARTBEAT.duplicate(), raw.voidPromise());
+          }
+        });
   }
 
   @Override

@@ -1,8 +1,11 @@
 package fleetwarm.node.http;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a connection that stays too long in one phase. The limit is on the whole phase, so bytes
@@ -16,16 +19,27 @@ final class Deadline extends ChannelInboundHandlerAdapter {
   private static final long BODY_BYTES_PER_MS = 1_024;
   private static final long ANSWER_MS = 60_000;
   private static final long LINGER_MS = 500;
-  private static final long CHECK_INTERVAL_MS = 1_000;
 
+  private final Channel channel;
+  private @Nullable Future<?> timer;
+  private long checkNs;
   private long deadlineNs;
   private boolean idle = true;
+
+  Deadline(Channel channel) {
+    this.channel = channel;
+  }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     allow(FIRST_REQUEST_MS);
-    check(context);
     context.fireChannelActive();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    disarm();
+    context.fireChannelInactive();
   }
 
   @Override
@@ -56,18 +70,37 @@ final class Deadline extends ChannelInboundHandlerAdapter {
     allow(LINGER_MS);
   }
 
+  /** Sets the timer anew only if it would be late, so most requests leave it alone. */
   private void allow(long ms) {
     deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ms);
+    if (timer == null || deadlineNs - checkNs < 0) {
+      arm();
+    }
   }
 
-  private void check(ChannelHandlerContext context) {
+  private void arm() {
+    disarm();
+    if (channel.isActive()) {
+      checkNs = deadlineNs;
+      timer =
+          channel
+              .eventLoop()
+              .schedule(this::check, checkNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void disarm() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+
+  private void check() {
     if (System.nanoTime() - deadlineNs >= 0) {
-      var unused = context.close();
-    } else if (context.channel().isActive()) {
-      var unused =
-          context
-              .executor()
-              .schedule(() -> check(context), CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      var unused = channel.close();
+    } else {
+      arm();
     }
   }
 }

@@ -18,5 +18,8 @@ interface Responder {
    */
   void frames(Supplier<byte[]> first, @Nullable Stretch rest);
 
+  /** Sends an interim response, before the answer. */
+  void heartbeat();
+
   boolean isAbandoned();
 }

@@ -64,7 +64,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(1 << 16);
-    Deadline deadline = new Deadline();
+    Deadline deadline = new Deadline(socket);
     socket
         .pipeline()
         .addLast(

@@ -43,6 +43,7 @@ final class Channel {
   // Guarded by this.
   private final List<Held> inbox = new ArrayList<>();
   private @Nullable View latest;
+  private boolean heartbeatDue;
   private boolean hasWork;
   private boolean working;
 
@@ -96,9 +97,13 @@ final class Channel {
     return isFresh && poll.send(pack, state, shop.room().budgets.answerSegments(), crowd());
   }
 
-  /** The view must be complete for every poll but a boot, and no older than the last one. */
-  synchronized void submit(View view, List<Poll> polls) {
+  /**
+   * The view must be complete for every poll but a boot, and no older than the last one. With
+   * {@code heartbeat}, it is complete and fresh.
+   */
+  synchronized void submit(View view, List<Poll> polls, boolean heartbeat) {
     latest = view;
+    heartbeatDue |= heartbeat;
     // Those furthest behind come first, so that an edition made for them serves the rest too.
     polls.stream()
         .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
@@ -138,13 +143,16 @@ final class Channel {
 
   private void work() {
     View view;
+    boolean heartbeat;
     synchronized (this) {
       view = latest;
+      heartbeat = heartbeatDue;
+      heartbeatDue = false;
       held.addAll(inbox);
       inbox.clear();
       hasWork = false;
     }
-    boolean hasMore = view != null && takeTurn(view);
+    boolean hasMore = view != null && takeTurn(view, heartbeat);
     synchronized (this) {
       working = false;
       if (hasWork || hasMore) {
@@ -154,7 +162,7 @@ final class Channel {
   }
 
   /** Returns whether another turn should follow at once. */
-  private boolean takeTurn(View view) {
+  private boolean takeTurn(View view, boolean heartbeat) {
     // Read after the view was taken: if the epoch is still ours, the view has none of the next.
     Build now = shop.shelf().build(build.fingerprint());
     if (closed || !now.id().equals(build)) {
@@ -173,6 +181,9 @@ final class Channel {
     followers = held.size();
     Turn turn = new Turn(shop, editions, press, now, view, crowd());
     held.removeIf(waiting -> turn.serve(waiting.poll(), waiting.needed()));
+    if (heartbeat) {
+      turn.idle().forEach(Poll::heartbeat);
+    }
     if (wanted) {
       press.keepFresh(now, view, bootedAtMs);
     }

@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Heartbeat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,6 +20,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Channels {
   static final long BEAT_MS = 100;
 
+  private static final long BEATS_PER_HEARTBEAT = Heartbeat.INTERVAL_MS / BEAT_MS;
+
+  /** A node that takes longer to hear from a majority lets its followers look for a better one. */
+  private static final long PROMPT_MS = 300;
+
   private static final int MAX_CHANNELS = 256;
   private static final long IDLE_MS = 3_600_000;
 
@@ -30,6 +36,7 @@ final class Channels {
   private final Workshop shop;
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
+  private long beats;
 
   Channels(Workshop shop) {
     this.shop = shop;
@@ -53,7 +60,7 @@ final class Channels {
     if (!poll.isBoot()) {
       arrivals.add(poll);
     } else if (!of(poll).boot(poll)) {
-      shop.replica().view(view -> of(poll).submit(view, List.of(poll)));
+      shop.replica().view(view -> of(poll).submit(view, List.of(poll), false));
     }
   }
 
@@ -64,24 +71,26 @@ final class Channels {
     for (Poll poll = arrivals.poll(); poll != null; poll = arrivals.poll()) {
       polls.add(poll);
     }
-    if (polls.isEmpty()) {
-      shop.replica().view(view -> deliver(view, polls));
+    boolean heartbeat = ++beats % BEATS_PER_HEARTBEAT == 0 && followers() > 0;
+    if (polls.isEmpty() && !heartbeat) {
+      shop.replica().view(view -> deliver(view, polls, false));
       return;
     }
+    long askedAtMs = shop.nowMs();
     shop.replica()
         .completeView(
-            view -> deliver(view, polls),
+            view -> deliver(view, polls, heartbeat && shop.nowMs() - askedAtMs <= PROMPT_MS),
             refusal -> {
               polls.forEach(poll -> poll.reply().answer(refusal));
-              shop.replica().view(view -> deliver(view, List.of()));
+              shop.replica().view(view -> deliver(view, List.of(), false));
             });
   }
 
-  private void deliver(View view, List<Poll> polls) {
+  private void deliver(View view, List<Poll> polls, boolean heartbeat) {
     Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
     channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
     polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
-    byChannel.forEach((channel, its) -> channel.submit(view, its));
+    byChannel.forEach((channel, its) -> channel.submit(view, its, heartbeat));
   }
 
   private void trim() {

@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request.Follow;
 import java.util.List;
 
@@ -18,6 +19,12 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
 
   long chain() {
     return follow.cursor().chain();
+  }
+
+  void heartbeat() {
+    if (Heartbeat.mostFor(follow) > 0) {
+      reply.heartbeat();
+    }
   }
 
   void sendNothing(byte[] position, Crowd crowd) {

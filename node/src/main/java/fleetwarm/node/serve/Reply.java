@@ -10,6 +10,9 @@ public interface Reply {
   /** Whether the client has hung up. The reply must be ended all the same. */
   boolean isAbandoned();
 
+  /** Tells a follower, before the end, that its poll is still being held. */
+  void heartbeat();
+
   void answer(Answer answer);
 
   /** Answers a follower with segments, and releases the stretch once it has gone out. */

@@ -5,7 +5,9 @@ import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Build;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class Turn {
   private final View view;
   private final Poll.Crowd crowd;
   private final Map<Edition, Progress> written = new HashMap<>();
+  private final List<Poll> idle = new ArrayList<>();
   private boolean hasMore;
 
   /** The build must have been read after the view was taken. */
@@ -68,6 +71,8 @@ final class Turn {
     if (edition == null && reached >= build.lastSequence()) {
       if (isDue) {
         poll.sendNothing(view.position(), crowd);
+      } else {
+        idle.add(poll);
       }
       return isDue;
     }
@@ -82,8 +87,18 @@ final class Turn {
     if (!state.isWhole() || state.covered() < needed) {
       return refuseIfStuck(poll, progress);
     }
-    boolean hasNews = edition.read(poll.chain(), state) < state.segments();
-    return (hasNews || isDue) && poll.send(edition, state, Integer.MAX_VALUE, crowd);
+    if (isDue || edition.read(poll.chain(), state) < state.segments()) {
+      return poll.send(edition, state, Integer.MAX_VALUE, crowd);
+    }
+    if (progress == Progress.DONE) {
+      idle.add(poll);
+    }
+    return refuseIfStuck(poll, progress);
+  }
+
+  /** The polls that are held only because the view has nothing for them. */
+  List<Poll> idle() {
+    return idle;
   }
 
   private @Nullable Edition pack() {
