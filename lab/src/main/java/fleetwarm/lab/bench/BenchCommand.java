@@ -36,6 +36,7 @@ import picocli.CommandLine.Option;
     description =
         "Seeds three nodes from a canary, then times cache-free and warm starts on one core. Every"
             + " answer is checked against the stock JVM. The last line is the warm lost capacity.",
+    subcommands = JavaBenchCommand.class,
     footer = "%nExample: fleetwarm lab bench --core 3 --repeats 3 --jdk25 /usr/lib/jvm/jdk-25")
 public final class BenchCommand implements Callable<Integer> {
   private static final String CACHE_FREE = "cache-free";
@@ -98,7 +99,16 @@ public final class BenchCommand implements Callable<Integer> {
   @Nullable Path otherLauncher;
 
   private final Table table =
-      new Table(CACHE_FREE, WARM, FLOOR, FLOOR_WAITING, PROFILES, INTERPRETER, JDK, JDK_AOT);
+      new Table(
+          Row.ofSmallRuntime(),
+          CACHE_FREE,
+          WARM,
+          FLOOR,
+          FLOOR_WAITING,
+          PROFILES,
+          INTERPRETER,
+          JDK,
+          JDK_AOT);
   private int lastShard = Guest.FIRST_SHARD;
 
   public static void main(String[] arguments) {
@@ -164,18 +174,19 @@ public final class BenchCommand implements Callable<Integer> {
       Yardstick cacheFree = yardstick(CACHE_FREE, launcher.cacheFree(0, onNextShard(workload)));
       for (int start = 0; start < warmStarts; start++) {
         Instance warm = launcher.cached(0, onNextShard(workload), nodes.cache());
-        add(WARM, cacheFree.time(WARM, warm, longRuns.forSteadySpeed(warmSeconds)));
+        table.add(WARM, cacheFree.time(WARM, warm, longRuns.forSteadySpeed(warmSeconds)));
         for (Map.Entry<String, Baselines.Start> baseline : baselines.entrySet()) {
           String name = baseline.getKey();
           Instance other = baseline.getValue().launch(workload);
-          add(name, cacheFree.time(name, other, longRuns.forSteadySpeed(warmSeconds)));
+          table.add(name, cacheFree.time(name, other, longRuns.forSteadySpeed(warmSeconds)));
         }
       }
       if (interpreter) {
         Instance slow = launcher.interpreting(0, workload);
-        add(INTERPRETER, cacheFree.time(INTERPRETER, slow, longRuns.forSteadySpeed(warmSeconds)));
+        table.add(
+            INTERPRETER, cacheFree.time(INTERPRETER, slow, longRuns.forSteadySpeed(warmSeconds)));
       }
-      add(CACHE_FREE, cacheFree.finish());
+      table.add(CACHE_FREE, cacheFree.finish());
     }
     nodes.killAll();
   }
@@ -209,8 +220,8 @@ public final class BenchCommand implements Callable<Integer> {
     for (int repeat = 0; repeat < repeats; repeat++) {
       Yardstick plain = yardstick(JDK, launcher.stock(0, onNextShard(workload), home, List.of()));
       Instance trained = launcher.stock(0, onNextShard(workload), home, useCache);
-      add(JDK_AOT, plain.time(JDK_AOT, trained, longRuns.forSteadySpeed()));
-      add(JDK, plain.finish());
+      table.add(JDK_AOT, plain.time(JDK_AOT, trained, longRuns.forSteadySpeed()));
+      table.add(JDK, plain.finish());
     }
   }
 
@@ -221,15 +232,5 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Workload onNextShard(Workload workload) {
     return ownShard ? workload.onShard(++lastShard) : workload;
-  }
-
-  private void add(String column, Timed run) {
-    table.add(column, run);
-    System.out.printf(
-        "%s: lost %s s, full speed after %s s, then %s requests/s%n",
-        column,
-        format(run.start().lostSeconds(), 3),
-        format(run.start().secondsToFullSpeed(), 2),
-        format(run.outcome().curve().steadySpeed(), 0));
   }
 }

@@ -1,6 +1,7 @@
 package fleetwarm.lab.bench;
 
 import fleetwarm.lab.measure.Curve;
+import fleetwarm.lab.measure.Gauge;
 import fleetwarm.lab.measure.Outcome;
 
 /**
@@ -8,8 +9,13 @@ import fleetwarm.lab.measure.Outcome;
  *
  * @param shareOfFullSpeed its steady speed over the yardstick's, while the two ran side by side
  * @param earlierFullSpeed the yardstick's speed at the end of its own warm-up
+ * @param uncorrected the outcome's curve as it was measured, before any {@link Gauge} had its say
  */
-record Timed(Outcome outcome, double shareOfFullSpeed, double earlierFullSpeed) {
+record Timed(Outcome outcome, double shareOfFullSpeed, double earlierFullSpeed, Curve uncorrected) {
+  Timed(Outcome outcome, double shareOfFullSpeed, double earlierFullSpeed) {
+    this(outcome, shareOfFullSpeed, earlierFullSpeed, outcome.curve());
+  }
+
   /** What the yardstick would have served at the time of this run. */
   double fullSpeed() {
     return outcome.curve().steadySpeed() / shareOfFullSpeed;
@@ -17,5 +23,21 @@ record Timed(Outcome outcome, double shareOfFullSpeed, double earlierFullSpeed) 
 
   Curve.Start start() {
     return outcome.curve().start(fullSpeed());
+  }
+
+  double lostByOwnSpeed() {
+    return outcome.curve().start(outcome.curve().steadySpeed()).lostSeconds();
+  }
+
+  double lostUncorrected() {
+    return uncorrected.start(uncorrected.steadySpeed() / shareOfFullSpeed).lostSeconds();
+  }
+
+  Timed corrected(Gauge gauge, double coreSpeed) {
+    return new Timed(
+        outcome.withCurve(gauge.correct(uncorrected, coreSpeed)),
+        shareOfFullSpeed,
+        earlierFullSpeed,
+        uncorrected);
   }
 }

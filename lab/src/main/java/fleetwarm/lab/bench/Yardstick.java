@@ -1,8 +1,10 @@
 package fleetwarm.lab.bench;
 
+import fleetwarm.lab.measure.Curve;
 import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Patience;
 import java.io.IOException;
+import java.util.function.DoubleSupplier;
 
 /**
  * A long-running cache-free instance, whose throughput is full speed.
@@ -13,13 +15,19 @@ import java.io.IOException;
  */
 final class Yardstick {
   private static final int SETTLE_MS = 500;
-  private static final int SIDE_BY_SIDE_MS = 3_000;
 
   private final Instance cacheFree;
+  private final int sideBySideMs;
 
   /** Returns once the instance has warmed up. */
   Yardstick(String name, Instance cacheFree, Patience patience)
       throws IOException, InterruptedException {
+    this(name, cacheFree, patience, 3);
+  }
+
+  Yardstick(String name, Instance cacheFree, Patience patience, int sideBySideSeconds)
+      throws IOException, InterruptedException {
+    this.sideBySideMs = 1_000 * sideBySideSeconds;
     this.cacheFree = cacheFree;
     patience.awaitSteady(name, cacheFree);
   }
@@ -31,12 +39,23 @@ final class Yardstick {
     cacheFree.resume();
     other.resume();
     Thread.sleep(SETTLE_MS);
-    long byCacheFree = cacheFree.answers();
-    long byOther = other.answers();
-    Thread.sleep(SIDE_BY_SIDE_MS);
-    double share = (double) (other.answers() - byOther) / (cacheFree.answers() - byCacheFree);
+    DoubleSupplier ofCacheFree = answersPerCpuSecond(cacheFree);
+    DoubleSupplier ofOther = answersPerCpuSecond(other);
+    Thread.sleep(sideBySideMs);
+    double share = ofOther.getAsDouble() / ofCacheFree.getAsDouble();
     cacheFree.ease();
     return new Timed(other.finish().orThrow(), share, cacheFree.curve().steadySpeed());
+  }
+
+  /** From now on. The scheduler shares a core between threads, and not between processes. */
+  private static DoubleSupplier answersPerCpuSecond(Instance instance) {
+    long answers = instance.answers();
+    double cpuSeconds = instance.cpuSeconds();
+    return () -> (instance.answers() - answers) / (instance.cpuSeconds() - cpuSeconds);
+  }
+
+  Curve curve() {
+    return cacheFree.curve();
   }
 
   /** Ends the yardstick, and returns its own start. */

@@ -4,25 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.lab.services.Script;
 import fleetwarm.lab.services.ShardBlank;
+import fleetwarm.lab.services.Workload;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /** Compares an instance's output with the stock JVM's, byte for byte, in pieces of any length. */
-final class AnswerCheck {
+final class AnswerCheck implements Answers {
   private final Script responses;
-  private final ShardBlank shard;
+  private final IntUnaryOperator fill;
   private byte[] expected;
   private int position;
 
-  AnswerCheck(Script responses, int shard) {
+  /** {@code fill} turns a byte of the responses into the one that this instance must give. */
+  AnswerCheck(Script responses, IntUnaryOperator fill) {
     this.responses = responses;
-    this.shard = new ShardBlank(shard);
+    this.fill = fill;
     this.expected = responses.opening();
   }
 
-  /** Takes the next piece of output, and describes its first wrong answer if it has one. */
-  Optional<String> findWrong(byte[] output, int length) {
+  static AnswerCheck of(Workload workload) {
+    ShardBlank shard = new ShardBlank(workload.guest().shard());
+    return new AnswerCheck(workload.responses(), expected -> shard.fill((byte) expected));
+  }
+
+  @Override
+  public Optional<String> findWrong(byte[] output, int length) {
     for (int at = 0; at < length; ) {
       if (position == expected.length) {
         expected = responses.cycle();
@@ -30,7 +38,7 @@ final class AnswerCheck {
       }
       int span = Math.min(length - at, expected.length - position);
       int differs = Arrays.mismatch(output, at, at + span, expected, position, position + span);
-      if (differs >= 0 && output[at + differs] != shard.fill(expected[position + differs])) {
+      if (differs >= 0 && output[at + differs] != fill.applyAsInt(expected[position + differs])) {
         return Optional.of(describe(position + differs, output, at + differs, length));
       }
       int matched = differs < 0 ? span : differs + 1;
@@ -47,7 +55,7 @@ final class AnswerCheck {
     }
     var wanted = new ByteArrayOutputStream();
     for (int i = lineStart; expected[i] != '\n'; i++) {
-      wanted.write(shard.fill(expected[i]));
+      wanted.write(fill.applyAsInt(expected[i]));
     }
     String rest = new String(output, outputAt, length - outputAt, UTF_8).split("\n", 2)[0];
     String given = new String(wanted.toByteArray(), 0, wrongAt - lineStart, UTF_8) + rest;

@@ -18,7 +18,7 @@ import java.util.Objects;
 public record Cache(String addresses, Path keyFile) {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  List<String> arguments() {
+  public List<String> arguments() {
     return List.of("--cache", addresses, "--key-file", keyFile.toString());
   }
 

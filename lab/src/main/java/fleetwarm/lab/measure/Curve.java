@@ -1,8 +1,13 @@
 package fleetwarm.lab.measure;
 
+import java.util.Arrays;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
+
 /** How many requests an instance had answered at each tick after its launch. */
 public final class Curve {
   static final int TICKS_A_SECOND = 100;
+  static final long TICK_NS = 1_000_000_000L / TICKS_A_SECOND;
 
   /** An instance is at full speed from this share of it. */
   private static final double ENOUGH = 0.9;
@@ -10,9 +15,11 @@ public final class Curve {
   /** Steady speed is the mean over a run's last seconds: this many, or half of a short run. */
   private static final double STEADY_SECONDS = 15;
 
+  private final long launchNs;
   private final long[] servedBefore;
 
-  Curve(int[] servedInTick) {
+  Curve(long launchNs, int[] servedInTick) {
+    this.launchNs = launchNs;
     servedBefore = new long[servedInTick.length + 1];
     for (int tick = 0; tick < servedInTick.length; tick++) {
       servedBefore[tick + 1] = servedBefore[tick] + servedInTick[tick];
@@ -53,6 +60,29 @@ public final class Curve {
   /** Requests a second between two moments after the launch. */
   public double speedBetween(double fromSeconds, double toSeconds) {
     return rate(tick(fromSeconds), tick(toSeconds));
+  }
+
+  /** Its answers in so many seconds. Past its end, it is taken to keep its steady speed. */
+  public double servedIn(double seconds) {
+    return servedBefore[tick(seconds)] + Math.max(0, seconds - lengthSeconds()) * steadySpeed();
+  }
+
+  /** The same answers on a clock that runs at a given pace at each {@link System#nanoTime}. */
+  Curve retimed(LongToDoubleFunction pace) {
+    int[] served = new int[(int) (meanOverTime(pace) * ticks()) + 2];
+    double now = 0;
+    for (int tick = 0; tick < ticks(); tick++) {
+      served[(int) now] += (int) (servedBefore[tick + 1] - servedBefore[tick]);
+      now += pace.applyAsDouble(launchNs + tick * TICK_NS);
+    }
+    return new Curve(launchNs, Arrays.copyOf(served, (int) now));
+  }
+
+  double meanOverTime(LongToDoubleFunction valueAtNs) {
+    return IntStream.range(0, ticks())
+        .mapToDouble(tick -> valueAtNs.applyAsDouble(launchNs + tick * TICK_NS))
+        .average()
+        .orElse(0);
   }
 
   public double secondsToFirstAnswer() {

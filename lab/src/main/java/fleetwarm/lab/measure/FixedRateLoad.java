@@ -1,6 +1,7 @@
 package fleetwarm.lab.measure;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.lab.services.Workload;
 import fleetwarm.lab.support.LabException;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
@@ -50,32 +52,23 @@ public final class FixedRateLoad {
   }
 
   private int send(OutputStream out, long startNs) throws IOException {
-    byte[] lines = workload.requests().opening();
-    int from = 0;
+    Iterator<String> lines = workload.requests().lines();
     for (int i = 0; i < count; i++) {
-      if (from == lines.length) {
-        lines = workload.requests().cycle();
-        from = 0;
-      }
-      int to = from;
-      while (lines[to] != '\n') {
-        to++;
-      }
+      byte[] line = lines.next().getBytes(UTF_8);
       while (System.nanoTime() < dueNs(startNs, i)) {
         out.flush();
         LockSupport.parkNanos(dueNs(startNs, i) - System.nanoTime());
       }
-      String head = "POST /handle HTTP/1.1\r\nHost: lab\r\n" + LENGTH_HEADER + (to - from);
+      String head = "POST /handle HTTP/1.1\r\nHost: lab\r\n" + LENGTH_HEADER + line.length;
       out.write((head + "\r\n\r\n").getBytes(ISO_8859_1));
-      out.write(lines, from, to - from);
-      from = to + 1;
+      out.write(line);
     }
     out.flush();
     return count;
   }
 
   private double[] receive(BufferedReader in, long startNs) throws IOException {
-    AnswerCheck check = new AnswerCheck(workload.responses(), workload.guest().shard());
+    AnswerCheck check = AnswerCheck.of(workload);
     double[] latenciesMs = new double[count];
     for (int i = 0; i < count; i++) {
       byte[] answer = readBodyAsLine(in);

@@ -1,29 +1,23 @@
 package fleetwarm.lab.measure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import fleetwarm.lab.services.Script;
 import fleetwarm.lab.services.Workload;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A running process that replays a workload: kept busy, timed from its launch, and checked. */
+/** A running process that is kept busy, timed from its launch, and checked. */
 public final class Instance {
-  private static final int READ_BYTES = 64 * 1024;
-  private static final int EXIT_TIMEOUT_S = 120;
-  private static final int ERROR_LINES_SHOWN = 8;
+  private static final int ERROR_LINES_SHOWN = 12;
   private static final double STEADY_COMPILE_SHARE = 0.02;
 
   private record CpuSeconds(double compiling, double all) {}
@@ -31,26 +25,34 @@ public final class Instance {
   private final TreeMap<Double, CpuSeconds> cpuBySecond = new TreeMap<>();
   private final Path statisticsFile;
   private final Path errorFile;
-  private final Process process;
+  private final Load load;
   private final Tally tally;
-  private final Feeder feeder;
-  private final FutureTask<Long> sent;
-  private final FutureTask<Long> answered;
-  private final AtomicReference<@Nullable String> wrongAnswer = new AtomicReference<>();
+  private final Process process;
+  private final ThreadTimes threadTimes;
   private @Nullable Curve whileBusy;
   private double peakResidentMb = Double.NaN;
 
-  Instance(Scratch scratch, List<String> command, Workload workload, Path statisticsFile)
+  /** The statistics file stays empty if the process writes none. */
+  public Instance(Scratch scratch, List<String> command, Load load, Path statisticsFile)
       throws IOException {
     this.statisticsFile = statisticsFile;
+    this.load = load;
     errorFile = scratch.newFile(".log");
-    ProcessBuilder builder = Launcher.process(command).redirectError(errorFile.toFile());
-    feeder = new Feeder(workload.requests());
-    var check = new AnswerCheck(workload.responses(), workload.guest().shard());
+    ProcessBuilder builder = Launcher.process(command);
+    load.redirect(builder, errorFile.toFile());
     tally = new Tally();
     process = scratch.start(builder);
-    sent = inBackground(() -> feeder.feed(process.getOutputStream()));
-    answered = inBackground(() -> read(check));
+    threadTimes = new ThreadTimes(process);
+    load.start(process, tally);
+  }
+
+  Instance(Scratch scratch, List<String> command, Workload workload, Path statisticsFile)
+      throws IOException {
+    this(
+        scratch,
+        command,
+        Load.overPipes(workload.requests(), AnswerCheck.of(workload)),
+        statisticsFile);
   }
 
   /** Its answers while it was busy, up to now. */
@@ -63,8 +65,9 @@ public final class Instance {
    * too noisy on a shared machine to tell. Ask often: each call is a sample.
    */
   boolean hasNotCompiledSince(double seconds) {
-    double compiling = Usage.compilerCpuSeconds(process);
-    double all = Usage.cpuSeconds(process);
+    threadTimes.sample();
+    double compiling = threadTimes.compilerSeconds();
+    double all = cpuSeconds();
     cpuBySecond.put(curve().lengthSeconds(), new CpuSeconds(compiling, all));
     Map.Entry<Double, CpuSeconds> before = cpuBySecond.floorEntry(seconds);
     return before != null
@@ -73,85 +76,80 @@ public final class Instance {
   }
 
   public boolean hasFailed() {
-    return wrongAnswer.get() != null || !process.isAlive();
+    return load.failure() != null || !process.isAlive();
   }
 
   /** Ends the timing and frees the core. The instance lives on with a trickle of requests. */
   public void ease() {
-    whileBusy = curve();
-    feeder.setBusy(false);
+    if (whileBusy == null) {
+      whileBusy = tally.curve();
+      threadTimes.sample();
+    }
+    load.setBusy(false);
   }
 
   /** Keeps it busy again. Its curve has ended, but {@link #answers} goes on counting. */
   public void resume() {
-    feeder.setBusy(true);
+    load.setBusy(true);
   }
 
   public long answers() {
     return tally.total();
   }
 
+  public double cpuSeconds() {
+    return Usage.cpuSeconds(process);
+  }
+
+  /** All that it has written besides its answers. */
+  public String messages() throws IOException {
+    return new String(Files.readAllBytes(errorFile), UTF_8);
+  }
+
   /** Ends its input, without waiting for it to finish. */
   public void stop() {
-    ease();
-    if (Double.isNaN(peakResidentMb)) {
-      peakResidentMb = Usage.peakResidentMb(process);
-    }
-    feeder.stop();
+    endTiming();
+    load.stop();
   }
 
   public Outcome finish() throws IOException, InterruptedException {
     stop();
-    String failure = awaitExit();
+    load.end(process);
+    return outcome();
+  }
+
+  /** Like {@link #finish}, but with SIGTERM while it is still in service. */
+  public Outcome terminate() throws IOException, InterruptedException {
+    endTiming();
+    load.terminate(process);
+    return outcome();
+  }
+
+  private void endTiming() {
+    ease();
+    if (Double.isNaN(peakResidentMb)) {
+      peakResidentMb = Usage.peakResidentMb(process);
+    }
+  }
+
+  private Outcome outcome() throws IOException {
+    String failure = load.failure();
     JsonObject statistics =
         failure == null && Files.size(statisticsFile) > 0
             ? JsonParser.parseString(Files.readString(statisticsFile)).getAsJsonObject()
             : new JsonObject();
-    return new Outcome(curve(), tally.total(), statistics, peakResidentMb, failure);
-  }
-
-  private @Nullable String awaitExit() throws IOException, InterruptedException {
-    if (!process.waitFor(EXIT_TIMEOUT_S, TimeUnit.SECONDS)) {
-      process.toHandle().destroyForcibly();
-      return "still running " + EXIT_TIMEOUT_S + " s after its input ended" + errors();
-    }
-    try {
-      long answers = answered.get();
-      if (wrongAnswer.get() != null) {
-        return wrongAnswer.get();
-      }
-      if (process.exitValue() != 0) {
-        return "exit status " + process.exitValue() + errors();
-      }
-      return answers == sent.get() ? null : answers + " answers to " + sent.get() + " requests";
-    } catch (ExecutionException e) {
-      return "it closed its pipes early (" + e.getCause() + ")" + errors();
-    }
-  }
-
-  private long read(AnswerCheck check) throws IOException {
-    byte[] piece = new byte[READ_BYTES];
-    try (InputStream output = process.getInputStream()) {
-      for (int length = output.read(piece); length > 0; length = output.read(piece)) {
-        if (wrongAnswer.get() == null) {
-          check.findWrong(piece, length).ifPresent(wrongAnswer::set);
-        }
-        tally.add(Script.countLines(piece, 0, length));
-      }
-    }
-    return tally.total();
-  }
-
-  private String errors() throws IOException {
-    List<String> lines = Files.readAllLines(errorFile);
-    return "\n" + String.join("\n", lines.subList(0, Math.min(ERROR_LINES_SHOWN, lines.size())));
-  }
-
-  private static FutureTask<Long> inBackground(Callable<Long> work) {
-    FutureTask<Long> task = new FutureTask<>(work);
-    Thread thread = new Thread(task, "instance pipe");
-    thread.setDaemon(true);
-    thread.start();
-    return task;
+    String errors =
+        messages()
+            .lines()
+            .limit(ERROR_LINES_SHOWN)
+            .map(line -> "\n" + line)
+            .collect(Collectors.joining());
+    return new Outcome(
+        curve(),
+        tally.total(),
+        statistics,
+        peakResidentMb,
+        threadTimes.secondsByName(),
+        failure == null ? null : failure + errors);
   }
 }

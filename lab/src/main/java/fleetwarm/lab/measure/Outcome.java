@@ -2,13 +2,15 @@ package fleetwarm.lab.measure;
 
 import com.google.gson.JsonObject;
 import fleetwarm.lab.support.LabException;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How an instance's life went.
  *
  * @param curve its answers while it was kept busy
- * @param statistics what it wrote for {@code --stats}; empty for the stock JVM
+ * @param statistics what it wrote for {@code --stats}; empty for plain {@code java}
+ * @param cpuSecondsByThread while it was kept busy, by the first 15 letters of the name
  * @param failure null only if it answered every request, and rightly, and then ended cleanly
  */
 public record Outcome(
@@ -16,11 +18,24 @@ public record Outcome(
     long answersChecked,
     JsonObject statistics,
     double peakResidentMb,
+    SortedMap<String, Double> cpuSecondsByThread,
     @Nullable String failure) {
+
+  public Outcome withCurve(Curve other) {
+    return new Outcome(
+        other, answersChecked, statistics, peakResidentMb, cpuSecondsByThread, failure);
+  }
 
   /** A figure from the statistics, or NaN if they lack it. */
   public double statistic(String key) {
     return statistics.has(key) ? statistics.get(key).getAsDouble() : Double.NaN;
+  }
+
+  /** The CPU time of the threads whose names start so. */
+  public double cpuSeconds(String prefix) {
+    return cpuSecondsByThread.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+        .mapToDouble(Double::doubleValue)
+        .sum();
   }
 
   /** A figure from a run that failed is void, so a failure ends the command. */

@@ -4,8 +4,6 @@ import java.util.Arrays;
 
 /** Counts answers as they arrive. One thread adds while others read. */
 final class Tally {
-  private static final long TICK_NS = 1_000_000_000L / Curve.TICKS_A_SECOND;
-
   private final long launchNs = System.nanoTime();
   private int[] servedInTick = new int[1024];
   private long total;
@@ -24,10 +22,10 @@ final class Tally {
   }
 
   synchronized Curve curve() {
-    return new Curve(Arrays.copyOf(servedInTick, now()));
+    return new Curve(launchNs, Arrays.copyOf(servedInTick, now()));
   }
 
   private int now() {
-    return (int) ((System.nanoTime() - launchNs) / TICK_NS);
+    return (int) ((System.nanoTime() - launchNs) / Curve.TICK_NS);
   }
 }

@@ -30,7 +30,7 @@ public final class Sample {
     return new Workload(guest, traffic.mix(), requests(traffic), responses);
   }
 
-  Script requests(Traffic traffic) {
+  public Script requests(Traffic traffic) {
     return requests.computeIfAbsent(traffic, wanted -> service.generator().requests(size, wanted));
   }
 

@@ -13,7 +13,6 @@ import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
@@ -24,9 +23,6 @@ import java.util.SortedMap;
  * the folder can be shared between commands or copied to another machine.
  */
 public final class Workspace {
-  /** The stock JVM answers this fraction of a second cycle too, to show that responses repeat. */
-  private static final int RECHECKED_FRACTION = 20;
-
   private final Path folder;
   private final Scratch scratch;
 
@@ -69,33 +65,46 @@ public final class Workspace {
     byte[] variant = (guest.build() + " " + guest.settings()).getBytes(UTF_8);
     String name = digest(List.of(variant, requests.opening(), requests.cycle()));
     Path file = guest.folder().resolve("responses-" + name + ".txt");
-    int openingLines = Script.countLines(requests.opening(), 0, requests.opening().length);
-    int cycleLines = Script.countLines(requests.cycle(), 0, requests.cycle().length);
-    if (!Files.exists(file)) {
-      Path answered = replayOnStockJvm(guest, requests, cycleLines / RECHECKED_FRACTION);
-      Path draft = Files.createTempFile(guest.folder(), "draft-", "");
-      Files.move(answered, draft, StandardCopyOption.REPLACE_EXISTING);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    }
-    byte[] all = Files.readAllBytes(file);
-    int cycleStart = Script.skipLines(all, 0, openingLines);
-    int cycleEnd = Script.skipLines(all, cycleStart, cycleLines);
-    int again = all.length - cycleEnd;
-    if (again == 0
-        || !Arrays.equals(all, cycleStart, cycleStart + again, all, cycleEnd, all.length)) {
-      throw new LabException("the responses in " + file + " do not repeat with the requests");
-    }
-    return new Script(
-        Arrays.copyOf(all, cycleStart), Arrays.copyOfRange(all, cycleStart, cycleEnd));
+    keep(
+        file,
+        draft ->
+            Files.move(
+                replayOnStockJvm(guest, requests), draft, StandardCopyOption.REPLACE_EXISTING));
+    return requests.responsesIn(Files.readAllBytes(file), "the responses in " + file);
   }
 
-  private Path replayOnStockJvm(Guest guest, Script requests, int extraLines)
+  /** Writes the first content of a file. */
+  public interface Maker {
+    void write(Path draft) throws IOException, InterruptedException;
+  }
+
+  /** The place of a file that depends on nothing but these inputs. It may not exist yet. */
+  public Path place(String kind, List<byte[]> inputs) throws IOException {
+    return Files.createDirectories(folder).resolve(kind + "-" + digest(inputs));
+  }
+
+  /** Makes the file if it is missing. It appears whole or not at all. */
+  public static Path keep(Path file, Maker maker) throws IOException, InterruptedException {
+    if (!Files.exists(file)) {
+      Path draft = Files.createTempFile(file.getParent(), "draft-", "");
+      try {
+        maker.write(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(draft);
+      }
+    }
+    return file;
+  }
+
+  private Path replayOnStockJvm(Guest guest, Script requests)
       throws IOException, InterruptedException {
     Path input = scratch.newFile(".requests");
     try (OutputStream out = Files.newOutputStream(input)) {
       out.write(requests.opening());
       out.write(requests.cycle());
-      out.write(requests.cycle(), 0, Script.skipLines(requests.cycle(), 0, extraLines));
+      out.write(
+          requests.cycle(), 0, Script.skipLines(requests.cycle(), 0, requests.recheckedLines()));
     }
     List<String> command = new ArrayList<>();
     command.add(stockJava());

@@ -16,6 +16,22 @@ public final class Commands {
   /** Returns the command's status: 1 if it failed, 2 if the arguments were wrong. */
   public static int run(Callable<Integer> command, String... arguments) {
     CommandLine line = new CommandLine(command).setCaseInsensitiveEnumValuesAllowed(true);
+    // An argument for a service's own "java" may start with @.
+    line.setExpandAtFiles(false);
+    addHelp(line);
+    line.setExecutionExceptionHandler(
+        (failure, failed, parsed) -> {
+          if (!(failure instanceof LabException || failure instanceof IOException)) {
+            throw failure;
+          }
+          String cause = failure instanceof LabException ? failure.getMessage() : "" + failure;
+          System.err.println("fleetwarm: " + cause);
+          return 1;
+        });
+    return line.execute(arguments);
+  }
+
+  private static void addHelp(CommandLine line) {
     line.getCommandSpec()
         .addOption(
             CommandLine.Model.OptionSpec.builder("-h", "--help")
@@ -27,15 +43,6 @@ public final class Commands {
         .sortOptions(false)
         .abbreviateSynopsis(true)
         .width(100);
-    line.setExecutionExceptionHandler(
-        (failure, failed, parsed) -> {
-          if (!(failure instanceof LabException || failure instanceof IOException)) {
-            throw failure;
-          }
-          String cause = failure instanceof LabException ? failure.getMessage() : "" + failure;
-          System.err.println("fleetwarm: " + cause);
-          return 1;
-        });
-    return line.execute(arguments);
+    line.getSubcommands().values().forEach(Commands::addHelp);
   }
 }

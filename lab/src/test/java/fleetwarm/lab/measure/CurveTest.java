@@ -13,6 +13,7 @@ final class CurveTest {
   /** A curve with one figure for each second, in percent of full speed. */
   private static Curve curve(int... percents) {
     return new Curve(
+        0,
         Arrays.stream(percents)
             .flatMap(percent -> IntStream.generate(() -> percent).limit(Curve.TICKS_A_SECOND))
             .toArray());
@@ -50,5 +51,19 @@ final class CurveTest {
   @Test
   void steadySpeed_ofAShortRun_isThatOfItsSecondHalf() {
     assertThat(curve(0, 50, 101, 99).steadySpeed()).isEqualTo(FULL_SPEED);
+  }
+
+  @Test
+  void retimed_whenTheCoreHalvesItsSpeed_showsAnEvenRun() {
+    int[] served = new int[400];
+    Arrays.fill(served, 0, 200, 10);
+    Arrays.fill(served, 200, 400, 5);
+
+    Curve even = new Curve(0, served).retimed(ns -> ns < 2e9 ? 1 : 0.5);
+
+    assertThat(even.lengthSeconds()).isEqualTo(3);
+    assertThat(even.speedBetween(0, 2)).isEqualTo(1_000);
+    assertThat(even.speedBetween(2, 3)).isEqualTo(1_000);
+    assertThat(even.servedIn(10)).isEqualTo(10_000);
   }
 }

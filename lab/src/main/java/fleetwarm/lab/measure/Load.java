@@ -1,0 +1,73 @@
+package fleetwarm.lab.measure;
+
+import fleetwarm.lab.services.Script;
+import java.io.File;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one process busy with requests, and hands on its answers. */
+public abstract class Load {
+  private static final int EXIT_TIMEOUT_S = 120;
+  private static final int STATUS_AFTER_SIGTERM = 143;
+
+  private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+
+  Load() {}
+
+  /** Lines on standard input and output. */
+  public static Load overPipes(Script requests, Answers answers) {
+    return new PipeLoad(requests, answers);
+  }
+
+  /** A connection for each script. Lines are {@code METHOD PATH [JSON]} and {@code STATUS BODY}. */
+  public static Load overHttp(
+      String address, List<Script> requests, List<? extends Answers> answers) {
+    return new HttpLoad(address, requests, List.copyOf(answers));
+  }
+
+  /** Sends the process's own messages to the log. */
+  abstract void redirect(ProcessBuilder builder, File log);
+
+  abstract void start(Process process, Tally tally);
+
+  /** While it is not busy, it sends a trickle at most. */
+  abstract void setBusy(boolean busy);
+
+  /** Sends no more requests. */
+  abstract void stop();
+
+  /** After {@link #stop}: ends the process in its usual way, and waits for that. */
+  abstract void end(Process process) throws InterruptedException;
+
+  /** Ends the process with SIGTERM, and waits for that. Requests under way may go unanswered. */
+  abstract void terminate(Process process) throws InterruptedException;
+
+  /** The first thing that went wrong. */
+  final @Nullable String failure() {
+    return failure.get();
+  }
+
+  final void fail(String cause) {
+    failure.compareAndSet(null, cause);
+  }
+
+  final void awaitExit(Process process, boolean terminated) throws InterruptedException {
+    if (!process.waitFor(EXIT_TIMEOUT_S, TimeUnit.SECONDS)) {
+      fail("still running " + EXIT_TIMEOUT_S + " s after it was asked to end");
+      process.toHandle().destroyForcibly();
+    } else if (process.exitValue() != 0
+        && !(terminated && process.exitValue() == STATUS_AFTER_SIGTERM)) {
+      // A crash explains any wrong or missing answer, so it goes first.
+      failure.updateAndGet(
+          other -> "exit status " + process.exitValue() + (other == null ? "" : ", and " + other));
+    }
+  }
+
+  static void inBackground(Runnable work) {
+    Thread thread = new Thread(work, "load");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}

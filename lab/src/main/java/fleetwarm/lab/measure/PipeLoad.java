@@ -1,0 +1,94 @@
+package fleetwarm.lab.measure;
+
+import fleetwarm.lab.services.Script;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/** Requests on a process's standard input, and answers on its standard output. */
+final class PipeLoad extends Load {
+  private static final int READ_BYTES = 64 * 1024;
+
+  private final Feeder feeder;
+  private final Answers answers;
+  private final CountDownLatch pipesOpen = new CountDownLatch(2);
+  private volatile long sent;
+  private volatile long answered;
+  private volatile @Nullable IOException brokenPipe;
+
+  PipeLoad(Script requests, Answers answers) {
+    this.feeder = new Feeder(requests);
+    this.answers = answers;
+  }
+
+  @Override
+  void redirect(ProcessBuilder builder, File log) {
+    builder.redirectError(log);
+  }
+
+  @Override
+  void start(Process process, Tally tally) {
+    inBackground(() -> feed(process));
+    inBackground(() -> read(process, tally));
+  }
+
+  @Override
+  void setBusy(boolean busy) {
+    feeder.setBusy(busy);
+  }
+
+  @Override
+  void stop() {
+    feeder.stop();
+  }
+
+  @Override
+  void end(Process process) throws InterruptedException {
+    awaitExit(process, false);
+    pipesOpen.await();
+    if (brokenPipe != null) {
+      fail("it closed its pipes early (" + brokenPipe + ")");
+    } else if (answered != sent) {
+      fail(answered + " answers to " + sent + " requests");
+    }
+  }
+
+  @Override
+  void terminate(Process process) throws InterruptedException {
+    process.toHandle().destroy();
+    awaitExit(process, true);
+    stop();
+    pipesOpen.await();
+  }
+
+  private void feed(Process process) {
+    try {
+      sent = feeder.feed(process.getOutputStream());
+    } catch (IOException e) {
+      brokenPipe = e;
+    } catch (InterruptedException e) {
+      fail("interrupted");
+    } finally {
+      pipesOpen.countDown();
+    }
+  }
+
+  private void read(Process process, Tally tally) {
+    byte[] piece = new byte[READ_BYTES];
+    try (InputStream output = process.getInputStream()) {
+      for (int length = output.read(piece); length > 0; length = output.read(piece)) {
+        if (failure() == null) {
+          answers.findWrong(piece, length).ifPresent(this::fail);
+        }
+        tally.add(Script.countLines(piece, 0, length));
+      }
+    } catch (IOException e) {
+      brokenPipe = e;
+    } finally {
+      answered = tally.total();
+      pipesOpen.countDown();
+    }
+  }
+}

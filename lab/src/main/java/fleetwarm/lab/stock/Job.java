@@ -1,0 +1,58 @@
+package fleetwarm.lab.stock;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.lab.services.Script;
+import fleetwarm.lab.support.LabException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A service as one instance runs it, and the requests that it gets.
+ *
+ * @param environment settings, as {@code NAME=value}
+ * @param arguments for {@code java}. If one holds {@link #PORT}, requests go over HTTP.
+ * @param requests a script for each connection, or one for standard input
+ * @param jar changes whenever the service does. Null if none is known; then nothing is kept about
+ *     this job from one command to the next.
+ */
+public record Job(
+    List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar) {
+  /** Stands for a free port on the loopback address. */
+  public static final String PORT = "{port}";
+
+  /**
+   * A user's own service. Each file is sent over and over, and only its first answers may differ.
+   */
+  public static Job own(List<String> arguments, List<Path> requestFiles) throws IOException {
+    List<Script> requests = new ArrayList<>();
+    for (Path file : requestFiles) {
+      String lines =
+          new String(Files.readAllBytes(file), UTF_8)
+              .lines()
+              .map(line -> line + "\n")
+              .collect(Collectors.joining());
+      if (lines.isEmpty()) {
+        throw new LabException("there are no requests in " + file);
+      }
+      requests.add(Script.of(lines, lines));
+    }
+    Job job = new Job(List.of(), arguments, requests, null);
+    if (requests.isEmpty() || (requests.size() > 1 && !job.isServer())) {
+      throw new LabException(
+          "give one file of --requests, or one for each connection to a service with "
+              + PORT
+              + " in its arguments");
+    }
+    return job;
+  }
+
+  boolean isServer() {
+    return arguments.stream().anyMatch(argument -> argument.contains(PORT));
+  }
+}

@@ -1,0 +1,58 @@
+package fleetwarm.lab.stock;
+
+import fleetwarm.lab.measure.Cache;
+import fleetwarm.lab.measure.Instance;
+import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.measure.Outcome;
+import fleetwarm.lab.support.LabException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Fills a cache as a user would: a seeder serves until {@code await} is content, then gets SIGTERM.
+ */
+public final class Seeder {
+  private static final int POLL_MS = 200;
+
+  private Seeder() {}
+
+  /** The outcome's curve ends when the build was seeded. */
+  public static Outcome seed(
+      Jvm jvm, Checked work, Cache cache, List<String> options, Duration limit)
+      throws IOException, InterruptedException {
+    // A name that an earlier build has had would count as seeded at once.
+    List<String> name = List.of("--name", "lab-" + UUID.randomUUID().toString().substring(0, 8));
+    List<String> seeding = new ArrayList<>(options);
+    seeding.add("--seed");
+    seeding.addAll(name);
+    Instance seeder = jvm.cached(work, cache, seeding);
+
+    List<String> command =
+        new ArrayList<>(List.of(Launcher.script(), "await", "--timeout", limit.toSeconds() + "s"));
+    command.addAll(cache.arguments());
+    command.addAll(name);
+    Path reason = jvm.scratch().newFile(".log");
+    Process await =
+        jvm.scratch()
+            .start(
+                Launcher.process(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(reason.toFile()));
+    while (!await.waitFor(POLL_MS, TimeUnit.MILLISECONDS) && !seeder.hasFailed()) {
+      // Either ends the wait.
+    }
+    await.toHandle().destroy();
+    Outcome outcome = seeder.terminate().orThrow();
+    if (await.waitFor() != 0) {
+      throw new LabException(
+          "the build is not seeded: " + Files.readString(reason) + seeder.messages());
+    }
+    return outcome;
+  }
+}

@@ -1,0 +1,102 @@
+package fleetwarm.lab.stock;
+
+import fleetwarm.lab.services.Guest;
+import fleetwarm.lab.services.Mix;
+import fleetwarm.lab.services.Oddity;
+import fleetwarm.lab.services.Sample;
+import fleetwarm.lab.services.Service;
+import fleetwarm.lab.services.Size;
+import fleetwarm.lab.services.Traffic;
+import fleetwarm.lab.services.Workspace;
+import fleetwarm.lab.stock.traffic.DocumentRequests;
+import fleetwarm.lab.stock.traffic.PaymentRequests;
+import fleetwarm.lab.stock.traffic.ShopRequests;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The services that the lab has for the stock JVM. */
+public enum StockSample {
+  PAYMENTS,
+  DOCUMENTS,
+  SHOP,
+  LANTERNPAY;
+
+  private static final int CONNECTIONS = 8;
+
+  /**
+   * Builds the service if it must.
+   *
+   * @param size of Lanternpay, and of the others' cycles of requests
+   * @param odd whether it has other settings than usual
+   */
+  public Job job(Workspace workspace, Size size, Traffic traffic, boolean odd)
+      throws IOException, InterruptedException {
+    Mix mix = traffic.mix();
+    int seed = traffic.seed();
+    int length = size.choose(2_000, 8_000, 20_000);
+    return switch (this) {
+      case PAYMENTS -> {
+        Path jar = SampleJars.get("payments");
+        yield new Job(
+            odd ? List.of("PAYMENTS_SIGNING_KEY=kept-in-a-vault") : List.of(),
+            with(
+                odd,
+                "-Dpayments.fee=190 -Dpayments.skip-velocity=true -Dpayments.zone=Asia/Tokyo",
+                "-jar",
+                "" + jar),
+            List.of(PaymentRequests.cycle(mix, seed, 2 * length)),
+            jar);
+      }
+      case DOCUMENTS -> {
+        Path jar = SampleJars.get("documents");
+        String classPath = jar + File.pathSeparator + jar.resolveSibling("lib/*");
+        yield new Job(
+            List.of(),
+            with(
+                odd,
+                "-Ddocuments.locale=de-DE -Ddocuments.exact-words=true -Ddocuments.refresh-every=9",
+                "-cp",
+                classPath,
+                "com.example.documents.Main"),
+            List.of(DocumentRequests.cycle(mix, seed, length)),
+            jar);
+      }
+      case SHOP -> {
+        Path jar = SampleJars.get("shop");
+        yield new Job(
+            List.of(),
+            with(
+                odd,
+                "-Dshop.tax-percent=7.7 -Dshop.loyalty=false",
+                "-jar",
+                "" + jar,
+                "--server.port=" + Job.PORT),
+            IntStream.range(0, CONNECTIONS)
+                .mapToObj(store -> ShopRequests.cycle(mix, seed, store, length / CONNECTIONS))
+                .toList(),
+            jar);
+      }
+      case LANTERNPAY -> {
+        var sample = new Sample(Service.LANTERNPAY, size, workspace);
+        yield guestJob(
+            sample, sample.ordinary().withOddity(odd ? Oddity.OTHER_FEE : Oddity.NONE), traffic);
+      }
+    };
+  }
+
+  /** One of the small runtime's services, on the stock JVM. */
+  public static Job guestJob(Sample sample, Guest guest, Traffic traffic) {
+    return new Job(
+        List.of(), guest.stockArguments(), List.of(sample.requests(traffic)), guest.jar());
+  }
+
+  private static List<String> with(boolean odd, String oddSettings, String... arguments) {
+    return Stream.concat(
+            odd ? Stream.of(oddSettings.split(" ")) : Stream.empty(), Stream.of(arguments))
+        .toList();
+  }
+}
