@@ -290,7 +290,7 @@ class PublishTest extends Fixture {
     CacheClient client = client(nodes);
     Publication publication = publish(client, "a");
 
-    long attemptEndsNs = Clock.after(Limits.ATTEMPT_MS - 500);
+    long attemptEndsNs = Clock.after(1_500);
     client.close();
 
     assertThat(Clock.msUntil(attemptEndsNs)).isPositive();

@@ -71,7 +71,7 @@ public final class Node implements AutoCloseable {
         new Host(
             Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log::warn);
     Replica replica =
-        new Replica(settings.members(), store, host, settings.policy(), settings.quotas());
+        new Replica(settings.members(), store, host, settings.acceptLoss(), settings.quotas());
     standing = replica.standing();
     ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
     spool = new Spool(settings.data(), settings.quotas(), disk::freeBytes, Node::nowMs);
@@ -95,16 +95,24 @@ public final class Node implements AutoCloseable {
   private void tick(Replica replica) {
     replica.tick();
     Standing now = replica.standing();
+    if (now != standing && now.serves()) {
+      logChange(now);
+    }
     if (now == Standing.READY) {
       complainAtMs = nowMs() + PATIENCE_MS;
-      if (standing != now) {
-        log.info("ready");
-      }
     } else if (nowMs() >= complainAtMs) {
       complainAtMs = nowMs() + 4 * PATIENCE_MS;
       log.warn("still {}", now.words());
     }
     standing = now;
+  }
+
+  private void logChange(Standing now) {
+    if (now != Standing.READY) {
+      log.warn(now.words());
+    } else {
+      log.info(standing == Standing.CUT_OFF ? "in touch again" : now.words());
+    }
   }
 
   /** A bug in one request costs that request; a failed disk or a lack of memory stops the node. */

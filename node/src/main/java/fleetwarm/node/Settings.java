@@ -1,7 +1,6 @@
 package fleetwarm.node;
 
 import fleetwarm.node.replica.Members;
-import fleetwarm.node.replica.Policy;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.protocol.FleetKey;
 import java.net.InetSocketAddress;
@@ -13,5 +12,5 @@ public record Settings(
     Members members,
     Path data,
     FleetKey key,
-    Policy policy,
+    boolean acceptLoss,
     Quotas quotas) {}

@@ -88,7 +88,7 @@ class BadRequestTest {
         plain[at] = (byte) (random.nextBoolean() ? random.nextInt(5) : random.nextInt());
       }
       boolean toPeer = random.nextBoolean();
-      byte[] frame = sealer.seal(0, new byte[] {(byte) (toPeer ? 4 : 1)}, plain);
+      byte[] frame = sealer.seal(0, new byte[] {(byte) (toPeer ? 6 : 1)}, plain);
       assertThat(Wire.post(node, toPeer ? "/peer" : Request.PATH, frame))
           .containsPattern("^HTTP/1.1 [24]00");
     }

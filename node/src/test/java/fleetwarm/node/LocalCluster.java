@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.fail;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.node.replica.Members;
-import fleetwarm.node.replica.Policy;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.FleetKey;
@@ -27,9 +26,6 @@ import java.util.stream.Stream;
 
 /** Real nodes, with RocksDB and sockets, in the test's own process. */
 public final class LocalCluster implements AutoCloseable {
-  /** No publish is in flight across a restart in these tests, so the wait can be short. */
-  public static final long QUARANTINE_MS = 100;
-
   public final List<String> names;
   public final List<String> log = new CopyOnWriteArrayList<>();
   public FleetKey key = FleetKey.generate();
@@ -75,12 +71,18 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void start(int member, Members members) throws IOException {
-    InetSocketAddress listen =
-        new InetSocketAddress(InetAddress.getLoopbackAddress(), address(member).port());
-    Policy policy = new Policy(QUARANTINE_MS, acceptLoss);
-    nodes[member] =
-        Node.start(
-            new Settings(listen, members, data(member), key, policy, quotas), new ListLogger(log));
+    nodes[member] = start(address(member).port(), members, data(member));
+  }
+
+  private Node start(int port, Members members, Path data) throws IOException {
+    InetSocketAddress listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    return Node.start(
+        new Settings(listen, members, data, key, acceptLoss, quotas), new ListLogger(log));
+  }
+
+  /** A second node under a member's name, on an empty disk and another port. */
+  public Node startTwin(int member) throws IOException {
+    return start(freePorts(1), Members.of(names, names.get(member)), folder.resolve("twin"));
   }
 
   public void stop(int... members) throws IOException {
@@ -98,6 +100,21 @@ public final class LocalCluster implements AutoCloseable {
     try (Stream<Path> files = Files.walk(data(member))) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);
+      }
+    }
+  }
+
+  /** Puts a backup back as {@code rsync --delete} does: files that are alike are not touched. */
+  public void restoreInPlace(int member, Path backup) throws IOException {
+    Path store = data(member).resolve("store");
+    try (Stream<Path> files = Files.list(store)) {
+      for (Path file : files.filter(file -> !file.endsWith("IDENTITY")).toList()) {
+        Files.delete(file);
+      }
+    }
+    try (Stream<Path> files = Files.list(backup.resolve("store"))) {
+      for (Path file : files.filter(file -> !file.endsWith("IDENTITY")).toList()) {
+        Files.copy(file, store.resolve(file.getFileName()));
       }
     }
   }
@@ -149,7 +166,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The standing of a node after it has had ample time to become ready. */
   public Standing settledStanding(int member) throws InterruptedException {
-    Thread.sleep(QUARANTINE_MS + 700);
+    Thread.sleep(1_500);
     return nodes[member].standing();
   }
 

@@ -1,6 +1,7 @@
 package fleetwarm.node;
 
 import static fleetwarm.node.TestInstance.BUILD;
+import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static fleetwarm.node.TestInstance.seed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,9 +70,13 @@ class RecoveryTest {
     cluster.start(2);
     assertThat(cluster.settledStanding(2)).isEqualTo(Standing.CATCHING_UP);
     cluster.start(1);
-    cluster.awaitReady(2);
+    cluster.awaitStanding(2, Standing.UNCONFIRMED);
+    cluster.awaitStanding(1, Standing.UNCONFIRMED);
     assertHolds(2, saved.subList(1_100, 1_200));
     assertThat(entriesOn(2)).isEqualTo(1_200);
+    assertHolds(1, seed(cluster, "afterwards", 1));
+    LocalCluster.await(
+        "readiness", () -> Wire.get(cluster.address(2), "/ready").startsWith("HTTP/1.1 200"));
   }
 
   @Test
@@ -104,12 +109,11 @@ class RecoveryTest {
     cluster.awaitReady(1);
     cluster.stop(2);
     List<Entry> saved = seed(cluster, "r", 5);
-    cluster.wipe(0);
-    cluster.stop(1);
-    LocalCluster.copy(folder.resolve("backup"), cluster.data(0));
+    cluster.stop(0, 1);
+    cluster.restoreInPlace(0, folder.resolve("backup"));
     cluster.start(0, 2);
-    cluster.awaitLog("this disk is behind what " + cluster.names.get(2) + " saw");
-    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.RECOVERING);
+    cluster.awaitLog("this member has run on another disk since");
+    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.IN_DOUBT);
     assertNotReady(0, saved.get(0));
     cluster.start(1);
     cluster.awaitReady(0);
@@ -127,10 +131,64 @@ class RecoveryTest {
     cluster.wipe(0);
     Files.move(folder.resolve("backup"), cluster.data(0));
     cluster.start(0, 2);
-    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.RECOVERING);
+    assertThat(cluster.settledStanding(0)).isEqualTo(Standing.IN_DOUBT);
     assertNotReady(2, saved.get(0));
     cluster.start(1);
     cluster.awaitReady(0);
+    assertHolds(0, saved);
+  }
+
+  @Test
+  void oldDisk_looksWholeAndTheHoldersAreAway_neitherCallsAbsentNorVouches() throws Exception {
+    cluster = new LocalCluster(folder, 5).startAll();
+    List<Entry> early = seed(cluster, "early", 1);
+    cluster.stop(0, 3, 4);
+    LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
+    cluster.start(0);
+    List<Entry> saved = seed(cluster, "r", 20);
+    cluster.stop(0, 1, 2);
+    cluster.restoreInPlace(0, folder.resolve("backup"));
+    cluster.start(0, 3, 4);
+    assertHolds(0, early);
+    assertNotReady(0, saved.get(0));
+    assertNotReady(3, saved.get(0));
+
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.awaitStanding(1, Standing.RECOVERING);
+    assertThat(cluster.settledStanding(1)).isEqualTo(Standing.RECOVERING);
+    cluster.start(2);
+    cluster.awaitReady(0, 1);
+    assertHolds(1, saved);
+  }
+
+  @Test
+  void replace_memberThatAPowerCutKilled_confirmsTheOthers() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    List<Entry> saved = seed(cluster, "r", 5);
+    cluster.close();
+    cluster.start(0, 1);
+    assertHolds(0, saved);
+    try (CacheAdmin admin = cluster.admin()) {
+      assertThatThrownBy(() -> admin.retire(OTHER_BUILD)).hasMessageContaining("old disk");
+      cluster.wipe(2);
+      cluster.start(2);
+      cluster.awaitReady(0, 1, 2);
+      assertThat(admin.retire(OTHER_BUILD)).isEqualTo(2);
+      assertThat(admin.fetch(BUILD, "never saved", "").entries()).isEmpty();
+    }
+    assertHolds(2, saved);
+  }
+
+  @Test
+  void twin_thatTheNameDoesNotLeadTo_neverServes() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    List<Entry> saved = seed(cluster, "r", 5);
+    try (Node twin = cluster.startTwin(0)) {
+      LocalCluster.await("the twin to join", () -> twin.standing() != Standing.FORMING);
+      assertThat(cluster.settledStanding(0)).isEqualTo(Standing.READY);
+      assertThat(twin.standing()).isEqualTo(Standing.RECOVERING);
+    }
     assertHolds(0, saved);
   }
 
@@ -147,7 +205,7 @@ class RecoveryTest {
     cluster.startAll();
     cluster.close();
     cluster.start(0, 1);
-    cluster.awaitReady(0, 1);
+    cluster.awaitStanding(0, Standing.UNCONFIRMED);
     assertHolds(0, saved);
   }
 
@@ -186,6 +244,10 @@ class RecoveryTest {
     Entry entry = seed(cluster, "r", 1).get(0);
     cluster.stop(1, 2);
     assertNotReady(0, entry);
+    cluster.awaitStanding(0, Standing.CUT_OFF);
+    assertThat(Wire.get(cluster.address(0), "/ready"))
+        .startsWith("HTTP/1.1 503")
+        .contains("cut off");
   }
 
   @Test

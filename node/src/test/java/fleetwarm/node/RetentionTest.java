@@ -5,10 +5,16 @@ import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static fleetwarm.node.TestInstance.seed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Publication;
 import fleetwarm.node.replica.Quotas;
+import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +52,22 @@ class RetentionTest {
       cluster.awaitReady(0, 2);
       assertThat(stale.fetch(BUILD, entry.name()).entries()).isEmpty();
       assertThat(admin.status()).allMatch(answer -> answer.status().diskBytes() == 0);
+    }
+  }
+
+  @Test
+  void retire_thenAnEarlierPublishArrives_storesNothing() throws Exception {
+    cluster.startAll();
+    Chunk code = Chunk.of(new byte[] {1});
+    Entry entry = Entry.of(new Label(BUILD, "r", "", 1, 1), code.hash(), List.of());
+    Request publish = new Request.Publish(BUILD, 0, List.of(entry), List.of(code));
+    byte[] recorded = new Outgoing(new Sealer(cluster.key), 0, publish).body();
+    try (CacheAdmin admin = cluster.admin()) {
+      postToAll(recorded);
+      assertThat(admin.fetch(BUILD, entry.name()).entries()).containsExactly(entry);
+      admin.retire(BUILD);
+      postToAll(recorded);
+      assertThat(admin.fetch(BUILD, entry.name()).entries()).isEmpty();
     }
   }
 
@@ -131,5 +153,11 @@ class RetentionTest {
     assertThat(publisher.client.counters().full()).isTrue();
     assertThat(publication.state()).isEqualTo(Publication.State.QUEUED);
     return publication;
+  }
+
+  private void postToAll(byte[] frame) throws IOException {
+    for (Address node : cluster.addresses()) {
+      assertThat(Wire.post(node, Request.PATH, frame)).startsWith("HTTP/1.1 200");
+    }
   }
 }

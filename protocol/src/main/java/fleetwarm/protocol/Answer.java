@@ -130,7 +130,7 @@ public sealed interface Answer
   /**
    * Entries with every chunk that they name, each chunk once. No entries means that none is saved.
    *
-   * @param truncated whether more entries matched than the limits allow
+   * @param truncated whether more may match: past the limits, or on members that are missing
    */
   record Found(List<Entry> entries, List<Chunk> chunks, boolean truncated) implements Answer {
     static final int KIND = 4;

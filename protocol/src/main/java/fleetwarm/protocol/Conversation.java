@@ -10,8 +10,8 @@ import fleetwarm.codec.ByteWriter;
 public enum Conversation {
   /** A client asks a node. */
   CACHE(1, 2),
-  /** A node asks another. */
-  PEERS(4, 5),
+  /** A node asks another. Release 0.1.0 used 4 and 5; its nodes know no incarnations. */
+  PEERS(6, 7),
   /** An operator asks an instance. */
   EXPLAIN(32, 33);
 

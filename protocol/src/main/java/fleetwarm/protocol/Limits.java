@@ -7,12 +7,6 @@ public final class Limits {
   /** The version of every format in this package. It stands in each frame. */
   public static final int FORMAT_VERSION = 1;
 
-  /**
-   * Acknowledgements count towards one majority only within this time of the attempt's start. A
-   * node that has lost data must wait longer than this before it pulls from its peers.
-   */
-  public static final int ATTEMPT_MS = 2_000;
-
   /** The longest that a node may hold a follower's request while it has nothing new. */
   public static final int FOLLOW_WAIT_MS = 500;
 

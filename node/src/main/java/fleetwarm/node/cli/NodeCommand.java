@@ -5,7 +5,6 @@ import fleetwarm.node.Node;
 import fleetwarm.node.Settings;
 import fleetwarm.node.disk.DiskException;
 import fleetwarm.node.replica.Members;
-import fleetwarm.node.replica.Policy;
 import fleetwarm.node.replica.Quotas;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -119,7 +118,7 @@ final class NodeCommand implements Callable<Integer> {
         Members.of(names, (advertise == null ? local : one(advertise)).toString()),
         data,
         key.read(),
-        Policy.standard(acceptLoss),
+        acceptLoss,
         new Quotas(buildQuota, diskQuota));
   }
 

@@ -8,8 +8,8 @@ import fleetwarm.protocol.Sealer;
 record PeerFrames(Sealer sealer) {
   static final String PATH = "/peer";
 
-  byte[] sealRequest(PeerMessage request) {
-    return Conversation.PEERS.sealQuestion(sealer, 0, request.encode());
+  byte[] sealRequest(int key, PeerMessage request) {
+    return Conversation.PEERS.sealQuestion(sealer, key, request.encode());
   }
 
   PeerMessage openRequest(byte[] frame) {

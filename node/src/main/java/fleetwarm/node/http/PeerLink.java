@@ -27,28 +27,41 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connection to one peer, with one exchange on it at most. It has no timeout of its own for a
- * reply: the next exchange abandons one that hangs, with its connection. Only its loop touches it.
+ * The connections to one peer: one for each exchange, and one that is kept for the next. It has no
+ * timeouts; its caller gives up an exchange that hangs. Only its loop touches it.
  */
 final class PeerLink {
-  private static final int CONNECT_TIMEOUT_MS = 500;
-
   /** A frame to post, and what to do with the outcome. */
-  record Exchange(byte[] frame, Consumer<byte[]> onReply, Runnable onFailure) {}
+  interface Exchange {
+    /** A peer that keeps refusing is tried with one key after another. */
+    byte[] seal(int refusals);
+
+    void onProgress();
+
+    void onReply(byte[] frame);
+
+    void onFailure();
+  }
 
   private final Address address;
   private final EventLoop loop;
   private final Executor lookups;
   private final Consumer<String> log;
   private final Consumer<Error> onError;
-  private @Nullable Channel channel;
-  private @Nullable Exchange exchange;
-  private boolean connecting;
+  private final List<Exchange> awaitingLookup = new ArrayList<>();
+  private final Map<Channel, Exchange> exchanges = new HashMap<>();
+  private @Nullable Channel kept;
+  private boolean lookingUp;
+  private int refusals;
   private boolean complained;
 
   /** {@code lookups} resolves names, which blocks. {@code onError} stops the node. */
@@ -58,113 +71,125 @@ final class PeerLink {
       Executor lookups,
       Consumer<String> log,
       Consumer<Error> onError) {
-    this.onError = onError;
     this.address = address;
     this.loop = loop;
     this.lookups = lookups;
     this.log = log;
+    this.onError = onError;
   }
 
-  void post(Exchange next) {
-    if (exchange != null) {
-      disconnect();
+  void post(Exchange exchange) {
+    Channel channel = kept;
+    kept = null;
+    if (channel != null && channel.isActive()) {
+      exchanges.put(channel, exchange);
+      send(channel, exchange);
+      return;
     }
-    exchange = next;
-    if (channel != null) {
-      send(channel, next);
-    } else if (!connecting) {
-      connecting = true;
+    awaitingLookup.add(exchange);
+    if (!lookingUp) {
+      lookingUp = true;
       lookups.execute(
           () -> {
             InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-            loop.execute(() -> connect(resolved));
+            loop.execute(() -> onLookup(resolved));
           });
     }
   }
 
-  private void connect(InetSocketAddress resolved) {
-    if (resolved.isUnresolved()) {
-      connecting = false;
-      fail();
-      return;
+  void giveUp(Exchange exchange) {
+    awaitingLookup.remove(exchange);
+    for (Channel channel : List.copyOf(exchanges.keySet())) {
+      if (exchanges.remove(channel, exchange)) {
+        var unused = channel.close();
+      }
     }
+  }
+
+  private void onLookup(InetSocketAddress resolved) {
+    lookingUp = false;
+    awaitingLookup.forEach(
+        resolved.isUnresolved() ? Exchange::onFailure : exchange -> connect(resolved, exchange));
+    awaitingLookup.clear();
+  }
+
+  private void connect(InetSocketAddress resolved, Exchange exchange) {
     ChannelFuture attempt =
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             // A socket that is given the port of a dead peer on this host must not keep it from
             // listening there again.
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(new Pipeline())
             .connect(resolved);
-    var unused = attempt.addListener(done -> onConnect(attempt));
+    exchanges.put(attempt.channel(), exchange);
+    var unused =
+        attempt.addListener(
+            done -> {
+              if (done.isSuccess()) {
+                send(attempt.channel(), exchange);
+              } else {
+                fail(attempt.channel());
+              }
+            });
   }
 
-  private void onConnect(ChannelFuture attempt) {
-    connecting = false;
-    if (!attempt.isSuccess()) {
-      fail();
-      return;
-    }
-    channel = attempt.channel();
-    if (exchange != null) {
-      send(channel, exchange);
-    }
-  }
-
-  private void send(Channel open, Exchange sent) {
+  private void send(Channel channel, Exchange exchange) {
+    byte[] frame = exchange.seal(refusals);
     FullHttpRequest request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1,
-            HttpMethod.POST,
-            PeerFrames.PATH,
-            Unpooled.wrappedBuffer(sent.frame()));
+            HttpVersion.HTTP_1_1, HttpMethod.POST, PeerFrames.PATH, Unpooled.wrappedBuffer(frame));
     request.headers().set(HttpHeaderNames.HOST, address.toString());
-    HttpUtil.setContentLength(request, sent.frame().length);
-    var unused = open.writeAndFlush(request).addListener(write -> closeOn(write.cause(), open));
+    HttpUtil.setContentLength(request, frame.length);
+    var unused =
+        channel.writeAndFlush(request).addListener(write -> closeOn(write.cause(), channel));
   }
 
   /** A node without direct memory could pull nothing, and must not go on as if it were ready. */
-  private void closeOn(@Nullable Throwable cause, Channel open) {
+  private void closeOn(@Nullable Throwable cause, Channel channel) {
     if (cause != null) {
-      var unused = open.close();
+      var unused = channel.close();
     }
     if (cause instanceof Error error) {
       onError.accept(error);
     }
   }
 
-  private void onResponse(FullHttpResponse response) {
-    Exchange answered = exchange;
+  private void onResponse(Channel channel, FullHttpResponse response) {
+    Exchange answered = exchanges.get(channel);
     if (answered != null && response.status().equals(HttpResponseStatus.OK)) {
-      exchange = null;
+      exchanges.remove(channel);
+      keep(channel);
       complained = false;
-      answered.onReply().accept(ByteBufUtil.getBytes(response.content()));
+      answered.onReply(ByteBufUtil.getBytes(response.content()));
       return;
     }
-    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED) && !complained) {
+    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      refusals++;
+      complain(response.content().toString(UTF_8).replaceAll("[^ -~]", ""));
+    }
+    var unused = channel.close();
+  }
+
+  private void complain(String why) {
+    if (!complained) {
       complained = true;
-      String why = response.content().toString(UTF_8).replaceAll("[^ -~]", "");
       log.accept(address + " refuses this node: " + why.substring(0, Math.min(why.length(), 200)));
     }
-    fail();
   }
 
-  private void fail() {
-    disconnect();
-    Exchange failed = exchange;
-    exchange = null;
-    if (failed != null) {
-      failed.onFailure().run();
+  private void keep(Channel channel) {
+    if (kept != null) {
+      var unused = kept.close();
     }
+    kept = channel;
   }
 
-  private void disconnect() {
-    Channel old = channel;
-    channel = null;
-    if (old != null) {
-      var unused = old.close();
+  private void fail(Channel channel) {
+    Exchange failed = exchanges.remove(channel);
+    if (failed != null) {
+      failed.onFailure();
     }
   }
 
@@ -178,20 +203,23 @@ final class PeerLink {
     }
   }
 
-  /** Ignores a connection that the link has given up. */
   private final class Replies extends SimpleChannelInboundHandler<FullHttpResponse> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-      if (context.channel().equals(channel)) {
-        onResponse(response);
+      onResponse(context.channel(), response);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      Exchange unfinished = exchanges.get(context.channel());
+      if (unfinished != null) {
+        unfinished.onProgress();
       }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      if (context.channel().equals(channel)) {
-        fail();
-      }
+      fail(context.channel());
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** The replica's network: sealed messages over one connection to each peer. */
+/** The replica's network: sealed messages over a link to each peer. */
 public final class PeerNetwork implements Network {
   private final PeerFrames frames;
   private final EventLoop loop;
@@ -46,23 +46,48 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public void call(
-      int member, PeerMessage request, Consumer<PeerMessage> onReply, Runnable onFailure) {
-    Runnable fail = () -> replicaThread.execute(onFailure);
-    loop.execute(
-        () -> {
-          byte[] sent = frames.sealRequest(request);
-          Consumer<byte[]> open = frame -> open(sent, frame, onReply, fail);
-          links.get(member).post(new PeerLink.Exchange(sent, open, fail));
-        });
+  public Runnable send(int member, PeerMessage request, Listener listener) {
+    PeerLink link = links.get(member);
+    Sending sending = new Sending(request, listener);
+    loop.execute(() -> link.post(sending));
+    return () -> loop.execute(() -> link.giveUp(sending));
   }
 
-  private void open(byte[] sent, byte[] frame, Consumer<PeerMessage> onReply, Runnable fail) {
-    try {
-      PeerMessage reply = frames.openReply(sent, frame);
-      replicaThread.execute(() -> onReply.accept(reply));
-    } catch (SealException | MalformedException e) {
-      fail.run();
+  /** Seals and opens on the links' loop, and tells the replica on its own thread. */
+  private final class Sending implements PeerLink.Exchange {
+    private final PeerMessage request;
+    private final Listener listener;
+    private byte[] sent = new byte[0];
+
+    Sending(PeerMessage request, Listener listener) {
+      this.request = request;
+      this.listener = listener;
+    }
+
+    @Override
+    public byte[] seal(int refusals) {
+      sent = frames.sealRequest(Math.floorMod(refusals, frames.sealer().keys()), request);
+      return sent;
+    }
+
+    @Override
+    public void onProgress() {
+      replicaThread.execute(listener::onProgress);
+    }
+
+    @Override
+    public void onReply(byte[] frame) {
+      try {
+        PeerMessage reply = frames.openReply(sent, frame);
+        replicaThread.execute(() -> listener.onReply(reply));
+      } catch (SealException | MalformedException e) {
+        onFailure();
+      }
+    }
+
+    @Override
+    public void onFailure() {
+      replicaThread.execute(listener::onFailure);
     }
   }
 }

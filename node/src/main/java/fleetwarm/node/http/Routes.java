@@ -65,11 +65,10 @@ final class Routes {
   /** A node without its packs already serves, but cannot yet boot an instance in time. */
   private void tellReadiness(Responder responder) {
     Standing standing = service.standing();
-    if (standing == Standing.READY && !service.isWarm()) {
+    if (standing.isReady() && !service.isWarm()) {
       responder.text(SERVICE_UNAVAILABLE, "building packs\n");
     } else {
-      responder.text(
-          standing == Standing.READY ? OK : SERVICE_UNAVAILABLE, standing.words() + "\n");
+      responder.text(standing.isReady() ? OK : SERVICE_UNAVAILABLE, standing.words() + "\n");
     }
   }
 

@@ -2,42 +2,79 @@ package fleetwarm.node.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds reads until rounds that began after them have come in from a ready majority, this node
- * included. No clock vouches for a read, so a pause or a partition cannot make old data pass for
- * complete; the clock only says when to give up.
+ * Holds reads until rounds that began after them have come in from a majority, this node included.
+ * No clock vouches for a read, so a pause or a partition cannot make old data pass for complete;
+ * the clock only says when to give up.
  */
 final class Barriers {
+  /** How long a read waits for a majority that is out of touch. */
   private static final long PATIENCE_MS = 700;
 
-  private record Waiter(long ticket, long deadlineMs, Runnable onPass, Runnable onFailure) {}
+  /** How long it waits for one that answers, but slowly. */
+  private static final long SLOW_PATIENCE_MS = 10_000;
 
-  private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private final Rounds rounds;
-  private final Host host;
-  private final int majority;
-
-  Barriers(Rounds rounds, Host host, int majority) {
-    this.rounds = rounds;
-    this.host = host;
-    this.majority = majority;
+  enum Outcome {
+    /** The majority was confirmed, so this node has all that was saved before the read. */
+    COMPLETE,
+    /** It has all that a majority has, but some of those may be on old disks. */
+    UNCONFIRMED,
+    CUT_OFF
   }
 
-  void add(Runnable onPass, Runnable onFailure) {
-    waiters.add(new Waiter(rounds.drawTicket(), host.nowMs() + PATIENCE_MS, onPass, onFailure));
+  private record Waiter(long ticket, long sinceMs, Consumer<Outcome> then) {}
+
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Self self;
+  private final Rounds rounds;
+  private final Host host;
+
+  Barriers(Self self, Rounds rounds, Host host) {
+    this.self = self;
+    this.rounds = rounds;
+    this.host = host;
+  }
+
+  void add(Consumer<Outcome> then) {
+    waiters.add(new Waiter(rounds.drawTicket(), host.nowMs(), then));
   }
 
   void advance() {
     while (!waiters.isEmpty()) {
-      Waiter first = waiters.getFirst();
-      if (rounds.readyWitnesses(first.ticket()) + 1 >= majority) {
-        waiters.removeFirst().onPass().run();
-      } else if (host.nowMs() >= first.deadlineMs()) {
-        waiters.removeFirst().onFailure().run();
-      } else {
+      Outcome outcome = outcomeOf(waiters.getFirst());
+      if (outcome == null) {
         return;
       }
+      waiters.removeFirst().then().accept(outcome);
     }
+  }
+
+  private @Nullable Outcome outcomeOf(Waiter waiter) {
+    if (hasHeard(waiter, Standing.READY::equals)) {
+      return Outcome.COMPLETE;
+    }
+    if (hasHeard(waiter, Standing::serves) && !isInTouch(Standing.READY::equals)) {
+      return Outcome.UNCONFIRMED;
+    }
+    long patienceMs = isInTouch(Standing::serves) ? SLOW_PATIENCE_MS : PATIENCE_MS;
+    return host.nowMs() - waiter.sinceMs() >= patienceMs ? Outcome.CUT_OFF : null;
+  }
+
+  private boolean hasHeard(Waiter waiter, Predicate<Standing> counts) {
+    return isMajority(rounds.since(waiter.ticket()).map(Round::standing), counts);
+  }
+
+  private boolean isInTouch(Predicate<Standing> counts) {
+    return isMajority(rounds.inTouch().map(Greeting::standing), counts);
+  }
+
+  private boolean isMajority(Stream<Standing> peers, Predicate<Standing> counts) {
+    long own = counts.test(self.standing()) ? 1 : 0;
+    return own + peers.filter(counts).count() >= self.members().majority();
   }
 }

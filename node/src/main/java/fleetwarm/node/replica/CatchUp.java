@@ -1,77 +1,96 @@
 package fleetwarm.node.replica;
 
-import fleetwarm.node.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Takes a node from its start to ready. Every start sits out the quarantine, not only one that is
- * known to have lost data: an old disk can look whole. For the same reason it hears out every peer
- * that answers, and does not stop at a majority.
+ * Takes a node from its start to ready. Any disk may be an old one that looks whole, so a node is
+ * <em>confirmed</em> only once it has pulled all that it could have lost. Short of that, a majority
+ * on disks that look whole serves unconfirmed, as after a power cut that a minority did not
+ * survive.
+ *
+ * <p>A round counts only if the peer knew this node's incarnation by then. Whatever that peer
+ * acknowledges later shows the earlier incarnations' receipts to be out of date, so no publish can
+ * be saved behind this node's back on a copy that it has lost.
  */
 final class CatchUp {
-  private static final long NO_TICKET = 0;
+  /** How long a majority waits for more members, before it serves unconfirmed. */
+  private static final long GRACE_MS = 1_000;
 
   private final Self self;
-  private final Store store;
   private final Rounds rounds;
   private final Host host;
   private final Formation formation;
   private final boolean acceptLoss;
-  private final long quarantineEndMs;
-  private long ticket = NO_TICKET;
-  private boolean hasPulled;
+  private List<Long> lastRollCall = List.of();
+  private long rollCallTicket;
+  private long graceEndMs = Long.MAX_VALUE;
 
-  CatchUp(Self self, Store store, Rounds rounds, Host host, Policy policy) {
+  CatchUp(Self self, Rounds rounds, Host host, boolean acceptLoss) {
     this.self = self;
-    this.store = store;
     this.rounds = rounds;
     this.host = host;
-    acceptLoss = policy.acceptLoss();
+    this.acceptLoss = acceptLoss;
     formation = new Formation(self, rounds.peers(), host, acceptLoss);
-    quarantineEndMs = host.nowMs() + policy.quarantineMs();
   }
 
   void advance() {
-    if (!self.isSettled()) {
+    if (!self.isSettled() || self.standing() == Standing.READY) {
       return;
     }
     if (!self.identity().isFormed()) {
       formation.advance();
-    } else if (ticket == NO_TICKET) {
-      sitOutQuarantine();
-    } else if (rounds.allTried(ticket)) {
-      verify();
-      becomeReady();
+    } else if (witnesses(round -> round.standing() == Standing.READY) >= self.members().majority()
+        || hasHeardAllAtOnce()) {
+      self.confirm();
+    } else if (self.mayServeUnconfirmed() && hasHeardAllInTouch()) {
+      self.serveUnconfirmed();
     }
   }
 
-  private void sitOutQuarantine() {
-    if (formation.isNewCluster() || host.nowMs() >= quarantineEndMs) {
-      ticket = rounds.drawTicket();
-    }
+  private long witnesses(Predicate<Round> counts) {
+    return rounds.since(0).filter(this::knewThisIncarnation).filter(counts).count();
   }
 
-  /** Rounds from a majority of the others make good any loss, whether it was noticed or not. */
-  private void verify() {
-    Identity identity = self.identity();
-    boolean inDoubt = identity.lostData() || identity.runs().unverified() > 0;
-    boolean restored =
-        rounds.witnesses(ticket) >= self.members().majority()
-            || (acceptLoss && rounds.allDrained(ticket));
-    // A copy may well be whole, as when all folders were moved, so hearing everyone will do.
-    if (self.isCopy() && (restored || rounds.allDrained(ticket))) {
-      self.adoptCopy();
-    }
-    if (inDoubt && restored) {
-      self.change(identity.withLostData(false).withRuns(identity.runs().verified()));
-    }
+  private boolean knewThisIncarnation(Round round) {
+    return round.greeting().incarnations().of(self.members().self()) == self.register().own();
   }
 
-  private void becomeReady() {
-    if (!hasPulled
-        && !self.identity().lostData()
-        && rounds.witnesses(ticket) + 1 >= self.members().majority()) {
-      hasPulled = true;
-      store.whenDurable(self::markCaughtUp);
+  /**
+   * At any one instant a majority has its data, so some member has each saved entry. But one pass
+   * over the members could meet each holder just while it was wiped. Two passes that find the same
+   * processes have such an instant between them.
+   */
+  private boolean hasHeardAllAtOnce() {
+    List<Round> heard =
+        rounds
+            .since(rollCallTicket)
+            .filter(round -> round.standing() == Standing.FORMING || knewThisIncarnation(round))
+            .toList();
+    long lost =
+        heard.stream().filter(round -> round.standing().hasLostData()).count()
+            + (self.standing().hasLostData() ? 1 : 0);
+    if (heard.size() < rounds.peers().size()
+        || (lost >= self.members().majority() && !acceptLoss)) {
+      return false;
     }
+    List<Long> rollCall = new ArrayList<>(List.of(self.register().own()));
+    heard.forEach(round -> rollCall.add(round.greeting().incarnations().own()));
+    if (rollCall.equals(lastRollCall)) {
+      return true;
+    }
+    lastRollCall = rollCall;
+    rollCallTicket = rounds.drawTicket();
+    return false;
+  }
+
+  private boolean hasHeardAllInTouch() {
+    if (witnesses(round -> round.standing().looksWhole()) + 1 < self.members().majority()) {
+      return false;
+    }
+    graceEndMs = Math.min(graceEndMs, host.nowMs() + GRACE_MS);
+    return host.nowMs() >= graceEndMs
+        && rounds.peers().stream().noneMatch(peer -> peer.isInTouch() && peer.lastRound == null);
   }
 }

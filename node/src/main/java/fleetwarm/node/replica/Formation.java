@@ -16,18 +16,12 @@ final class Formation {
   private final List<Peer> peers;
   private final Host host;
   private final boolean acceptLoss;
-  private long pledgedInThisRun = Identity.NONE;
 
   Formation(Self self, List<Peer> peers, Host host, boolean acceptLoss) {
     this.self = self;
     this.peers = peers;
     this.host = host;
     this.acceptLoss = acceptLoss;
-  }
-
-  /** Whether the cluster is younger than this run, so that no earlier run acknowledged in it. */
-  boolean isNewCluster() {
-    return self.identity().isFormed() && self.identity().cluster() == pledgedInThisRun;
   }
 
   void advance() {
@@ -56,7 +50,6 @@ final class Formation {
       if (votes >= self.members().majority()
           || (acceptLoss && heardAll && votes == clusters.size())) {
         host.log().accept("this disk is empty; recovering from the other nodes");
-        pledgedInThisRun = Identity.NONE;
         self.change(self.identity().joining(cluster));
         return;
       }
@@ -74,7 +67,6 @@ final class Formation {
 
   private void pledge(long proposal) {
     if (proposal != Identity.NONE && proposal != self.identity().lastPledge()) {
-      pledgedInThisRun = proposal;
       self.change(self.identity().pledging(proposal));
     }
   }

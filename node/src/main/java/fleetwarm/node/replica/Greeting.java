@@ -18,6 +18,7 @@ public record Greeting(
     long cluster,
     long pledge,
     Standing standing,
+    Incarnations incarnations,
     List<Position> sightings) {
 
   static Greeting read(ByteReader in) {
@@ -27,11 +28,13 @@ public record Greeting(
         in.unsigned(),
         in.unsigned(),
         Standing.values()[in.below(Standing.values().length)],
+        Incarnations.read(in),
         Lists.read(in, Position::read));
   }
 
   void write(ByteWriter out) {
     out.unsigned(membersDigest).unsigned(member).unsigned(cluster).unsigned(pledge);
-    Lists.write(out.unsigned(standing.ordinal()), sightings, Position::write);
+    incarnations.write(out.unsigned(standing.ordinal()));
+    Lists.write(out, sightings, Position::write);
   }
 }

@@ -1,17 +1,15 @@
 package fleetwarm.node.replica;
 
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Calls one peer, one request at a time and each with a deadline. */
+/** Calls one peer, one request at a time, and checks who answers. */
 final class Line {
-  private static final long NEVER = Long.MAX_VALUE;
-
   private final Peer peer;
   private final Self self;
   private final Host host;
   private final Runnable onFailure;
-  private long call;
-  private long deadlineMs = NEVER;
+  private @Nullable PeerCall call;
   private String complaint = "";
 
   Line(Peer peer, Self self, Host host, Runnable onFailure) {
@@ -22,32 +20,27 @@ final class Line {
   }
 
   /** Ends in one call of {@code onReply}, or of the line's {@code onFailure}. */
-  void call(PeerMessage.Body body, long timeoutMs, BiConsumer<Greeting, PeerMessage.Body> onReply) {
-    long id = ++call;
-    deadlineMs = host.nowMs() + timeoutMs;
+  void call(PeerMessage.Body body, BiConsumer<Greeting, PeerMessage.Body> onReply) {
     PeerMessage request = new PeerMessage(self.greeting(peer.sightings()), body);
-    host.network().call(peer.member, request, reply -> receive(id, reply, onReply), () -> fail(id));
+    call = new PeerCall(peer, host, request, reply -> receive(reply, onReply), this::fail);
   }
 
   void tick() {
-    if (host.nowMs() >= deadlineMs) {
-      fail(call);
+    if (call != null) {
+      call.tick();
     }
   }
 
-  private void receive(long id, PeerMessage reply, BiConsumer<Greeting, PeerMessage.Body> onReply) {
-    if (id != call) {
-      return;
-    }
+  private void receive(PeerMessage reply, BiConsumer<Greeting, PeerMessage.Body> onReply) {
     Greeting greeting = reply.greeting();
     complain(objectionTo(greeting));
     if (!complaint.isEmpty()) {
-      fail(id);
+      fail();
       return;
     }
-    end();
     peer.greeting = greeting;
     if (self.isSameCluster(greeting)) {
+      self.register().admit(greeting);
       self.compareWith(greeting);
     }
     onReply.accept(greeting, reply.body());
@@ -75,16 +68,8 @@ final class Line {
     complaint = objection;
   }
 
-  private void fail(long id) {
-    if (id == call) {
-      end();
-      peer.greeting = null;
-      onFailure.run();
-    }
-  }
-
-  private void end() {
-    call++;
-    deadlineMs = NEVER;
+  private void fail() {
+    peer.greeting = null;
+    onFailure.run();
   }
 }

@@ -24,9 +24,7 @@ final class LogServer {
   static Body answer(Body request, Shelf shelf, Runs runs) {
     if (request instanceof ReadLog read) {
       Shelf.Page page = shelf.readLog(runs.translate(read.after()), NAMES_PER_PAGE);
-      List<Position> past = read.after().run() == runs.current() ? List.of() : runs.past();
-      return new LogPage(
-          page.records(), past, new Position(runs.current(), page.end()), page.isLast());
+      return new LogPage(page.records(), new Position(runs.current(), page.end()), page.isLast());
     }
     if (request instanceof GetEntries get) {
       return values(get.names(), name -> shelf.entryBytes(get.build(), name));

@@ -1,12 +1,18 @@
 package fleetwarm.node.replica;
 
-import java.util.function.Consumer;
-
 /** How a replica reaches its peers. It may lose or delay anything. */
 public interface Network {
-  /**
-   * Sends a request, and later runs at most one of the two callbacks, on the replica thread. A
-   * reply must be the reply to this very request. A new call to a member abandons the last one.
-   */
-  void call(int member, PeerMessage request, Consumer<PeerMessage> onReply, Runnable onFailure);
+  /** Hears of one request, later and on the replica thread. */
+  interface Listener {
+    /** More of the reply has arrived. */
+    void onProgress();
+
+    /** The reply must be the reply to this very request. */
+    void onReply(PeerMessage reply);
+
+    void onFailure();
+  }
+
+  /** Sends a request to whatever has the member's name, and returns what gives it up. */
+  Runnable send(int member, PeerMessage request, Listener listener);
 }

@@ -6,7 +6,6 @@ import fleetwarm.node.store.Lists;
 import fleetwarm.node.store.Store;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +20,13 @@ final class Peer {
   /** Its last word, or null if it did not answer the last call. */
   @Nullable Greeting greeting;
 
-  /** The ticket of the last round that ended, well or not. */
-  long tried;
+  /** Whether the present call has gone unanswered for longer than its link explains. */
+  boolean isLate;
 
-  /** The ticket of the last round that got all that the peer had. */
-  long drained;
+  /** How long its last reply took to begin. */
+  long roundTripMs;
 
-  /** The ticket of the last round that got all of it while the peer had its data. */
-  long witnessed;
-
-  /** The ticket of the last round that got all of it while the peer was ready. */
-  long vouched;
+  @Nullable Round lastRound;
 
   long drainedAtMs = NEVER;
 
@@ -45,6 +40,10 @@ final class Peer {
     sightings = saved == null ? List.of() : Lists.read(new ByteReader(saved), Position::read);
   }
 
+  boolean isInTouch() {
+    return greeting != null && !isLate;
+  }
+
   /** How far this node has read in each of the peer's runs, oldest first. */
   List<Position> sightings() {
     return sightings;
@@ -55,19 +54,14 @@ final class Peer {
     return sightings.isEmpty() ? Position.START : sightings.get(sightings.size() - 1);
   }
 
-  /**
-   * The entries up to the position must be in the store, so that they reach the disk first. The
-   * peer's past runs count as seen, so that a copy of its disk from any of them is found out.
-   */
-  void advance(List<Position> pastRuns, Position position) {
+  /** The entries up to the position must be in the store, so that they reach the disk first. */
+  void advance(Position position) {
     if (position.equals(cursor())) {
       return;
     }
     List<Position> next = new ArrayList<>(sightings);
-    for (Position seen : Stream.concat(pastRuns.stream(), Stream.of(position)).toList()) {
-      next.removeIf(sighting -> sighting.run() == seen.run());
-      next.add(seen);
-    }
+    next.removeIf(sighting -> sighting.run() == position.run());
+    next.add(position);
     sightings = Lists.last(next, 2 * Runs.REMEMBERED);
     ByteWriter out = new ByteWriter();
     Lists.write(out, sightings, Position::write);

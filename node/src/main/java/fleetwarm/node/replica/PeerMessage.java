@@ -32,18 +32,11 @@ public record PeerMessage(Greeting greeting, Body body) {
     }
   }
 
-  /**
-   * The records up to {@code end}; {@code isLast} if the log went no further.
-   *
-   * @param pastRuns the ends of the sender's earlier runs, for a reader that is new to this run
-   */
-  public record LogPage(
-      List<LogRecord> records, List<Position> pastRuns, Position end, boolean isLast)
-      implements Body {
+  /** The records up to {@code end}; {@code isLast} if the log went no further. */
+  public record LogPage(List<LogRecord> records, Position end, boolean isLast) implements Body {
     @Override
     public void write(ByteWriter out) {
       Lists.write(out.u8(2), records, LogRecord::write);
-      Lists.write(out, pastRuns, Position::write);
       end.write(out);
       out.u8(isLast ? 1 : 0);
     }
@@ -87,12 +80,7 @@ public record PeerMessage(Greeting greeting, Body body) {
     return switch (kind) {
       case 0 -> new Nothing();
       case 1 -> new ReadLog(Position.read(in));
-      case 2 ->
-          new LogPage(
-              Lists.read(in, LogRecord::read),
-              Lists.read(in, Position::read),
-              Position.read(in),
-              in.u8() != 0);
+      case 2 -> new LogPage(Lists.read(in, LogRecord::read), Position.read(in), in.u8() != 0);
       case 3 -> new GetEntries(BuildId.read(in), Lists.read(in, Hash::read));
       case 4 -> new GetChunks(BuildId.read(in), Lists.read(in, Hash::read));
       case 5 -> new Values(Lists.read(in, ByteReader::bytes));

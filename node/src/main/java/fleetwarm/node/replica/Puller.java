@@ -26,22 +26,28 @@ import java.util.function.Consumer;
 final class Puller {
   private static final long IDLE_INTERVAL_MS = 200;
   private static final long RETRY_INTERVAL_MS = 50;
-  private static final long PAGE_TIMEOUT_MS = 1_000;
-  private static final long VALUES_TIMEOUT_MS = 3_000;
-  private static final int ENTRIES_PER_CALL = 512;
-  private static final int CHUNKS_PER_CALL = 4_096;
+  private static final int MAX_ENTRIES_PER_CALL = 512;
+  private static final int MIN_ENTRIES_PER_CALL = 2;
+  private static final int CHUNKS_PER_ENTRY = 8;
+
+  /**
+   * Calls are kept to about this much more than a round trip, by asking for less on a thin link.
+   */
+  private static final long TRANSFER_MS = 1_000;
 
   /** An entry that a page names. */
   private record Wanted(BuildId build, Hash name) {}
 
   /** A page that is being copied. */
-  private record Work(LogPage page, Standing peerWas, Deque<Wanted> wanted) {}
+  private record Work(LogPage page, Greeting greeting, Deque<Wanted> wanted) {}
 
   private final Peer peer;
+  private final Self self;
   private final Store store;
   private final Host host;
   private final Rounds rounds;
   private final Line line;
+  private int entriesPerCall = MAX_ENTRIES_PER_CALL;
   private boolean busy;
   private long ticket;
   private long notBeforeMs;
@@ -49,6 +55,7 @@ final class Puller {
 
   Puller(Peer peer, Self self, Store store, Host host, Rounds rounds) {
     this.peer = peer;
+    this.self = self;
     this.store = store;
     this.host = host;
     this.rounds = rounds;
@@ -68,14 +75,14 @@ final class Puller {
   private void readPage() {
     busy = true;
     ticket = rounds.lastTicket();
-    line.call(new ReadLog(peer.cursor()), PAGE_TIMEOUT_MS, this::onPage);
+    line.call(new ReadLog(peer.cursor()), this::onPage);
   }
 
   private void onPage(Greeting greeting, Body reply) {
     if (!(reply instanceof LogPage page)) {
       if (greeting.cluster() == Identity.NONE) {
         // A node with no cluster has an empty store.
-        peer.drained = ticket;
+        peer.lastRound = new Round(ticket, greeting);
       }
       retryLater();
       return;
@@ -87,7 +94,7 @@ final class Puller {
     }
     // Pullers that each begin at another place seldom fetch the same entry.
     Collections.rotate(wanted, host.random().nextInt(wanted.size() + 1));
-    getEntries(new Work(page, greeting.standing(), new ArrayDeque<>(wanted)));
+    getEntries(new Work(page, greeting, new ArrayDeque<>(wanted)));
   }
 
   private void getEntries(Work work) {
@@ -117,7 +124,7 @@ final class Puller {
   /** Takes the next lacking entries of one build out of the queue. */
   private List<Hash> takeLacking(Deque<Wanted> wanted, BuildId build) {
     List<Hash> names = new ArrayList<>();
-    for (int left = wanted.size(); left > 0 && names.size() < ENTRIES_PER_CALL; left--) {
+    for (int left = wanted.size(); left > 0 && names.size() < entriesPerCall; left--) {
       Wanted next = wanted.removeFirst();
       if (!next.build().equals(build)) {
         wanted.add(next);
@@ -140,7 +147,8 @@ final class Puller {
       return;
     }
     get(
-        new GetChunks(build, missing.subList(0, Math.min(missing.size(), CHUNKS_PER_CALL))),
+        new GetChunks(
+            build, missing.subList(0, Math.min(missing.size(), CHUNKS_PER_ENTRY * entriesPerCall))),
         values -> {
           if (store.isCurrent(build)) {
             values.forEach(chunk -> store.putChunk(build, Chunk.of(chunk)));
@@ -151,10 +159,16 @@ final class Puller {
 
   /** An empty reply means that the peer retired the build or lost its disk since the page. */
   private void get(Body request, Consumer<List<byte[]>> then) {
+    long startMs = host.nowMs();
+    int before = entriesPerCall;
+    // This stands if the call fails.
+    entriesPerCall = Math.max(before / 4, MIN_ENTRIES_PER_CALL);
     line.call(
         request,
-        VALUES_TIMEOUT_MS,
         (greeting, reply) -> {
+          if (host.nowMs() - startMs < peer.roundTripMs + TRANSFER_MS) {
+            entriesPerCall = Math.min(2 * before, MAX_ENTRIES_PER_CALL);
+          }
           if (reply instanceof Values found && !found.values().isEmpty()) {
             then.accept(found.values());
           } else {
@@ -164,21 +178,14 @@ final class Puller {
   }
 
   private void finish(Work work) {
-    // A peer that has lost data must not rewrite the sightings that prove it.
-    peer.advance(work.peerWas().hasData() ? work.page().pastRuns() : List.of(), work.page().end());
+    peer.advance(work.page().end());
     if (!work.page().isLast()) {
       readPage();
       return;
     }
-    peer.drained = ticket;
+    peer.lastRound = new Round(ticket, work.greeting());
     peer.drainedAtMs = host.nowMs();
-    if (work.peerWas().hasData()) {
-      peer.witnessed = ticket;
-    }
-    if (work.peerWas() == Standing.READY) {
-      peer.vouched = ticket;
-    }
-    endRound(0, IDLE_INTERVAL_MS);
+    endRound(0, self.standing().serves() ? IDLE_INTERVAL_MS : RETRY_INTERVAL_MS);
   }
 
   private void retryLater() {
@@ -187,7 +194,6 @@ final class Puller {
 
   private void endRound(long minPauseMs, long maxPauseMs) {
     busy = false;
-    peer.tried = ticket;
     notBeforeMs = host.nowMs() + minPauseMs;
     dueMs = host.nowMs() + maxPauseMs;
     rounds.onRoundEnd();

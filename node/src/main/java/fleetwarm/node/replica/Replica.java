@@ -19,29 +19,34 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
   public static final long TICK_MS = 25;
 
-  private static final Refused CUT_OFF =
-      new Refused(Reason.NOT_READY, "the node cannot reach a majority of its cluster");
-
   private final Store store;
   private final Host host;
   private final Self self;
   private final Rounds rounds;
   private final CatchUp catchUp;
   private final Barriers barriers;
+  private final Pulse pulse;
   private final Intake intake;
 
-  /** Throws {@link IllegalArgumentException} if the store is another member's. */
-  public Replica(Members members, Store store, Host host, Policy policy, Quotas quotas) {
+  /**
+   * @param acceptLoss whether to settle for what all members have left, though most have lost data
+   * @throws IllegalArgumentException if the store is another member's
+   */
+  public Replica(Members members, Store store, Host host, boolean acceptLoss, Quotas quotas) {
     this.store = store;
     this.host = host;
-    self = new Self(members, host.newId(), store, host.log());
+    self = new Self(members, store, host);
     rounds = new Rounds(self, store, host, this::advance);
-    catchUp = new CatchUp(self, store, rounds, host, policy);
-    barriers = new Barriers(rounds, host, members.majority());
+    catchUp = new CatchUp(self, rounds, host, acceptLoss);
+    barriers = new Barriers(self, rounds, host);
+    pulse = new Pulse(barriers, host);
     intake = new Intake(store, quotas, host);
   }
 
   public void tick() {
+    if (self.standing().serves()) {
+      pulse.tick();
+    }
     advance();
     store.flush();
   }
@@ -55,16 +60,20 @@ public final class Replica {
   }
 
   public Standing standing() {
-    return self.standing();
+    Standing standing = self.standing();
+    return standing.serves() && pulse.isCutOff() ? Standing.CUT_OFF : standing;
   }
 
   public Member member() {
     return new Member(self.identity().cluster(), self.members().count(), self.members().self());
   }
 
-  /** Answers a peer, ready or not. Null in the moment before this run is on the disk. */
+  /**
+   * Answers a peer, ready or not. Null before this run is on the disk, and after a twin has shown
+   * up.
+   */
   public @Nullable PeerMessage answer(PeerMessage request) {
-    if (!self.hasStarted()) {
+    if (self.isSilent()) {
       return null;
     }
     Greeting caller = request.greeting();
@@ -78,41 +87,59 @@ public final class Replica {
   }
 
   public void publish(Request.Publish publish, Consumer<Answer> reply) {
-    if (isReadyElse(reply)) {
-      intake.publish(publish, this::receipt, reply);
+    if (servesElse(reply)) {
+      intake.publish(publish, this::receipt, whileServing(reply));
     }
   }
 
   public void retire(Request.Retire retire, Consumer<Answer> reply) {
     if (retire.epoch() < 0) {
       reply.accept(new Refused(Reason.INVALID, "an epoch must be below 2^63"));
-    } else if (isReadyElse(reply)) {
+    } else if (servesElse(reply)) {
       store.raiseEpoch(new BuildId(retire.fingerprint(), retire.epoch()));
       long epoch = store.build(retire.fingerprint()).id().epoch();
-      store.whenDurable(() -> reply.accept(receipt(epoch)));
+      store.whenDurable(() -> whileServing(reply).accept(receipt(epoch)));
     }
   }
 
-  private Receipt receipt(long epoch) {
-    return new Receipt(member(), epoch, List.of(), true);
+  /** A twin may replace this node while it waits for its disk. */
+  private Consumer<Answer> whileServing(Consumer<Answer> reply) {
+    return answer -> reply.accept(standing().serves() ? answer : standing().refusal());
   }
 
-  /** Gives a view that holds every entry saved before this call, or refuses within a second. */
+  private Receipt receipt(long epoch) {
+    Incarnations told = self.register().durable();
+    return new Receipt(
+        member(),
+        epoch,
+        told.with(self.members().self(), told.own()).known(),
+        self.standing() == Standing.READY);
+  }
+
+  /**
+   * Gives a view of all that a majority had when this was called, or refuses. Unless disks may be
+   * old, which the view tells, that is every entry saved by then.
+   */
   public void completeView(Consumer<View> onView, Consumer<? super Refused> onRefusal) {
-    if (isReadyElse(onRefusal)) {
+    if (servesElse(onRefusal)) {
       barriers.add(
-          () -> {
-            if (isReadyElse(onRefusal)) {
-              view(onView);
+          outcome -> {
+            if (outcome == Barriers.Outcome.CUT_OFF) {
+              onRefusal.accept(Standing.CUT_OFF.refusal());
+            } else if (servesElse(onRefusal)) {
+              view(outcome == Barriers.Outcome.COMPLETE, onView);
             }
-          },
-          () -> onRefusal.accept(CUT_OFF));
+          });
       advance();
     }
   }
 
-  /** Gives a view of what this node has now, complete or not. */
+  /** Gives a view of what this node has now. */
   public void view(Consumer<View> onView) {
+    view(false, onView);
+  }
+
+  private void view(boolean isComplete, Consumer<View> onView) {
     List<Position> pulled =
         new ArrayList<>(Collections.nCopies(self.members().count(), Position.START));
     rounds.peers().forEach(peer -> pulled.set(peer.member, peer.cursor()));
@@ -121,7 +148,7 @@ public final class Replica {
           Identity identity = self.identity();
           pulled.set(
               self.members().self(), new Position(identity.runs().current(), store.logEnd()));
-          onView.accept(new View(identity, new Bookmark(pulled), store.logEnd()));
+          onView.accept(new View(identity, new Bookmark(pulled), store.logEnd(), isComplete));
         });
   }
 
@@ -130,17 +157,16 @@ public final class Replica {
     for (Peer peer : rounds.peers()) {
       long lagMs = peer.drainedAtMs == Peer.NEVER ? -1 : host.nowMs() - peer.drainedAtMs;
       peers.add(
-          new NodeStatus.Peer(
-              self.members().names().get(peer.member), peer.greeting != null, lagMs));
+          new NodeStatus.Peer(self.members().names().get(peer.member), peer.isInTouch(), lagMs));
     }
     return peers;
   }
 
-  private boolean isReadyElse(Consumer<? super Refused> onRefusal) {
+  private boolean servesElse(Consumer<? super Refused> onRefusal) {
     Standing standing = standing();
-    if (standing != Standing.READY) {
+    if (!standing.serves()) {
       onRefusal.accept(standing.refusal());
     }
-    return standing == Standing.READY;
+    return standing.serves();
   }
 }

@@ -3,16 +3,19 @@ package fleetwarm.node.replica;
 import fleetwarm.node.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Runs the pullers, hands out tickets, and counts the rounds that have honoured one. */
+/** Runs the pullers, hands out tickets, and finds the rounds that have honoured one. */
 final class Rounds {
   private final List<Peer> peers = new ArrayList<>();
   private final List<Puller> pullers = new ArrayList<>();
   private final Runnable onRoundEnd;
+  private final Register register;
   private long lastTicket;
 
   Rounds(Self self, Store store, Host host, Runnable onRoundEnd) {
     this.onRoundEnd = onRoundEnd;
+    register = self.register();
     for (int member = 0; member < self.members().count(); member++) {
       if (member != self.members().self()) {
         Peer peer = new Peer(member, store);
@@ -44,22 +47,22 @@ final class Rounds {
     return lastTicket;
   }
 
-  /** How many peers that have their data gave all of it in a round begun after the ticket. */
-  long witnesses(long ticket) {
-    return peers.stream().filter(peer -> peer.witnessed >= ticket).count();
+  /**
+   * Each peer's last round, if it began after the ticket was drawn and is not from a process that
+   * has been replaced. A node without a cluster knows no incarnations, and has nothing to outdate.
+   */
+  Stream<Round> since(long ticket) {
+    return peers.stream()
+        .flatMap(peer -> Stream.ofNullable(peer.lastRound))
+        .filter(round -> round.ticket() >= ticket)
+        .filter(
+            round ->
+                round.standing() == Standing.FORMING || !register.isOutdated(round.greeting()));
   }
 
-  /** How many of those were ready. One that is still catching up may be on an old disk. */
-  long readyWitnesses(long ticket) {
-    return peers.stream().filter(peer -> peer.vouched >= ticket).count();
-  }
-
-  boolean allTried(long ticket) {
-    return peers.stream().allMatch(peer -> peer.tried >= ticket);
-  }
-
-  boolean allDrained(long ticket) {
-    return peers.stream().allMatch(peer -> peer.drained >= ticket);
+  /** The last words of the peers that are answering. */
+  Stream<Greeting> inTouch() {
+    return peers.stream().filter(Peer::isInTouch).flatMap(peer -> Stream.ofNullable(peer.greeting));
   }
 
   void tick() {

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param past the end of each earlier run
  * @param unverified how many of the last past runs may have acknowledged something that the disk
- *     lacks. Rounds from a majority of the other nodes verify a run and all before it, up to then.
+ *     lacks. Confirming the node verifies them all.
  */
 record Runs(List<Position> past, int unverified, long current) {
   static final int REMEMBERED = 32;
@@ -42,23 +42,15 @@ record Runs(List<Position> past, int unverified, long current) {
   }
 
   /**
-   * Whether a peer's sightings of this node, oldest first, prove that the disk went back in time:
-   * the peer read further in a run than the disk has, or saw it followed by a run that the disk
-   * does not know. Sightings from before the last verification prove nothing, since that loss was
-   * made good; otherwise a peer back from a long absence could unseat a majority.
+   * Whether a peer has read further in a run than the disk has, which proves that the disk went
+   * back in time. Runs up to the last confirmation prove nothing, since that loss was made good;
+   * otherwise a peer back from a long absence could unseat a majority.
    */
   boolean areBehind(List<Position> sightings) {
-    boolean sawUnverifiedRun = false;
     for (Position sighting : sightings) {
       int index = indexOf(sighting.run());
-      if (index < 0 && sighting.run() != current && sawUnverifiedRun) {
+      if (index >= past.size() - unverified && sighting.sequence() > past.get(index).sequence()) {
         return true;
-      }
-      if (index >= past.size() - unverified) {
-        if (sighting.sequence() > past.get(index).sequence()) {
-          return true;
-        }
-        sawUnverifiedRun = true;
       }
     }
     return false;

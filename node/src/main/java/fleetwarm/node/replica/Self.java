@@ -4,33 +4,46 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Store;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Keeps this node's identity on its disk, and tells peers only the part that is durable. */
 final class Self {
   private static final String NOTE = "identity";
+
+  /** Where the store was when it was last trusted; empty while it is in doubt. */
   private static final String PLACE_NOTE = "place";
 
+  /** Long enough for peers to drop their connections, and to look the member's name up again. */
+  private static final long STAND_ASIDE_MS = 3_000;
+
   private final Store store;
-  private final Consumer<String> log;
+  private final Host host;
   private final long membersDigest;
+  private final Register register;
+  private final boolean wasFormed;
   private Identity identity;
   private Identity durable;
   private boolean started;
-  private boolean caughtUp;
-  private boolean isCopy;
+  private boolean inDoubt;
+  private boolean isChanging;
+  private Standing reached = Standing.CATCHING_UP;
+  private long silentUntilMs;
 
-  Self(Members members, long run, Store store, Consumer<String> log) {
+  Self(Members members, Store store, Host host) {
     this.store = store;
-    this.log = log;
+    this.host = host;
     membersDigest = members.digest();
+    silentUntilMs = host.nowMs();
+    long run = host.newId();
     byte[] saved = store.shelf().note(NOTE);
     identity = saved == null ? Identity.blank(members, run) : resume(saved, members, run, store);
     durable = identity;
+    wasFormed = identity.isFormed();
+    register = new Register(members, wasFormed, store, host.random());
     byte[] place = store.shelf().note(PLACE_NOTE);
-    isCopy = identity.isFormed() && place != null && !Arrays.equals(place, place());
-    if (isCopy) {
-      log.accept("this data folder is a copy and may be old; recovering from the other nodes");
+    inDoubt = wasFormed && place != null && !Arrays.equals(place, place());
+    if (inDoubt) {
+      host.log()
+          .accept("this data folder is a copy, or was in doubt; recovering from the other nodes");
     } else {
       store.writeNote(PLACE_NOTE, place());
     }
@@ -61,14 +74,23 @@ final class Self {
     return identity.members();
   }
 
-  /** Whether this run is on the disk. Until then the node keeps silent. */
+  Register register() {
+    return register;
+  }
+
+  /** Whether this run is on the disk. */
   boolean hasStarted() {
     return started;
   }
 
-  /** Whether no change of identity is on its way to the disk. */
+  /** Whether it gives its peers no answer. */
+  boolean isSilent() {
+    return !started || host.nowMs() < silentUntilMs;
+  }
+
+  /** Whether no change of identity or standing is waiting for the disk. */
   boolean isSettled() {
-    return started && durable.equals(identity);
+    return started && durable.equals(identity) && !isChanging;
   }
 
   /** A loss counts at once, and a recovery when it is durable. */
@@ -76,28 +98,44 @@ final class Self {
     if (!durable.isFormed()) {
       return Standing.FORMING;
     }
-    if (identity.lostData() || durable.lostData() || isCopy) {
+    if (identity.lostData() || durable.lostData()) {
       return Standing.RECOVERING;
     }
-    return caughtUp ? Standing.READY : Standing.CATCHING_UP;
+    return inDoubt ? Standing.IN_DOUBT : reached;
   }
 
-  /** Whether the store's files are a copy, such as a backup, and not yet known to be up to date. */
-  boolean isCopy() {
-    return isCopy;
+  /** A cluster that has only just formed waits for all its members. */
+  boolean mayServeUnconfirmed() {
+    return wasFormed && standing() == Standing.CATCHING_UP;
   }
 
-  void adoptCopy() {
+  void serveUnconfirmed() {
+    reach(Standing.UNCONFIRMED);
+  }
+
+  /** Notes that any loss is made good, whether it was noticed or not. */
+  void confirm() {
     store.writeNote(PLACE_NOTE, place());
-    store.whenDurable(() -> isCopy = false);
+    change(identity.withLostData(false).withRuns(identity.runs().verified()));
+    reach(Standing.READY);
+  }
+
+  /** What has been pulled must be on the disk first. */
+  private void reach(Standing next) {
+    long incarnation = register.own();
+    isChanging = true;
+    store.whenDurable(
+        () -> {
+          isChanging = false;
+          if (register.own() == incarnation && !identity.lostData()) {
+            inDoubt = false;
+            reached = next;
+          }
+        });
   }
 
   private byte[] place() {
     return new ByteWriter().unsigned(store.placeId()).toByteArray();
-  }
-
-  void markCaughtUp() {
-    caughtUp = true;
   }
 
   void change(Identity next) {
@@ -117,6 +155,7 @@ final class Self {
         durable.cluster(),
         durable.lastPledge(),
         standing(),
+        register.durable(),
         sightings);
   }
 
@@ -128,14 +167,41 @@ final class Self {
     return durable.isFormed() && peer.cluster() == durable.cluster() && hasSameMembers(peer);
   }
 
-  /** Holds what a peer saw of this node against the disk. */
+  /** Holds what a peer knows of this member against this process and its disk. */
   void compareWith(Greeting peer) {
+    boolean isOutbid = register.isOutbid(peer);
+    if (isOutbid && register.isKnown()) {
+      host.log().accept("another process has answered under this member's name; stop one of them");
+      silentUntilMs = host.nowMs() + STAND_ASIDE_MS;
+    }
+    // Before the next incarnation, which would hide the reason.
+    if (isOutbid || (looksUnconfirmed() && register.showsAGap(peer))) {
+      doubt();
+    }
+    register.learnFrom(peer);
     if (!identity.lostData() && identity.runs().areBehind(peer.sightings())) {
-      log.accept(
-          "this disk is behind what "
-              + members().names().get(peer.member())
-              + " saw of it; recovering from a majority of the other nodes");
+      host.log()
+          .accept(
+              "this disk is behind what "
+                  + members().names().get(peer.member())
+                  + " saw of it; recovering from a majority of the other nodes");
+      reached = Standing.CATCHING_UP;
       change(identity.withLostData(true));
     }
+  }
+
+  /** A gap from before a confirmation has been made good. */
+  private boolean looksUnconfirmed() {
+    return !isChanging && standing().looksWhole() && standing() != Standing.READY;
+  }
+
+  private void doubt() {
+    if (!inDoubt && !identity.lostData()) {
+      host.log()
+          .accept("this member has run on another disk since; recovering from the other nodes");
+    }
+    inDoubt = true;
+    reached = Standing.CATCHING_UP;
+    store.writeNote(PLACE_NOTE, new byte[0]);
   }
 }

@@ -6,9 +6,14 @@ import fleetwarm.protocol.Answer.Refused;
 /** How far a node is from serving instances. The order is part of the peers' format. */
 public enum Standing {
   FORMING("empty: waiting for every member, or for a majority that has formed"),
-  RECOVERING("recovering lost data: needs a majority of the members from among the others"),
+  RECOVERING("recovering lost data: needs a confirmed majority of the others, or all"),
+  /** Its folder is a copy, or a later process has had its name. Neither proves a loss. */
+  IN_DOUBT("recovering what it may have missed: needs a confirmed majority of the others, or all"),
   CATCHING_UP("catching up: needs a majority, counting itself"),
-  READY("ready");
+  UNCONFIRMED("serving, unconfirmed: cannot rule out an old disk until more members are up"),
+  READY("ready"),
+  /** Serving, but its reads fail. Peers are told the standing that it has otherwise. */
+  CUT_OFF("cut off: does not hear from a serving majority in time");
 
   private final String words;
 
@@ -20,12 +25,27 @@ public enum Standing {
     return words;
   }
 
-  /** Whether its disk is not known to lack anything that it acknowledged. */
-  boolean hasData() {
-    return this == CATCHING_UP || this == READY;
+  /** Whether it takes the requests of instances. */
+  public boolean serves() {
+    return isReady() || this == CUT_OFF;
   }
 
-  /** What a node that is not ready tells an instance. */
+  /** Whether it also answers their fetches and polls. */
+  public boolean isReady() {
+    return this == UNCONFIRMED || this == READY;
+  }
+
+  /** Whether nothing suggests that its disk lacks something that it acknowledged. */
+  boolean looksWhole() {
+    return this == CATCHING_UP || serves();
+  }
+
+  /** Whether it is known to. */
+  boolean hasLostData() {
+    return this == FORMING || this == RECOVERING;
+  }
+
+  /** What a node tells an instance whose request it cannot answer in this standing. */
   public Refused refusal() {
     return new Refused(Reason.NOT_READY, "the node is " + words);
   }

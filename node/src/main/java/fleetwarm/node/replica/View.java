@@ -1,15 +1,36 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.protocol.Answer;
+
 /** The durable part of this node's log at one instant. Immutable, so any thread may use it. */
 public final class View {
   private final Identity identity;
   private final byte[] position;
   private final long end;
+  private final boolean isComplete;
 
-  View(Identity identity, Bookmark bookmark, long end) {
+  View(Identity identity, Bookmark bookmark, long end, boolean isComplete) {
     this.identity = identity;
     this.position = bookmark.encode();
     this.end = end;
+    this.isComplete = isComplete;
+  }
+
+  /** Whether it is sure to hold every entry that was saved before it was asked for. */
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  /** The answer to a fetch that found this. Only a complete view can say that there is no more. */
+  public Answer vouchFor(Answer.Found found) {
+    if (isComplete) {
+      return found;
+    }
+    return found.entries().isEmpty()
+        ? new Answer.Refused(
+            Answer.Reason.NOT_READY,
+            "the nodes that are up have no such entry, but cannot rule out an old disk")
+        : new Answer.Found(found.entries(), found.chunks(), true);
   }
 
   /** The number of the last record. */

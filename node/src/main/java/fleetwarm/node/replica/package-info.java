@@ -5,9 +5,10 @@
  *
  * <p>Vocabulary. Each node keeps a <em>log</em> of what it stored, numbered in its own order. A
  * <em>run</em> is one start of a node, with a random id. A <em>position</em> is a run and a number
- * in the log. A node has <em>lost data</em> when its disk may lack something that it acknowledged.
- * A <em>round</em> is a pull from one peer up to the end of that peer's log; since every saved
- * entry is in the logs of a majority, rounds from a majority bring all that was saved before they
- * began.
+ * in the log. A node has <em>lost data</em> when its disk is known to lack something that it
+ * acknowledged, and is <em>confirmed</em> once it has ruled that out. An <em>incarnation</em> says
+ * which of two processes under one name is the later. A <em>round</em> is a pull from one peer up
+ * to the end of that peer's log; since every saved entry is in the logs of a majority, rounds from
+ * a majority bring all that was saved before they began.
  */
 package fleetwarm.node.replica;

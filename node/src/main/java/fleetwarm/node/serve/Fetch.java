@@ -3,7 +3,6 @@ package fleetwarm.node.serve;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
-import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Found;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
@@ -30,12 +29,12 @@ final class Fetch {
     this.build = build;
   }
 
-  static Answer byName(Shelf shelf, Hash fingerprint, Hash name) {
+  static Found byName(Shelf shelf, Hash fingerprint, Hash name) {
     return new Fetch(shelf, shelf.build(fingerprint).id()).gather(List.of(name), 1);
   }
 
   /** One entry of each variant comes before a second one of any. */
-  static Answer byRoutine(Shelf shelf, BuildId build, String routine, Ranking ranking, int limit) {
+  static Found byRoutine(Shelf shelf, BuildId build, String routine, Ranking ranking, int limit) {
     List<Hash> names = new ArrayList<>();
     List<Hash> twins = new ArrayList<>();
     for (Ranking.Variant variant : ranking.rank(shelf.listings(build, routine))) {
@@ -46,7 +45,7 @@ final class Fetch {
     return new Fetch(shelf, build).gather(names, limit);
   }
 
-  private Answer gather(List<Hash> names, int limit) {
+  private Found gather(List<Hash> names, int limit) {
     boolean truncated = names.size() > limit;
     for (Hash name : names.subList(0, Math.min(limit, names.size()))) {
       Entry entry = shelf.entry(build, name);

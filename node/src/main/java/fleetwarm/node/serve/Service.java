@@ -50,7 +50,7 @@ public final class Service {
   /** Call every {@link #BEAT_MS}, from one thread. */
   public void beat() {
     channels.beat();
-    if (standing.get() == Standing.READY) {
+    if (standing.get().serves()) {
       warmUp.advance();
     }
     if (++beats % BEATS_PER_SECOND == 0) {
@@ -82,7 +82,7 @@ public final class Service {
     try {
       if (request instanceof Request.Status) {
         status(reply::answer);
-      } else if (now != Standing.READY) {
+      } else if (!now.serves()) {
         reply.answer(now.refusal());
       } else {
         dispatch(request, reply);
@@ -137,13 +137,13 @@ public final class Service {
     }
   }
 
-  private Answer byRoutine(Request.FetchRoutine fetch) {
+  private Answer.Found byRoutine(Request.FetchRoutine fetch) {
     Channel channel = channels.of(fetch.fingerprint(), fetch.cohort());
     return Fetch.byRoutine(
         shop.shelf(), channel.build, fetch.routine(), channel.ranking, fetch.limit());
   }
 
-  private void fetch(Supplier<Answer> read, Reply reply) {
+  private void fetch(Supplier<Answer.Found> read, Reply reply) {
     Consumer<Answer> finish =
         answer -> {
           fetches.decrementAndGet();
@@ -155,7 +155,8 @@ public final class Service {
     }
     shop.replica()
         .completeView(
-            view -> shop.workers().execute(() -> finish.accept(read.get())), finish::accept);
+            view -> shop.workers().execute(() -> finish.accept(view.vouchFor(read.get()))),
+            finish::accept);
   }
 
   private void report(Request.Report report, Reply reply) {
@@ -186,7 +187,7 @@ public final class Service {
     String full = fullness().words();
     return new NodeStatus(
         replica.member(),
-        replica.standing() == Standing.READY,
+        replica.standing().isReady(),
         replica.standing().words() + (full.isEmpty() ? "" : ", but full: " + full),
         builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
         channels.followers(),

@@ -24,11 +24,6 @@ class RunsTest {
   }
 
   @Test
-  void areBehind_peerSawALaterRun_isTrue() {
-    assertThat(runs.areBehind(List.of(new Position(2, 20), new Position(99, 0)))).isTrue();
-  }
-
-  @Test
   void areBehind_lossWasMadeGoodSince_isFalse() {
     assertThat(runs.areBehind(List.of(new Position(1, 11), new Position(99, 0)))).isFalse();
     assertThat(runs.areBehind(List.of(new Position(99, 70), new Position(2, 20)))).isFalse();

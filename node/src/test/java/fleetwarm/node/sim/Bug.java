@@ -9,10 +9,29 @@ enum Bug {
   SKIP_CATCH_UP,
   /** A publisher tells members apart by address, and one node has two. */
   COUNT_A_NODE_TWICE,
-  /** A wiped node does not wait out the attempts that it acknowledged. */
+  /** A publisher ignores the incarnations in its receipts. */
   COUNT_ACKNOWLEDGEMENT_FROM_BEFORE_WIPE,
-  /** The other half of that rule: a publisher's attempt never ends. */
-  UNBOUNDED_ATTEMPT,
   /** A read is answered from what the node has, without asking its peers. */
-  READ_WITHOUT_BARRIER
+  READ_WITHOUT_BARRIER(" lacks "),
+  /** A node stores a publish in whatever epoch the build is in by then. */
+  PUBLISH_IN_ANY_EPOCH("come back"),
+  /** Nodes take a replaced twin for the latest incarnation, and so does the twin. */
+  READ_THROUGH_A_REPLACED_TWIN(" lacks "),
+  /** A peer whose disk looks whole is taken for confirmed. */
+  VOUCH_FROM_AN_OLD_DISK,
+  /** An unconfirmed majority calls entries absent. */
+  ABSENT_ON_AN_OLD_DISK(" lacks "),
+  /** A reply that takes longer than 700 ms is given up. */
+  GIVE_UP_ON_A_SLOW_LINK("slow links");
+
+  /** Words from the message of the check that must catch it. */
+  final String symptom;
+
+  Bug() {
+    this(" copies of ");
+  }
+
+  Bug(String symptom) {
+    this.symptom = symptom;
+  }
 }

@@ -1,6 +1,8 @@
 package fleetwarm.node.sim;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 
 /**
@@ -9,6 +11,8 @@ import java.util.NavigableMap;
  */
 final class Faults {
   int wipes;
+  int oldDisks;
+  int twins;
 
   /** While set, no disk is lost. */
   boolean sparingDisks;
@@ -17,6 +21,8 @@ final class Faults {
   private final List<SimNode> nodes;
   private final SimNetwork network;
   private final Promises promises;
+  private final Map<SimNode, NavigableMap<byte[], byte[]>> backups = new HashMap<>();
+  private int twinsConfirmations;
 
   Faults(World world, List<SimNode> nodes, SimNetwork network, Promises promises) {
     this.world = world;
@@ -26,8 +32,8 @@ final class Faults {
   }
 
   void any() {
-    SimNode node = world.anyOf(nodes);
-    switch (world.random.nextInt(24)) {
+    SimNode node = world.anyOf(network.machines());
+    switch (world.random.nextInt(32)) {
       case 0, 1, 2 -> crash(node);
       case 3, 4, 5 -> wipe(node);
       case 6 -> nodes.forEach(this::crash);
@@ -38,6 +44,12 @@ final class Faults {
       case 14 -> node.disk.slow = true;
       case 15 -> node.disk.full = true;
       case 16, 17 -> nodes.forEach(this::mendDisk);
+      case 18 -> slowLink(node);
+      case 19, 20 -> backUp(node);
+      case 21, 22 -> restore(node);
+      case 23 -> reschedule(node);
+      case 24 -> node.hasStaleNames = !node.hasStaleNames;
+      case 25 -> endTwins();
       default -> healNetwork();
     }
   }
@@ -46,6 +58,8 @@ final class Faults {
   void strike(SimNode node) {
     if (world.chance(0.6)) {
       wipe(node);
+    } else if (world.chance(0.3)) {
+      restore(node);
     } else {
       crash(node);
     }
@@ -54,22 +68,90 @@ final class Faults {
   private void crash(SimNode node) {
     node.losePower();
     promises.checkDurability();
-    world.after(world.skewed(3_000), node::start);
+    world.after(
+        world.skewed(3_000),
+        () -> {
+          if (network.machines().contains(node)) {
+            node.start();
+          }
+        });
   }
 
-  private void wipe(SimNode node) {
-    long others = nodes.stream().filter(each -> each.lostData && !each.equals(node)).count();
-    if (others < nodes.size() / 2 && !sparingDisks) {
+  /** A member with two processes counts as lacking its data, as one of them does. */
+  private boolean mayLoseData(SimNode node) {
+    long others =
+        nodes.stream()
+            .filter(each -> (each.lostData || each.twin != null) && !each.equals(node))
+            .count();
+    return others < nodes.size() / 2 && !sparingDisks && nodes.contains(node) && node.twin == null;
+  }
+
+  void wipe(SimNode node) {
+    if (mayLoseData(node)) {
       wipes++;
       node.trace("is wiped");
       replaceDisk(node, SimDisk.empty());
     }
   }
 
-  void replaceDisk(SimNode node, NavigableMap<byte[], byte[]> content) {
+  void backUp(SimNode node) {
+    backups.put(node, node.disk.copy());
+  }
+
+  void restore(SimNode node) {
+    if (mayLoseData(node) && backups.containsKey(node)) {
+      putBack(node, backups.get(node));
+    }
+  }
+
+  void putBack(SimNode node, NavigableMap<byte[], byte[]> backup) {
+    oldDisks++;
+    node.trace("gets an old disk");
+    promises.onOldDisk(node);
+    replaceDisk(node, backup);
+  }
+
+  private void replaceDisk(SimNode node, NavigableMap<byte[], byte[]> content) {
     node.lostData = true;
     node.disk.restore(content);
     crash(node);
+  }
+
+  /** Starts a successor on an empty disk, while the member's process goes on. */
+  void reschedule(SimNode node) {
+    if (mayLoseData(node) && promises.hasFormed() && network.machines().size() == nodes.size()) {
+      twins++;
+      twinsConfirmations = node.confirmations;
+      SimNode successor = node.successor();
+      nodes.set(node.index, successor);
+      nodes.forEach(each -> each.hasStaleNames = world.chance(0.3));
+      successor.start();
+    }
+  }
+
+  /** Stops one of two twins, mostly the earlier. */
+  private void endTwins() {
+    for (SimNode successor : List.copyOf(nodes)) {
+      SimNode earlier = successor.twin;
+      if (earlier != null) {
+        SimNode survivor = world.chance(0.8) ? successor : earlier;
+        survivor.trace("is alone under its name again");
+        (survivor.equals(earlier) ? successor : earlier).losePower();
+        successor.twin = null;
+        nodes.set(survivor.index, survivor);
+        if (survivor.equals(earlier) || earlier.confirmations > twinsConfirmations) {
+          // The other may have been the last to acknowledge, and its disk is gone.
+          promises.onOldDisk(survivor);
+          replaceDisk(survivor, survivor.disk.copy());
+        }
+      }
+    }
+  }
+
+  void slowLink(SimNode node) {
+    node.trace("gets a slow link");
+    node.delayMs = world.skewed(1_000);
+    node.bytesPerSecond = world.chance(0.5) ? 200 + world.skewed(5_000) : Long.MAX_VALUE;
   }
 
   private void pause(SimNode node) {
@@ -80,13 +162,14 @@ final class Faults {
   private void split() {
     int sides = world.random.nextInt();
     boolean oneWay = world.chance(0.3);
-    world.trace("the network splits by the bits " + Integer.toBinaryString(sides & 0x7F));
-    for (int a = 0; a < nodes.size(); a++) {
-      for (int b = 0; b < nodes.size(); b++) {
+    world.trace("the network splits by the bits " + Integer.toBinaryString(sides & 0xFF));
+    List<SimNode> machines = network.machines();
+    for (int a = 0; a < machines.size(); a++) {
+      for (int b = 0; b < machines.size(); b++) {
         int from = sides >> a & 1;
         int to = sides >> b & 1;
         if (oneWay ? from > to : from != to) {
-          network.cut(a, b);
+          machines.get(a).cannotReach.add(machines.get(b));
         }
       }
     }
@@ -95,12 +178,12 @@ final class Faults {
   /** Cuts some of a node's links, each way by itself. */
   private void isolate(SimNode node) {
     node.trace("loses links");
-    for (SimNode other : nodes) {
+    for (SimNode other : network.machines()) {
       if (world.chance(0.6)) {
-        network.cut(node.index, other.index);
+        node.cannotReach.add(other);
       }
       if (world.chance(0.6)) {
-        network.cut(other.index, node.index);
+        other.cannotReach.add(node);
       }
     }
   }
@@ -108,7 +191,18 @@ final class Faults {
   /** Cuts the links among these nodes, and no others. */
   void separate(List<SimNode> some) {
     world.trace("some nodes lose the links among them");
-    some.forEach(from -> some.forEach(to -> network.cut(from.index, to.index)));
+    some.forEach(from -> from.cannotReach.addAll(some));
+  }
+
+  /** Cuts the links between these machines and all others. */
+  void cutOff(List<SimNode> side) {
+    world.trace("some machines are cut off");
+    for (SimNode other : network.machines()) {
+      if (!side.contains(other)) {
+        other.cannotReach.addAll(side);
+        side.forEach(machine -> machine.cannotReach.add(other));
+      }
+    }
   }
 
   private void degradeNetwork() {
@@ -117,7 +211,7 @@ final class Faults {
     network.maxDelayMs = 10 + world.skewed(4_000);
   }
 
-  private void healNetwork() {
+  void healNetwork() {
     world.trace("the network heals");
     network.heal();
   }
@@ -128,6 +222,7 @@ final class Faults {
   }
 
   void endAll() {
+    endTwins();
     healNetwork();
     for (SimNode node : nodes) {
       mendDisk(node);

@@ -19,9 +19,9 @@ class OldDiskTest {
 
   @Test
   void oldDisk_fromARunThatThePeerNeverSaw_isFoundOut() {
-    SimNetwork network = new SimNetwork(world, nodes, NAMES.size());
+    SimNetwork network = new SimNetwork(world, nodes);
     for (int i = 0; i < NAMES.size(); i++) {
-      nodes.add(new SimNode(world, new Members(NAMES, i), network.from(i), node -> {}));
+      nodes.add(new SimNode(world, new Members(NAMES, i), network, node -> {}));
     }
     SimNode restored = nodes.get(0);
     SimNode witness = nodes.get(4);
@@ -37,7 +37,7 @@ class OldDiskTest {
     nodes.subList(0, 4).forEach(SimNode::losePower);
     restored.disk.restore(old);
     restart(restored);
-    assertThat(restored.replica.standing()).isEqualTo(Standing.RECOVERING);
+    assertThat(restored.replica.standing()).isEqualTo(Standing.IN_DOUBT);
   }
 
   private void restart(SimNode node) {

@@ -19,7 +19,7 @@ final class Promises {
   record Item(BuildId build, Hash name) {}
 
   /** The promises that had been made when a read began. */
-  record Moment(int saved, int retired) {}
+  record Moment(int saved, int retired, int oldDisks, boolean hasOldDisk) {}
 
   private final List<SimNode> nodes;
   private final List<Item> saved = new ArrayList<>();
@@ -27,13 +27,29 @@ final class Promises {
   private final Map<Hash, Long> highestEpochAsked = new HashMap<>();
   private final Set<Item> offered = new HashSet<>();
   private long cluster;
+  private int oldDisks;
 
   Promises(List<SimNode> nodes) {
     this.nodes = nodes;
   }
 
   Moment now() {
-    return new Moment(saved.size(), retired.size());
+    return new Moment(
+        saved.size(), retired.size(), oldDisks, nodes.stream().anyMatch(node -> node.hasOldDisk));
+  }
+
+  boolean hasFormed() {
+    return cluster != 0;
+  }
+
+  void onOldDisk(SimNode node) {
+    oldDisks++;
+    node.hasOldDisk = true;
+  }
+
+  /** Without one, even an unconfirmed majority has all that was saved. */
+  boolean sawOldDiskSince(Moment began) {
+    return began.hasOldDisk() || oldDisks > began.oldDisks();
   }
 
   void onOffered(BuildId build, Entry entry) {
@@ -65,7 +81,7 @@ final class Promises {
 
   /**
    * What was saved or retired is on a majority of the disks. A node that lost data counts as having
-   * it until it is ready again, and no longer: so any minority can always be lost next.
+   * it until it is confirmed again, and no longer: so any minority can always be lost next.
    */
   void checkDurability() {
     List<Shelf> disks = inspectAll();
@@ -83,7 +99,13 @@ final class Promises {
 
   private void checkMajority(List<Shelf> disks, Predicate<Shelf> has, Object what) {
     long copies =
-        nodes.stream().filter(node -> node.lostData || has.test(disks.get(node.index))).count();
+        nodes.stream()
+            .filter(
+                node ->
+                    node.lostData
+                        || has.test(disks.get(node.index))
+                        || (node.twin != null && has.test(node.twin.inspect())))
+            .count();
     check(copies > nodes.size() / 2, () -> "only " + copies + " copies of " + what);
   }
 

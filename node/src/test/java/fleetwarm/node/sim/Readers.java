@@ -24,14 +24,23 @@ final class Readers {
   }
 
   void read(SimNode node) {
+    read(node, () -> {});
+  }
+
+  void read(SimNode node, Runnable onAnswer) {
     Promises.Moment began = promises.now();
     Bookmark bookmark = Bookmark.decode(position);
     Consumer<View> onView =
         view -> {
           answers++;
-          promises.checkFetch(began, node);
+          onAnswer.run();
           follow(node.store.shelf(), view, bookmark);
-          promises.checkFeed(began, followed, sent);
+          if (view.isComplete()
+              || !promises.sawOldDiskSince(began)
+              || world.bug == Bug.ABSENT_ON_AN_OLD_DISK) {
+            promises.checkFetch(began, node);
+            promises.checkFeed(began, followed, sent);
+          }
         };
     node.run(
         () -> {

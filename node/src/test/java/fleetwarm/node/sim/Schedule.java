@@ -15,32 +15,37 @@ import java.util.stream.IntStream;
  */
 final class Schedule {
   private static final long RECOVERY_MS = 15_000;
+  private static final long SETTLE_MS = 12_000;
   private static final long FETCH_MS = 2_000;
 
   /** What happened, to show that the schedules are not idle. */
-  record Totals(long saved, long reads, long wipes, long oldDisks) {
+  record Totals(long saved, long reads, long wipes, long oldDisks, long twins) {
     Totals plus(Totals other) {
       return new Totals(
-          saved + other.saved, reads + other.reads, wipes + other.wipes, oldDisks + other.oldDisks);
+          saved + other.saved,
+          reads + other.reads,
+          wipes + other.wipes,
+          oldDisks + other.oldDisks,
+          twins + other.twins);
     }
   }
 
   private final World world;
   private final List<SimNode> nodes = new ArrayList<>();
   private final Promises promises = new Promises(nodes);
+  private final SimNetwork network;
   private final Faults faults;
   private final Writers writers;
   private final Readers readers;
   private boolean storming;
-  private int oldDisks;
 
   Schedule(long seed, Bug bug, Consumer<String> trace) {
     world = new World(seed, bug, trace);
     int size = world.anyOf(List.of(3, 3, 3, 5, 5, 7));
-    SimNetwork network = new SimNetwork(world, nodes, size);
+    network = new SimNetwork(world, nodes);
     List<String> names = IntStream.range(0, size).mapToObj(i -> "node " + i).toList();
     for (int i = 0; i < size; i++) {
-      nodes.add(new SimNode(world, new Members(names, i), network.from(i), promises::onReady));
+      nodes.add(new SimNode(world, new Members(names, i), network, promises::onReady));
     }
     faults = new Faults(world, nodes, network, promises);
     writers = new Writers(world, nodes, promises);
@@ -61,12 +66,20 @@ final class Schedule {
     storm(world.random.nextLong(2_000, 9_000), world.random.nextLong(200, 1_500));
     if (world.chance(0.3)) {
       putBackAnOldDisk();
+    } else if (world.chance(0.2)) {
+      ambushWithAnOldDisk();
+    } else if (world.chance(0.2)) {
+      splitBetweenTwins();
     }
     calm();
     world.runFor(5_000 - world.random.nextInt(500));
     converge();
+    if (world.chance(0.3)) {
+      serveOverSlowLinks();
+    }
     serveWithAMinorityDown();
-    return new Totals(promises.now().saved(), readers.answers(), faults.wipes, oldDisks);
+    return new Totals(
+        promises.now().saved(), readers.answers(), faults.wipes, faults.oldDisks, faults.twins);
   }
 
   private void strikeSoon(SimNode node, double rate) {
@@ -93,7 +106,10 @@ final class Schedule {
   private void load(long lengthMs) {
     for (long atMs = 0; atMs < lengthMs; atMs += world.random.nextLong(300)) {
       world.after(atMs, world.chance(0.015) ? writers::retire : writers::publish);
-      world.after(atMs + world.skewed(200), () -> readers.read(world.anyOf(nodes)));
+      world.after(atMs + world.skewed(200), () -> readers.read(world.anyOf(network.machines())));
+      if (world.chance(0.1)) {
+        world.after(atMs, writers::replay);
+      }
     }
     world.runFor(lengthMs);
   }
@@ -107,15 +123,11 @@ final class Schedule {
     }
   }
 
-  /**
-   * An old disk is safe in two cases: the peers have seen more of the node than the disk has, or
-   * the node can reach them all when it comes back.
-   */
+  /** An old disk that the peers have seen more of, or whose node can reach them all. */
   private void putBackAnOldDisk() {
-    oldDisks++;
-    SimNode node = world.anyOf(nodes);
     faults.sparingDisks = true;
     calm();
+    SimNode node = world.anyOf(nodes);
     NavigableMap<byte[], byte[]> old = node.disk.copy();
     long oldEnd = node.store.logEnd();
     storm(world.skewed(3_000), 700);
@@ -154,10 +166,47 @@ final class Schedule {
     load(5_000);
   }
 
+  /**
+   * An old disk that nobody can expose makes a majority with those who missed out. Then one of the
+   * other holders loses its disk, and asks that majority for its data.
+   */
+  private void ambushWithAnOldDisk() {
+    calm();
+    List<SimNode> order = world.shuffled(nodes);
+    int minority = nodes.size() / 2;
+    SimNode restored = order.get(0);
+    List<SimNode> holders = order.subList(1, 1 + minority);
+    List<SimNode> absent = order.subList(1 + minority, nodes.size());
+    absent.forEach(world.chance(0.5) ? SimNode::losePower : SimNode::pause);
+    faults.backUp(restored);
+    load(800);
+    holders.forEach(SimNode::losePower);
+    faults.restore(restored);
+    absent.forEach(SimNode::resume);
+    absent.forEach(SimNode::start);
+    load(4_000);
+    faults.wipe(holders.get(0));
+    load(3_000);
+  }
+
+  /** Each of two twins has a minority of the others on its side. */
+  private void splitBetweenTwins() {
+    calm();
+    List<SimNode> side = world.shuffled(nodes).subList(0, nodes.size() / 2 + 1);
+    SimNode earlier = side.get(0);
+    faults.reschedule(earlier);
+    nodes.forEach(node -> node.hasStaleNames = false);
+    faults.cutOff(List.of(earlier));
+    load(world.random.nextLong(1_500));
+    faults.healNetwork();
+    faults.cutOff(side);
+    side.forEach(node -> node.hasStaleNames = true);
+    load(4_000);
+  }
+
   private void restore(SimNode node, NavigableMap<byte[], byte[]> old) {
     runUntilItAcknowledges(node);
-    node.trace("gets an old disk");
-    faults.replaceDisk(node, old);
+    faults.putBack(node, old);
   }
 
   /** Stops where the node may hold an entry that no peer has seen. */
@@ -181,24 +230,61 @@ final class Schedule {
     Writers.BUILDS.forEach(promises::checkConvergence);
   }
 
-  /** With any minority down or hung, a publish is saved and a fetch is answered within 2 s. */
+  /**
+   * Slow links all round cost a few round trips, and those of a minority cost the others nothing.
+   */
+  private void serveOverSlowLinks() {
+    List<SimNode> order = world.shuffled(nodes);
+    List<SimNode> fast = order.subList(nodes.size() / 2, nodes.size());
+    order.subList(0, nodes.size() / 2).forEach(faults::slowLink);
+    load(2_000);
+    expectReads(fast, 250, "beside a minority with slow links");
+    faults.healNetwork();
+    long roundTripMs = world.random.nextLong(100, 1_500);
+    nodes.forEach(node -> node.delayMs = roundTripMs / 4);
+    world.runFor(SETTLE_MS);
+    load(2_000);
+    check(nodes.stream().allMatch(SimNode::isReady), () -> "a node is not ready over slow links");
+    expectReads(nodes, 6 * roundTripMs + 300, "over slow links");
+    faults.healNetwork();
+    world.runFor(3 * roundTripMs);
+  }
+
+  /**
+   * With any minority down or hung, also after a power cut, a publish is saved and a fetch is
+   * answered within 2 s. With one more down, no node says that it is ready.
+   */
   private void serveWithAMinorityDown() {
-    List<SimNode> up = new ArrayList<>(nodes);
-    while (up.size() > nodes.size() / 2 + 1) {
-      SimNode victim = up.remove(world.random.nextInt(up.size()));
+    List<SimNode> order = world.shuffled(nodes);
+    List<SimNode> up = order.subList(nodes.size() / 2, nodes.size());
+    for (SimNode victim : order.subList(0, nodes.size() / 2)) {
       if (world.chance(0.5)) {
         victim.pause();
       } else {
         victim.losePower();
       }
     }
+    if (world.chance(0.3)) {
+      up.forEach(SimNode::losePower);
+      up.forEach(SimNode::start);
+      world.runFor(2_500);
+    }
     PublishAttempt attempt = writers.publish();
     world.runFor(200);
     check(attempt.state() == PublishAttempt.State.SAVED, () -> "a majority does not save");
-    int expected = readers.answers() + up.size();
-    up.forEach(readers::read);
-    for (long waitedMs = 0; readers.answers() < expected; waitedMs += 50) {
-      check(waitedMs < FETCH_MS, () -> "a fetch takes longer than 2 s");
+    expectReads(up, FETCH_MS, "with a minority down");
+    up.get(0).pause();
+    world.runFor(3_000);
+    check(
+        up.stream().skip(1).noneMatch(node -> node.replica.standing().isReady()),
+        () -> "a node that is cut off says that it is ready");
+  }
+
+  private void expectReads(List<SimNode> at, long withinMs, String when) {
+    List<SimNode> answered = new ArrayList<>();
+    at.forEach(node -> readers.read(node, () -> answered.add(node)));
+    for (long waitedMs = 0; answered.size() < at.size(); waitedMs += 50) {
+      check(waitedMs < withinMs, () -> "a fetch takes longer than " + withinMs + " ms " + when);
       world.runFor(50);
     }
   }

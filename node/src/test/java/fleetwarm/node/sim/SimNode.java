@@ -2,15 +2,15 @@ package fleetwarm.node.sim;
 
 import fleetwarm.node.replica.Host;
 import fleetwarm.node.replica.Members;
-import fleetwarm.node.replica.Network;
-import fleetwarm.node.replica.Policy;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A machine: a disk, a clock that is off, and a process that can die or be paused. */
@@ -23,25 +23,51 @@ final class SimNode {
 
   Store store;
 
-  /** Whether its disk was wiped or put back since it was last ready. Only the checks know this. */
+  /** Whether its disk was wiped or put back since it was last confirmed. Only checks know this. */
   boolean lostData;
+
+  /** Whether that disk looks whole. */
+  boolean hasOldDisk;
+
+  /** The machine that had this one's name before, while it is still there. */
+  SimNode twin;
+
+  /** Whether this machine still finds that name at the earlier machine. */
+  boolean hasStaleNames;
+
+  int confirmations;
+
+  /** What its link adds to each message, and how much it carries. */
+  long delayMs;
+
+  long bytesPerSecond = Long.MAX_VALUE;
+
+  final Set<SimNode> cannotReach = new HashSet<>();
 
   private final World world;
   private final Members members;
-  private final Network network;
+  private final SimNetwork network;
   private final Consumer<SimNode> onReady;
   private final List<Runnable> postponed = new ArrayList<>();
   private int life;
   private boolean paused;
   private boolean wasReady;
 
-  SimNode(World world, Members members, Network network, Consumer<SimNode> onReady) {
+  SimNode(World world, Members members, SimNetwork network, Consumer<SimNode> onReady) {
     this.world = world;
     this.members = members;
     this.network = network;
     this.onReady = onReady;
     index = members.self();
     disk = new SimDisk(world, this);
+  }
+
+  /** A machine with an empty disk, which takes over this one's name. */
+  SimNode successor() {
+    SimNode successor = new SimNode(world, members, network, onReady);
+    successor.twin = this;
+    successor.lostData = true;
+    return successor;
   }
 
   void start() {
@@ -52,13 +78,13 @@ final class SimNode {
     long origin = world.random.nextLong(-1L << 40, 1L << 40);
     double rate = world.random.nextDouble(0.8, 1.2);
     Host host =
-        new Host(() -> origin + (long) (world.nowMs() * rate), network, world.random, this::trace);
-    Policy policy =
-        world.bug == Bug.COUNT_ACKNOWLEDGEMENT_FROM_BEFORE_WIPE
-            ? new Policy(0, false)
-            : Policy.standard(false);
+        new Host(
+            () -> origin + (long) (world.nowMs() * rate),
+            network.from(this),
+            world.random,
+            this::trace);
     store = new Store(disk);
-    replica = new Replica(members, store, host, policy, Quotas.STANDARD);
+    replica = new Replica(members, store, host, false, Quotas.STANDARD);
     after(0, this::tick);
   }
 
@@ -115,10 +141,15 @@ final class SimNode {
   }
 
   private void noteStanding() {
+    if (replica == null || replica.standing() == Standing.CUT_OFF) {
+      return;
+    }
     boolean ready = isReady();
     if (ready && !wasReady) {
       trace("is ready");
       lostData = false;
+      hasOldDisk = false;
+      confirmations++;
       onReady.accept(this);
     }
     wasReady = ready;
@@ -126,6 +157,10 @@ final class SimNode {
 
   boolean isReady() {
     return replica != null && replica.standing() == Standing.READY;
+  }
+
+  boolean serves() {
+    return replica != null && replica.standing().serves();
   }
 
   int life() {
@@ -138,6 +173,6 @@ final class SimNode {
   }
 
   void trace(String what) {
-    world.trace("node " + index + " " + what);
+    world.trace("node " + index + (twin == null ? " " : "'s successor ") + what);
   }
 }

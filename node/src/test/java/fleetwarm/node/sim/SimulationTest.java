@@ -35,9 +35,8 @@ class SimulationTest {
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void schedules_plantedBug_breakAPromise(Bug bug) {
-    String expected = bug == Bug.READ_WITHOUT_BARRIER ? " lacks " : " copies of ";
     long seed = 0;
-    while (seed < SCHEDULES_TO_CATCH_A_BUG && !brokenPromise(seed, bug).contains(expected)) {
+    while (seed < SCHEDULES_TO_CATCH_A_BUG && !brokenPromise(seed, bug).contains(bug.symptom)) {
       seed++;
     }
     System.out.println("simulated " + bug + ": caught by seed " + seed);

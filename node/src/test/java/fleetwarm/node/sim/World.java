@@ -1,7 +1,10 @@
 package fleetwarm.node.sim;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -57,6 +60,12 @@ final class World {
 
   <T> T anyOf(List<T> items) {
     return items.get(random.nextInt(items.size()));
+  }
+
+  <T> List<T> shuffled(List<T> items) {
+    List<T> shuffled = new ArrayList<>(items);
+    Collections.shuffle(shuffled, new Random(random.nextLong()));
+    return shuffled;
   }
 
   void trace(String line) {

@@ -8,7 +8,6 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
@@ -18,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Clients that publish and retire, by the real rules for counting a majority. */
+/**
+ * Clients that publish and retire, by the real rules for counting a majority. No attempt has a
+ * deadline, as for a client whose clock stands still.
+ */
 final class Writers {
   static final List<Hash> BUILDS = List.of(Hash.of(new byte[] {1}), Hash.of(new byte[] {2}));
 
@@ -30,7 +32,9 @@ final class Writers {
 
   private final World world;
   private final Promises promises;
-  private final List<SimNode> addresses;
+  private final List<SimNode> nodes;
+  private final int twice;
+  private final List<Request.Publish> recorded = new ArrayList<>();
   private final Map<Hash, Chunk> chunks = new HashMap<>();
   private final List<Entry> made = new ArrayList<>();
   private final Map<Hash, Long> epochs = new HashMap<>();
@@ -39,9 +43,14 @@ final class Writers {
   Writers(World world, List<SimNode> nodes, Promises promises) {
     this.world = world;
     this.promises = promises;
-    addresses = new ArrayList<>(nodes);
-    // One node is known under two addresses.
-    addresses.add(world.anyOf(nodes));
+    this.nodes = nodes;
+    twice = world.random.nextInt(nodes.size());
+  }
+
+  /** One node is known under two addresses, and a name may still lead to an earlier machine. */
+  private SimNode at(int address) {
+    SimNode named = nodes.get(address < nodes.size() ? address : twice);
+    return named.twin != null && world.chance(0.5) ? named.twin : named;
   }
 
   /** Publishes a new entry, now and then together with an old one. */
@@ -56,21 +65,31 @@ final class Writers {
     List<Entry> entries = again ? List.of(old, entry) : List.of(entry);
     return attempt(
         entries,
-        rough
-            ? epochs.getOrDefault(build, 0L)
-            : addresses.get(0).inspect().build(build).id().epoch());
+        rough ? epochs.getOrDefault(build, 0L) : at(0).inspect().build(build).id().epoch());
   }
 
   private PublishAttempt attempt(List<Entry> entries, long epoch) {
-    PublishAttempt attempt = new PublishAttempt(entries, chunks, addresses.size(), epoch);
-    entries.forEach(
-        entry -> promises.onOffered(new BuildId(entry.label().fingerprint(), epoch), entry));
-    long deadlineMs =
-        world.bug == Bug.UNBOUNDED_ATTEMPT ? Long.MAX_VALUE : world.nowMs() + Limits.ATTEMPT_MS;
-    for (int address = 0; address < addresses.size(); address++) {
-      send(attempt, address, attempt.request(), deadlineMs);
+    PublishAttempt attempt = new PublishAttempt(entries, chunks, nodes.size() + 1, epoch);
+    Request.Publish request = attempt.request();
+    entries.forEach(entry -> promises.onOffered(new BuildId(request.fingerprint(), epoch), entry));
+    // A publisher may be paused between one address and the next.
+    int pausedAt =
+        rough && world.chance(0.15) ? world.random.nextInt(nodes.size()) : Integer.MAX_VALUE;
+    long pauseMs = world.random.nextLong(6_000);
+    for (int address = 0; address <= nodes.size(); address++) {
+      int to = address;
+      deliver(address < pausedAt ? 0 : pauseMs, () -> send(attempt, to, request));
     }
     return attempt;
+  }
+
+  /** Sends again what an eavesdropper has recorded. */
+  void replay() {
+    if (!recorded.isEmpty()) {
+      Request.Publish request = world.anyOf(recorded);
+      SimNode node = world.anyOf(nodes);
+      carry(() -> arrive(node, request, answer -> {}));
+    }
   }
 
   private Hash chunk(int content) {
@@ -79,34 +98,38 @@ final class Writers {
     return chunk.hash();
   }
 
-  private void send(PublishAttempt attempt, int address, Request.Publish request, long deadlineMs) {
-    SimNode node = addresses.get(address);
+  private void send(PublishAttempt attempt, int address, Request.Publish request) {
+    SimNode node = at(address);
+    recorded.add(request);
     Consumer<Answer> reply =
         answer -> {
-          carry(
-              () -> {
-                if (world.nowMs() < deadlineMs) {
-                  hear(attempt, address, request, answer, deadlineMs);
-                }
-              });
+          carry(() -> hear(attempt, address, request, answer));
           if (answer instanceof Answer.Published published && published.missing().isEmpty()) {
             onAcknowledged.accept(node);
           }
         };
-    carry(() -> node.run(() -> node.replica.publish(request, reply)));
+    carry(() -> arrive(node, request, reply));
   }
 
-  private void hear(
-      PublishAttempt attempt,
-      int address,
-      Request.Publish request,
-      Answer answer,
-      long deadlineMs) {
+  private void arrive(SimNode node, Request.Publish request, Consumer<Answer> reply) {
+    node.run(
+        () -> {
+          Hash build = request.fingerprint();
+          long epoch =
+              world.bug == Bug.PUBLISH_IN_ANY_EPOCH
+                  ? node.store.build(build).id().epoch()
+                  : request.epoch();
+          node.replica.publish(
+              new Request.Publish(build, epoch, request.entries(), request.chunks()), reply);
+        });
+  }
+
+  private void hear(PublishAttempt attempt, int address, Request.Publish request, Answer answer) {
     boolean wasSaved = attempt.state() == PublishAttempt.State.SAVED;
     Request.Publish more = attempt.answered(address, asHeard(address, answer));
     epochs.put(request.fingerprint(), attempt.epoch());
     if (more != null) {
-      send(attempt, address, more, deadlineMs);
+      send(attempt, address, more);
     } else if (!wasSaved && attempt.state() == PublishAttempt.State.SAVED) {
       for (Entry entry : request.entries()) {
         world.trace("saved " + entry + " in epoch " + attempt.epoch());
@@ -116,12 +139,14 @@ final class Writers {
   }
 
   private Answer asHeard(int address, Answer answer) {
-    if (world.bug == Bug.COUNT_A_NODE_TWICE && answer instanceof Answer.Published told) {
-      Receipt receipt = told.receipt();
-      Member byAddress =
-          new Member(receipt.member().cluster(), receipt.member().clusterSize(), address);
+    boolean byAddress = world.bug == Bug.COUNT_A_NODE_TWICE;
+    if ((byAddress || world.bug == Bug.COUNT_ACKNOWLEDGEMENT_FROM_BEFORE_WIPE)
+        && answer instanceof Answer.Published told) {
+      Member said = told.receipt().member();
+      Member heard =
+          new Member(said.cluster(), said.clusterSize(), byAddress ? address : said.index());
       return new Answer.Published(
-          new Receipt(byAddress, receipt.epoch(), List.of(), true), told.missing());
+          new Receipt(heard, told.receipt().epoch(), List.of(), true), told.missing());
     }
     return answer;
   }
@@ -129,20 +154,19 @@ final class Writers {
   /** Raises a build's epoch by one from what some node has. */
   void retire() {
     Hash build = world.anyOf(BUILDS);
-    BuildId next =
-        new BuildId(build, world.anyOf(addresses).inspect().build(build).id().epoch() + 1);
+    BuildId next = new BuildId(build, world.anyOf(nodes).inspect().build(build).id().epoch() + 1);
     world.trace("retiring to " + next);
     promises.onRetireSent(next);
     Quorum quorum = new Quorum();
-    long deadlineMs = world.nowMs() + Limits.ATTEMPT_MS;
     Consumer<Answer> hear =
         answer -> {
-          if (answer instanceof Receipt done && world.nowMs() < deadlineMs && quorum.add(done)) {
+          if (answer instanceof Receipt done && quorum.add(done)) {
             promises.onRetired(next);
           }
         };
     Request.Retire request = new Request.Retire(build, next.epoch());
-    for (SimNode node : addresses) {
+    for (int address = 0; address <= nodes.size(); address++) {
+      SimNode node = at(address);
       carry(
           () ->
               node.run(

@@ -1,0 +1,38 @@
+package fleetwarm.node.replica;
+
+/** Tries a read of its own all the time, so that a node is ready only while reads succeed. */
+final class Pulse {
+  private static final long INTERVAL_MS = 500;
+
+  /** One failure may be a hiccup, and readiness should not flap. */
+  private static final int FAILURES_UNTIL_CUT_OFF = 2;
+
+  private final Barriers barriers;
+  private final Host host;
+  private long dueMs;
+  private int failures;
+
+  Pulse(Barriers barriers, Host host) {
+    this.barriers = barriers;
+    this.host = host;
+    dueMs = host.nowMs();
+  }
+
+  /** Call while the node serves. */
+  void tick() {
+    if (host.nowMs() >= dueMs) {
+      dueMs = Long.MAX_VALUE;
+      barriers.add(this::onOutcome);
+    }
+  }
+
+  private void onOutcome(Barriers.Outcome outcome) {
+    boolean failed = outcome == Barriers.Outcome.CUT_OFF;
+    failures = failed ? failures + 1 : 0;
+    dueMs = host.nowMs() + (failed ? 0 : INTERVAL_MS);
+  }
+
+  boolean isCutOff() {
+    return failures >= FAILURES_UNTIL_CUT_OFF;
+  }
+}

@@ -1,0 +1,134 @@
+package fleetwarm.node;
+
+import static fleetwarm.node.TestInstance.BUILD;
+import static fleetwarm.node.TestInstance.OTHER_BUILD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.replica.Host;
+import fleetwarm.node.replica.Members;
+import fleetwarm.node.replica.Network;
+import fleetwarm.node.replica.PeerMessage;
+import fleetwarm.node.replica.Quotas;
+import fleetwarm.node.replica.Replica;
+import fleetwarm.node.replica.Standing;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the data folders that write-fixture.sh had release 0.1.0 write. */
+class ReleasedFolderTest {
+  @TempDir Path folder;
+
+  private final Queue<Runnable> replicaThread = new ConcurrentLinkedQueue<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private final List<String> log = new ArrayList<>();
+
+  @Test
+  void loneNode_ofTheFirstRelease_servesAllItHadAndTakesMore() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(folder, 1)) {
+      unpack("lone/17400", cluster.data(0));
+      cluster.start(0, new Members(List.of("127.0.0.1:17400"), 0));
+      cluster.awaitReady(0);
+      assertServes(cluster, BUILD, "first", "second");
+      assertServes(cluster, OTHER_BUILD, "second");
+      try (TestInstance instance =
+              new TestInstance(cluster.addresses(), cluster.key, OTHER_BUILD, "");
+          CacheAdmin admin = cluster.admin()) {
+        instance.save("third", 1);
+        assertThat(admin.status().get(0).status().builds())
+            .extracting(
+                NodeStatus.Build::fingerprint, NodeStatus.Build::epoch, NodeStatus.Build::entries)
+            .containsExactlyInAnyOrder(tuple(BUILD, 0L, 40L), tuple(OTHER_BUILD, 1L, 21L));
+      }
+    }
+  }
+
+  /** The members' ports may be taken here, so their replicas call each other directly. */
+  @Test
+  void cluster_ofTheFirstRelease_confirmsItselfAndLosesNothing() throws Exception {
+    List<String> names = List.of("127.0.0.1:17401", "127.0.0.1:17402", "127.0.0.1:17403");
+    try (RocksDisk a = open("17401");
+        RocksDisk b = open("17402");
+        RocksDisk c = open("17403")) {
+      List<Store> stores = Stream.of(a, b, c).map(Store::new).toList();
+      Host host = new Host(System::currentTimeMillis, this::send, new SplittableRandom(), log::add);
+      for (Store store : stores) {
+        assertThat(store.build(BUILD).entries()).isEqualTo(40);
+        assertThat(store.build(OTHER_BUILD).entries()).isEqualTo(20);
+        replicas.add(
+            new Replica(new Members(names, replicas.size()), store, host, false, Quotas.STANDARD));
+      }
+      LocalCluster.await("all to be ready", this::runUntilIdle);
+      assertThat(log).noneMatch(line -> line.matches(".*(damaged|empty|behind).*"));
+    }
+  }
+
+  private RocksDisk open(String port) throws IOException {
+    unpack("three/" + port, folder.resolve(port));
+    return new RocksDisk(folder.resolve(port), replicaThread::add, log::add);
+  }
+
+  private Runnable send(int member, PeerMessage request, Network.Listener listener) {
+    replicaThread.add(
+        () -> {
+          PeerMessage reply = replicas.get(member).answer(request);
+          if (reply == null) {
+            listener.onFailure();
+          } else {
+            listener.onReply(reply);
+          }
+        });
+    return () -> {};
+  }
+
+  /** Returns whether all are ready. */
+  private boolean runUntilIdle() {
+    replicas.forEach(Replica::tick);
+    while (!replicaThread.isEmpty()) {
+      replicaThread.remove().run();
+    }
+    return replicas.stream().allMatch(replica -> replica.standing() == Standing.READY);
+  }
+
+  private static void assertServes(LocalCluster cluster, Hash build, String... prefixes)
+      throws Exception {
+    List<String> routines =
+        Stream.of(prefixes)
+            .flatMap(prefix -> IntStream.range(0, 20).mapToObj(i -> prefix + i))
+            .toList();
+    try (TestInstance instance =
+        new TestInstance(cluster.addresses(), cluster.key, build, "").awaitBoot()) {
+      assertThat(instance.routines()).containsExactlyInAnyOrderElementsOf(routines);
+      assertThat(instance.received)
+          .allMatch(entry -> TestInstance.codeOf(entry).equals(entry.routine()));
+    }
+  }
+
+  private static void unpack(String name, Path to) throws IOException {
+    Path zip = Path.of("src/test/resources/folders-0.1.0.zip");
+    try (FileSystem files = FileSystems.newFileSystem(zip);
+        Stream<Path> store = Files.list(files.getPath(name, "store"))) {
+      Path target = Files.createDirectories(to.resolve("store"));
+      for (Path file : store.toList()) {
+        Files.copy(file, target.resolve(file.getFileName().toString()));
+      }
+    }
+  }
+}
