@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -36,14 +35,17 @@ final class Downloads extends Scenario {
   /** Sizes of the values that etcd holds the pack in. Its best layout is the one to compare. */
   private static final int[] ETCD_VALUE_BYTES = {128 << 10, 8 << 20};
 
-  private static final String ROW = "%-16s%16s%10s   %s%n";
+  private static final String ROW = "%-16s%16s%10s%16s%10s%n";
   private static final int PAUSE_MS = 500;
+
+  /** So many of the first rounds show a server that is new, and of the last one that is warm. */
+  private static final int SAMPLE = 7;
 
   @Option(names = "--clients", description = "Downloads at once.")
   int clients = 800;
 
   @Option(names = "--rounds", description = "Herds for each server. The first finds it cold.")
-  int rounds = 7;
+  int rounds = SAMPLE;
 
   private record Server(
       String name,
@@ -104,15 +106,22 @@ final class Downloads extends Scenario {
         cpuMs[i][round] = (server.cpuSeconds().getAsDouble() - before) * 1e3;
       }
     }
-    System.out.printf(ROW, "medians", "server CPU (ms)", "p99 (ms)", "p99 of each round");
+    System.out.printf(
+        ROW, "medians of " + SAMPLE, "first: CPU (ms)", "p99 (ms)", "last: CPU (ms)", "p99 (ms)");
+    int last = Math.max(0, rounds - SAMPLE);
     for (int i = 0; i < servers.size(); i++) {
       System.out.printf(
           ROW,
           servers.get(i).name(),
-          format(Figures.median(Arrays.stream(cpuMs[i])), 0),
-          format(Figures.median(Arrays.stream(p99s[i])), 0),
-          Arrays.stream(p99s[i]).mapToObj(p99 -> format(p99, 0)).collect(Collectors.joining("  ")));
+          median(cpuMs[i], 0),
+          median(p99s[i], 0),
+          median(cpuMs[i], last),
+          median(p99s[i], last));
     }
+  }
+
+  private static String median(double[] byRound, int first) {
+    return format(Figures.median(Arrays.stream(byRound).skip(first).limit(SAMPLE)), 0);
   }
 
   /** Returns the 99th percentile of the milliseconds from the herd's start to a whole pack. */

@@ -25,7 +25,6 @@ final class Followers extends Scenario {
 
   private static final String ROW = "%-18s%12s%12s%10s%10s%10s%n";
   private static final int CROWD_SIZE = 10_000;
-  private static final int IDLE_MS = 5_000;
   private static final int PHASES = 10;
 
   @Option(names = "--real", description = "Real clients. Each needs a thread and about 5 MB.")
@@ -43,6 +42,12 @@ final class Followers extends Scenario {
   @Option(names = "--kill", description = "Nodes to kill half way. Use it with --light 0.")
   int kill;
 
+  @Option(
+      names = "--settle",
+      description =
+          "Seconds before the idle nodes are timed. New nodes spend the first on compiling.")
+  int settleS = 5;
+
   private final AtomicLongArray slowestSaveMs = new AtomicLongArray(PHASES);
   private final AtomicLongArray slowestArrivalMs = new AtomicLongArray(PHASES);
 
@@ -59,7 +64,7 @@ final class Followers extends Scenario {
     for (Child crowd : crowds) {
       crowd.readLine();
     }
-    Thread.sleep(IDLE_MS);
+    Thread.sleep(settleS * 1_000L);
     // Long enough for every follower to ask again.
     double idleCores = nodeCores(stage, () -> Thread.sleep(Heartbeat.LONGEST_WAIT_MS));
     double busyCores = nodeCores(stage, () -> publish(stage));
