@@ -16,12 +16,6 @@ abstract class Scenario implements Callable<Integer> {
       description = "The cores that the servers share (default: half). The load gets the rest.")
   @Nullable String serverCores;
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
-
   abstract void run(Stage stage) throws Exception;
 
   @Override
