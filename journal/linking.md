@@ -1,0 +1,63 @@
+# Linking classes that were compiled apart
+
+## The problem
+
+The loader assumed that one run of javac had written every class. Plugins break that daily. One that overrode a method
+which had since become final gave one answer interpreted and another optimized, because the optimizer binds a final method
+without a claim. The fuzzer had missed all of this: its only stale class had missing or conflicting interface methods.
+
+We read the loader against chapter 5 of the JVM specification, wrote the table in `LinkingTrapsTest`, and gave the fuzzer a
+second program for each seed (`Upgrade`): a build that changes in random ways under plugins compiled before. On 47fac62,
+23 of that test's 25 cases fail.
+
+## Verification
+
+A plugin that passes a `Leaf` for a `Base`, which it no longer extends, reads the wrong fields. Only a verifier notices.
+
+| Option | Result |
+| --- | --- |
+| Write a verifier | Not built. It would be a large second copy of what the host has, run by a cold JVM. |
+| Have the host define and link a copy of every class | Lanternpay's start and 200 requests took 918 ms of CPU, against 674. |
+| The same for plugins and their supertypes only | Chosen. `Verifier` is short, and costs nothing until a plugin loads. |
+
+The figures are medians of 9 alternating runs, interpreted, on one core of a machine with a load of 30 on 32 cores. To repeat
+the second, make `GuestModule.needsVerification` true for all but the library.
+
+So a build that mixes stale jars can still hold ill-typed code, and then the tiers may disagree. `fleetwarm check` verifies
+a whole build before a deploy; Lanternpay's 1,591 classes take 1.6 s.
+
+The other checks (supertypes, access, kinds of member) run on every class. In 25 alternating runs of the same start they
+took it from 663 to 688 ms of CPU.
+
+## Choices
+
+- **Errors, not stops.** What fails on the stock JVM now throws the same error. What only this library lacks still stops
+  the guest, since a handler must not hide it. Reflection on the host's library tells the two apart for an inherited member.
+- **A failed reference stays failed**, as the specification says. Another instance's code would still make the call once the
+  plugin has appeared, so the plugin's claim is broken in a process that ever missed it.
+- **Stand-ins for inherited interface methods.** `invokeinterface` must check the interface that it names. Resolving to an
+  abstract routine of that interface made the interpreter, the optimizer and the claims right at once, with no new instruction.
+- **One link for each super call and lambda site**, keyed by its offset in the class file, which is the same in every instance.
+- **Subtypes are looked at once.** A hierarchy claim used to go through all subtypes whenever one was added. With 4,000
+  subtypes and 240,000 requests a cache-free replay took 25 s. It now takes 0.8 to 0.9 s, cache-free or warm.
+
+## NaNs and messages
+
+On x86 the sum of two NaNs is its first operand, and the host's compilers swap operands. Making every NaN the same where a guest
+reads its bits would have cost nothing, but `0.0 / 0` and a stored payload would then differ from the stock JVM. `NaNs`
+instead tests each result and applies the processor's rule itself. The matrix kernel took 11.8 to 12.0 ms a batch, against
+11.6 to 12.0 (four runs each).
+
+A hot host throws a shared `ArithmeticException` with no message, on JDK 25 also for `addExact`. The JVM option that stops
+this would not reach a program that embeds the runtime, so the message is now restored from the name of the native.
+
+## Wrong guesses
+
+The fuzzer corrected these within its first 600 seeds:
+
+- We took a static final method in a superclass to forbid an instance method of that name. The stock JVM allows it.
+- A reference to a protected constructor fails with `IllegalAccessError`, and one to a protected method of another object
+  with `BootstrapMethodError`. Both had passed as plain calls from a subclass.
+
+It also showed a limit of its own. `ForcedExits` takes any branch to an exit for a guard. Where two paths join at a class
+that cannot be resolved, forcing that branch changes the program. `Upgrade` writes no such join.
