@@ -79,7 +79,7 @@ final class Connection {
     } else {
       input = scratch.flip();
     }
-    boolean filled = input != null && input.remaining() == scratch.capacity();
+    boolean any = input != null && input.hasRemaining();
     long answeredBefore = answered;
     while (input != null && input.hasRemaining() && unsent == null && !closing) {
       consume(input, keepOpen);
@@ -88,7 +88,7 @@ final class Connection {
         input == null || !input.hasRemaining() || closing
             ? null
             : ByteBuffer.allocate(input.remaining()).put(input).flip();
-    return filled && answered == answeredBefore && unsent == null;
+    return any && answered == answeredBefore && unsent == null;
   }
 
   private void consume(ByteBuffer input, boolean keepOpen) throws IOException {
