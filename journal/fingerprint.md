@@ -42,6 +42,7 @@ Hash the jar as it is (6 MB), look the fingerprint up in a memo under that hash,
 and a prototype's read and hash took about 80 ms, against 240. But a service that loads most of its classes pays most of the
 inflating later, and a fresh machine, which is the case that matters, has no memo: it would pay for both hashes. A memo keyed on
 path, size and time was never an option, since reproducible builds fix the time. Nor were the jar's CRCs: 32 bits can collide.
+[`prepare`](prepared-builds.md) later took this work off a start in another way.
 
 ## What else goes in
 

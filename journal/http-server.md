@@ -30,3 +30,8 @@ should lose, and was probably still warming up after five seconds. I did not pro
   probe's timeout must exceed the slowest request.
 
 A thread for each connection was not built: it has the same handover for each request as option 1.
+
+**A busy guest and the 10 s limit.** A client had 10 s to send a request, by the wall clock, and got one read of 32 KB between other clients' requests.
+Beside three clients with requests of 1.5 s, four uploads of 1 MB were all dropped. Stopping the clock while the guest runs would keep a silent
+client for ever on a server that is never idle. So a client is excused only the time before a poll that finds it ready. The uploads then
+succeeded, but took 48 s, as reading stopped at the first buffer that was not full. Reading until the socket is empty made it 8 s.

@@ -40,6 +40,18 @@ I did not measure the dynamic kind.
 - **Relocation.** This JDK 17 maps the archive at a random address by default, which took 12 ms by its log, and makes the pages private to each
   process. `ArchiveRelocationMode=0` turns that off, at the price of address randomization for class metadata.
 
+## A damaged or stale archive
+
+An archive that was cut short killed every start with SIGBUS. Each check below was timed with `hyperfine`, 30 runs on one core.
+
+| Check | Cost | Result |
+| --- | --- | --- |
+| `-XX:+VerifySharedSpaces` | 4.6 ms | The JVM still dies on a short file. |
+| `cksum` of the 14 MB (coreutils 9.1), against a file beside it | 3.5 ms | Chosen. The launcher learns of the damage, so it can have the archive made again. |
+| `java --full-version`, in the archive's name | 2.5 ms | Chosen. It starts no JVM, and sees through a shim, whose size and time outlast an upgrade. A slow shim is paid for twice; `JAVA_HOME` avoids that. |
+
+`prepare` also asks the JVM itself, with `-Xshare:on`, which catches another vendor's JDK of the same version.
+
 ## Jar
 
 One shaded `instance.jar`, so that there is one file to open, to digest and to match with the archive. Netty and RocksDB are not on an
