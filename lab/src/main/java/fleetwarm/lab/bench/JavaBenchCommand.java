@@ -165,17 +165,16 @@ final class JavaBenchCommand implements Callable<Integer> {
         launches.put(JavaBench.Start.WARM, () -> jvm.cached(timed, cache, fleetwarmOptions));
       }
       Path kept = oracle.notebook().place("full-speed-on-" + cores.count(), jvm, timed.job());
-      try (Gauge gauge = new Gauge(cores)) {
-        var bench = new JavaBench(gauge, patience, kept, () -> jvm.plain(timed), launches);
-        for (int repeat = 0; repeat < repeats; repeat++) {
-          if (quick) {
-            bench.timeQuickly();
-          } else {
-            bench.timeBesidePlain();
-          }
+      Gauge gauge = new Gauge(scratch, cores);
+      var bench = new JavaBench(gauge, patience, kept, () -> jvm.plain(timed), launches);
+      for (int repeat = 0; repeat < repeats; repeat++) {
+        if (quick) {
+          bench.timeQuickly();
+        } else {
+          bench.timeBesidePlain();
         }
-        bench.report();
       }
+      bench.report();
     }
     return 0;
   }

@@ -10,8 +10,8 @@ import java.util.function.DoubleSupplier;
  * A long-running cache-free instance, whose throughput is full speed.
  *
  * <p>On a shared machine that throughput drifts by a third within a minute, which would decide
- * whether a later start "reaches 90%". So the yardstick stays alive, all but idle, and after each
- * later run the two share their core for a few seconds. Whatever slows one then slows the other.
+ * whether a later start "reaches 90%". So the yardstick stays alive, paused, and after each later
+ * run the two share their core for a few seconds. Whatever slows one then slows the other.
  */
 final class Yardstick {
   private static final int SETTLE_MS = 500;
@@ -43,7 +43,7 @@ final class Yardstick {
     DoubleSupplier ofOther = answersPerCpuSecond(other);
     Thread.sleep(sideBySideMs);
     double share = ofOther.getAsDouble() / ofCacheFree.getAsDouble();
-    cacheFree.ease();
+    cacheFree.pause();
     return new Timed(other.finish().orThrow(), share, cacheFree.curve().steadySpeed());
   }
 

@@ -2,8 +2,6 @@ package fleetwarm.lab.measure;
 
 import fleetwarm.lab.support.LabException;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -52,22 +50,12 @@ public final class Cores {
 
   /** Moves this process, and so all that it starts unpinned, off the instances' cores. */
   public void stepAside() throws IOException, InterruptedException {
-    if (!forInstances.isEmpty()) {
-      // It may complain of a thread that has just ended, and still moves the others.
-      move("-acp", forHarness, Long.toString(ProcessHandle.current().pid()));
+    if (forInstances.isEmpty()) {
+      return;
     }
-  }
-
-  void pinThisThread(int slot) throws IOException, InterruptedException {
-    if (!forInstances.isEmpty()) {
-      Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
-      move("-cp", List.of(forInstances.get(slot)), thread.toString());
-    }
-  }
-
-  private static void move(String flags, List<Integer> cores, String id)
-      throws IOException, InterruptedException {
-    new ProcessBuilder("taskset", flags, join(cores), id)
+    String pid = Long.toString(ProcessHandle.current().pid());
+    // It may complain of a thread that has just ended, and still moves the others.
+    new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", join(forHarness), pid)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.DISCARD)
         .start()

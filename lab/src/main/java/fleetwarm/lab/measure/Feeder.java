@@ -31,9 +31,9 @@ final class Feeder {
     return sent;
   }
 
-  /** While it is not busy, it sends only about a hundred requests a second. */
-  void setBusy(boolean busy) {
-    this.busy = busy;
+  /** From now on it sends only about a hundred requests a second. */
+  void ease() {
+    busy = false;
   }
 
   void stop() {

@@ -15,7 +15,6 @@ final class HttpLoad extends Load {
   private final List<Script> requests;
   private final List<Answers> answers;
   private final CountDownLatch talking;
-  private volatile boolean busy = true;
   private volatile boolean stopped;
 
   HttpLoad(String address, List<Script> requests, List<Answers> answers) {
@@ -37,13 +36,14 @@ final class HttpLoad extends Load {
   }
 
   @Override
-  void setBusy(boolean busy) {
-    this.busy = busy;
+  void ease() {
+    setPaused(true);
   }
 
   @Override
   void stop() {
     stopped = true;
+    setPaused(false);
   }
 
   @Override
@@ -73,10 +73,10 @@ final class HttpLoad extends Load {
         byte[] answer = connection.ask(request);
         check.findWrong(answer, answer.length).ifPresent(wrong -> fail(wrong + " to " + request));
         tally.add(1);
-        while (!busy && !stopped) {
+        if (isPaused()) {
           // A server would close an idle connection just as the next request is sent.
           connection.hangUp();
-          Thread.sleep(POLL_MS);
+          awaitUnpaused();
         }
       }
     } catch (IOException | InterruptedException | RuntimeException e) {

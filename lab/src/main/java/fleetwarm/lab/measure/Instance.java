@@ -81,16 +81,19 @@ public final class Instance {
 
   /** Ends the timing and frees the core. The instance lives on with a trickle of requests. */
   public void ease() {
-    if (whileBusy == null) {
-      whileBusy = tally.curve();
-      threadTimes.sample();
-    }
-    load.setBusy(false);
+    endCurve();
+    load.ease();
+  }
+
+  /** Ends the timing and frees the core, until {@link #resume}. */
+  public void pause() {
+    endCurve();
+    load.setPaused(true);
   }
 
   /** Keeps it busy again. Its curve has ended, but {@link #answers} goes on counting. */
   public void resume() {
-    load.setBusy(true);
+    load.setPaused(false);
   }
 
   public long answers() {
@@ -125,8 +128,15 @@ public final class Instance {
     return outcome();
   }
 
+  private void endCurve() {
+    if (whileBusy == null) {
+      whileBusy = tally.curve();
+      threadTimes.sample();
+    }
+  }
+
   private void endTiming() {
-    ease();
+    endCurve();
     if (Double.isNaN(peakResidentMb)) {
       peakResidentMb = Usage.peakResidentMb(process);
     }

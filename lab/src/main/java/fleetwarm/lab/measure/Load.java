@@ -13,6 +13,7 @@ public abstract class Load {
   private static final int STATUS_AFTER_SIGTERM = 143;
 
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+  private boolean paused;
 
   Load() {}
 
@@ -32,8 +33,26 @@ public abstract class Load {
 
   abstract void start(Process process, Tally tally);
 
-  /** While it is not busy, it sends a trickle at most. */
-  abstract void setBusy(boolean busy);
+  /** From now on it sends a trickle at most. */
+  abstract void ease();
+
+  /**
+   * Holds up the process where it is. A trickle would lead it down paths that it has not compiled.
+   */
+  final synchronized void setPaused(boolean paused) {
+    this.paused = paused;
+    notifyAll();
+  }
+
+  final synchronized boolean isPaused() {
+    return paused;
+  }
+
+  final synchronized void awaitUnpaused() throws InterruptedException {
+    while (paused) {
+      wait();
+    }
+  }
 
   /** Sends no more requests. */
   abstract void stop();

@@ -24,10 +24,10 @@ public record Patience(double leastSeconds, double mostSeconds, PrintStream prog
     boolean isMet(double seconds) throws IOException, InterruptedException;
   }
 
-  /** Eases the instance once it has stopped compiling, and leaves it alive. */
+  /** Pauses the instance once it has stopped compiling, and leaves it alive. */
   public void awaitSteady(String name, Instance instance) throws IOException, InterruptedException {
     await(name, List.of(instance), steady(List.of(instance)));
-    instance.ease();
+    instance.pause();
     if (instance.hasFailed()) {
       instance.finish().orThrow();
     }

@@ -35,13 +35,14 @@ final class PipeLoad extends Load {
   }
 
   @Override
-  void setBusy(boolean busy) {
-    feeder.setBusy(busy);
+  void ease() {
+    feeder.ease();
   }
 
   @Override
   void stop() {
     feeder.stop();
+    setPaused(false);
   }
 
   @Override
@@ -57,6 +58,7 @@ final class PipeLoad extends Load {
 
   @Override
   void terminate(Process process) throws InterruptedException {
+    setPaused(false);
     process.toHandle().destroy();
     awaitExit(process, true);
     stop();
@@ -83,9 +85,12 @@ final class PipeLoad extends Load {
           answers.findWrong(piece, length).ifPresent(this::fail);
         }
         tally.add(Script.countLines(piece, 0, length));
+        awaitUnpaused();
       }
     } catch (IOException e) {
       brokenPipe = e;
+    } catch (InterruptedException e) {
+      fail("interrupted");
     } finally {
       answered = tally.total();
       pipesOpen.countDown();

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * Fills a cache as a user would: a seeder serves until {@code await} is content, then gets SIGTERM.
  */
 public final class Seeder {
-  private static final int POLL_MS = 200;
+  private static final int PROGRESS_EVERY_S = 10;
 
   private Seeder() {}
 
@@ -44,8 +44,10 @@ public final class Seeder {
                 Launcher.process(command)
                     .redirectErrorStream(true)
                     .redirectOutput(reason.toFile()));
-    while (!await.waitFor(POLL_MS, TimeUnit.MILLISECONDS) && !seeder.hasFailed()) {
-      // Either ends the wait.
+    for (int s = 1; !await.waitFor(1, TimeUnit.SECONDS) && !seeder.hasFailed(); s++) {
+      if (s % PROGRESS_EVERY_S == 0) {
+        System.out.printf("  seeder at %d s: %,d entries saved%n", s, cache.entries());
+      }
     }
     await.toHandle().destroy();
     Outcome outcome = seeder.terminate().orThrow();

@@ -1,0 +1,45 @@
+package fleetwarm.lab.measure;
+
+import com.google.gson.JsonParser;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+
+/**
+ * The process of a {@link Gauge}: prints what a fixed piece of work costs, in nanoseconds of its
+ * own CPU time, twenty times a second. That takes about 1% of its core.
+ */
+public final class GaugeWork {
+  /** C1's code is the same in every process, and is never thrown away. C2's is neither. */
+  static final List<String> JVM_OPTIONS =
+      List.of("-XX:TieredStopAtLevel=1", "-Xbatch", "-XX:+UseSerialGC", "-Xmx32m");
+
+  private static final int PAUSE_MS = 50;
+  private static final int REHEARSALS = 500;
+  private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
+  private static final String TEXT =
+      "{\"a\":[1,2.5,{\"b\":\"hello\",\"c\":null,\"d\":true}],\"key\":\"some longer text\"}";
+
+  private GaugeWork() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    for (int i = 0; i < REHEARSALS; i++) {
+      timeWork();
+    }
+    while (!System.out.checkError()) {
+      // With the core's caches filled, it slows down about as much as a service does.
+      timeWork();
+      System.out.println(timeWork());
+      Thread.sleep(PAUSE_MS);
+    }
+  }
+
+  private static long timeWork() {
+    long startNs = CLOCK.getCurrentThreadCpuTime();
+    String text = TEXT;
+    for (int i = 0; i < 100; i++) {
+      text = JsonParser.parseString(text).toString();
+    }
+    return Math.max(1, CLOCK.getCurrentThreadCpuTime() - startNs);
+  }
+}
