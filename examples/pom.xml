@@ -16,12 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>fleetwarm</groupId>
-      <artifactId>fleetwarm-claims</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>fleetwarm</groupId>
-      <artifactId>fleetwarm-client</artifactId>
+      <artifactId>fleetwarm-sharing</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

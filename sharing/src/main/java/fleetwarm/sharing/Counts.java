@@ -15,6 +15,7 @@ final class Counts {
   long invalidated;
   long discardedForExits;
   long withdrawn;
+  long replaced;
 
   private final Map<String, Long> refusals = new LinkedHashMap<>();
 
@@ -34,6 +35,7 @@ final class Counts {
     statistics.put("waiting", waiting);
     statistics.put("invalidated", invalidated);
     statistics.put("discarded_for_exits", discardedForExits);
+    statistics.put("early_replaced", replaced);
     statistics.put("rejected", rejected);
     for (Map.Entry<String, Long> refusal : refusals.entrySet()) {
       String words = refusal.getKey().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);

@@ -46,7 +46,9 @@ final class Gate<W> {
   /** Has a slot filled in the next slice of work, unless its runtime prefers to say when. */
   void offer(Slot<W> slot) {
     Installer<W> installer = slot.installer;
-    if (slot.installed == null
+    if (slot.runsEarlyCode() && slot.candidates.get(0).grade > Grade.EARLY) {
+      due.add(slot);
+    } else if (slot.installed == null
         && !slot.candidates.isEmpty()
         && installer != null
         && installer.offered()) {
@@ -64,10 +66,39 @@ final class Gate<W> {
       }
     }
     slot.candidates.add(0, candidate);
-    if (check(candidate) && candidate.holds() && slot.installed == null) {
-      install(candidate);
+    if (check(candidate) && candidate.holds()) {
+      if (grade > Grade.EARLY && slot.runsEarlyCode()) {
+        dropEarlyCode(slot);
+      }
+      if (slot.installed == null) {
+        install(candidate);
+      }
     }
     return slot.candidates.contains(candidate);
+  }
+
+  /** Does for a slot what it was due for. */
+  void attend(Slot<W> slot) {
+    if (!slot.runsEarlyCode()) {
+      fill(slot);
+    } else if (hasCached(slot, Grade.FULL, true) && slot.installed != null) {
+      reportUseless(slot.installed); // So that packs come to leave it out.
+      dropEarlyCode(slot);
+    }
+  }
+
+  /** For good, whether it is installed or stands by. */
+  void dropEarlyCode(Slot<W> slot) {
+    slot.pastEarly = true;
+    slot.installed = null;
+    counts.replaced++;
+    Objects.requireNonNull(slot.installer).discard();
+    for (int i = slot.candidates.size() - 1; i >= 0; i--) {
+      if (slot.candidates.get(i).grade == Grade.EARLY) {
+        remove(slot.candidates.get(i));
+      }
+    }
+    offer(slot);
   }
 
   void fill(Slot<W> slot) {
@@ -161,6 +192,8 @@ final class Gate<W> {
   private void accept(Candidate<W> candidate, boolean keepBytes) {
     candidate.slot.installed = candidate;
     candidate.slot.needed = false;
+    candidate.slot.refines = false;
+    sharing.refiner.installed(candidate);
     setWaiting(candidate, false);
     if (!keepBytes) {
       candidate.local = null;

@@ -86,6 +86,7 @@ public final class KeyedCache<V> implements AutoCloseable {
 
   /** Such as {@code installed_from_cache} and {@code published_saved}. */
   public Map<String, Number> statistics() {
+    wake();
     Map<String, Number> statistics = new LinkedHashMap<>();
     sharing.addStatistics(statistics);
     return statistics;

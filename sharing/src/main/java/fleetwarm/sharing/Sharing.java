@@ -43,6 +43,7 @@ public final class Sharing<W> {
   final Turns turns;
   final Drafts drafts;
   final Stock<W> stock;
+  final Refiner<W> refiner;
 
   private final Ledger<W> ledger;
   private final boolean connected;
@@ -67,6 +68,7 @@ public final class Sharing<W> {
     turns = new Turns(crowd);
     drafts = new Drafts(wiring.transport(), crowd, counts);
     stock = new Stock<>(budget);
+    refiner = new Refiner<>(crowd);
     gate = new Gate<>(this, ledger, counts);
   }
 
@@ -120,7 +122,7 @@ public final class Sharing<W> {
     for (int checks = 0; checks < CHECKS_PER_SLICE; ) {
       Slot<W> due = gate.nextDue();
       if (due != null) {
-        due.fill();
+        gate.attend(due);
         checks++;
         continue;
       }
@@ -133,8 +135,7 @@ public final class Sharing<W> {
       } else if (news == Inbox.Signal.PACK_ENDS) {
         hasPack = true;
       } else if (news == Inbox.Signal.CROWD) {
-        crowd.hear(inbox.takeCrowd(), nowNs);
-        drafts.crowdChanged(nowNs);
+        hearCrowd(nowNs);
       } else {
         return false;
       }
@@ -169,11 +170,11 @@ public final class Sharing<W> {
     statistics.put("claims_distinct", ledger.distinctClaims());
     statistics.put("published_saved", 0);
     if (connected) {
-      statistics.put("entries_left", budget.left());
       statistics.put("entries_held_bytes", budget.held());
       statistics.put("publishes_withdrawn", counts.withdrawn);
       statistics.put("crowd", crowd.size());
       transport.addStatistics(statistics);
+      statistics.put("entries_left", budget.left() + statistics.getOrDefault("entries_left", 0).longValue());
     }
   }
 
@@ -193,11 +194,20 @@ public final class Sharing<W> {
     return Collections.unmodifiableCollection(slots.values());
   }
 
+  private void hearCrowd(long nowNs) {
+    crowd.hear(inbox.takeCrowd(), nowNs);
+    drafts.crowdChanged(nowNs);
+    for (Slot<W> slot : refiner.due(nowNs)) {
+      gate.dropEarlyCode(slot);
+      slot.refines = true;
+    }
+  }
+
   /** Files an offer under its routine, and tells whether that took a check of claims. */
   private boolean file(Offer offer) {
     boolean known = slots.containsKey(offer.routine());
     Slot<W> slot = slotOf(offer.routine());
-    if (slot.knows(offer.variant())) {
+    if (slot.knows(offer.variant()) || (slot.pastEarly && Grade.read(offer.payload()) == Grade.EARLY)) {
       budget.give(Budget.bytesOf(offer));
       return false;
     }

@@ -52,6 +52,12 @@ public final class Slot<W> {
 
   boolean needed;
 
+  /** Whether it takes no more {@link Grade#EARLY} code. */
+  boolean pastEarly;
+
+  /** Whether its early code was taken out so that this instance compiles it for the others. */
+  boolean refines;
+
   private final Sharing<W> sharing;
   private int brokenClaims;
   private long[] banned = NONE;
@@ -187,6 +193,10 @@ public final class Slot<W> {
   /** Has code that is compiled here from now on rank above a grade. */
   void outgrade(int lower) {
     grade = Math.min(Math.max(grade, lower + 1), Grade.HIGHEST);
+  }
+
+  boolean runsEarlyCode() {
+    return installed != null && installed.grade == Grade.EARLY;
   }
 
   /** Tells whether some code has been to the gate, and waits there or is installed. */

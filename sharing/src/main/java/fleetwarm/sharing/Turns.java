@@ -14,9 +14,9 @@ final class Turns {
   private static final int LAST_EARLY_LOT = Crowd.LOTS / Integer.getInteger("fleetwarm.cap", 4);
 
   static final double WARM = Integer.getInteger("fleetwarm.warm", 4) / 32.0;
-  static final boolean FROM_FIRST = Boolean.getBoolean("fleetwarm.fromFirst");
+  static final boolean FROM_FIRST = !Boolean.getBoolean("fleetwarm.fromWarm");
   static final double FIRST = Integer.getInteger("fleetwarm.first", 200) / 100.0;
-  static final double ROUND_NS = Integer.getInteger("fleetwarm.round", 1000) * 1e6;
+  static final double ROUND_NS = Integer.getInteger("fleetwarm.round", 200) * 1e6;
 
   private final Crowd crowd;
 
@@ -25,7 +25,7 @@ final class Turns {
   }
 
   @Nullable Turn whenWarm(Slot<?> slot, double warmth, long nowNs) {
-    return warmth >= WARM
+    return warmth >= WARM && !slot.pastEarly
             && slot.grade == Grade.FULL
             && goesFirst(slot, nowNs)
             && !slot.hasChecked()
@@ -34,7 +34,7 @@ final class Turns {
   }
 
   Turn whenHot(Slot<?> slot, long nowNs) {
-    if (goesFirst(slot, nowNs)) {
+    if (slot.refines || goesFirst(slot, nowNs)) {
       return new Turn(nowNs, crowd.size(), slot.lot, slot.grade);
     }
     long waitNs = crowd.size() >= CROWD_TO_WAIT_FOR ? WAIT_NS : 0;

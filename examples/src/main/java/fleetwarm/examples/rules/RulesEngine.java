@@ -2,7 +2,12 @@ package fleetwarm.examples.rules;
 
 import fleetwarm.claims.ClaimSet;
 import fleetwarm.claims.ClaimTree;
+import fleetwarm.claims.Claim;
 import fleetwarm.claims.Ledger;
+import fleetwarm.sharing.ClientTransport;
+import fleetwarm.sharing.Observer;
+import fleetwarm.sharing.Sharing;
+
 import fleetwarm.claims.Verdict;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheClient;
@@ -31,20 +36,21 @@ public final class RulesEngine implements AutoCloseable {
   }
 
   /** Part of the fingerprint. Raise it whenever the meaning of plans or claims changes. */
-  private static final String VERSION = "rules engine 1";
+  private static final String VERSION = "rules engine 2";
 
   private final Settings settings = new Settings();
-  private final Ledger<Settings> ledger = new Ledger<>(settings, SettingClaim::read);
-  private final SortedMap<String, Policy> policies = new TreeMap<>();
-  private final Map<Catalog, Ledger.Table> tables = new HashMap<>();
-  private final Queue<Received> arrivals = new ConcurrentLinkedQueue<>();
-  private final CacheClient cache;
+  private final Map<String, Ruleset> policies = new HashMap<>();
+  private final Sharing<Settings> sharing;
 
   /** Returns at once, whether or not the nodes answer. */
   public RulesEngine(Map<String, List<Rule>> rulesByPolicy, List<Address> nodes, FleetKey key) {
-    rulesByPolicy.forEach((name, rules) -> policies.put(name, new Policy(rules, settings)));
-    CacheClient.Config config = new CacheClient.Config(nodes, key, fingerprint(), "");
-    cache = CacheClient.start(config, arrivals::addAll);
+    CacheClient.Config config = new CacheClient.Config(nodes, key, fingerprint(rulesByPolicy), "");
+    // It needs no waking, since it takes in the news before each decision.
+    Sharing.Wiring wiring = new Sharing.Wiring(new ClientTransport(() -> config, System.err), () -> {});
+    Ledger<Settings> ledger = new Ledger<>(settings, SettingClaim::read);
+    sharing = Sharing.start(ledger, new PrivateSettings(), wiring, System.nanoTime());
+    rulesByPolicy.forEach(
+        (name, rules) -> policies.put(name, new Ruleset(name, rules, settings, sharing)));
   }
 
   public Settings settings() {
@@ -53,78 +59,60 @@ public final class RulesEngine implements AutoCloseable {
 
   /** The action of the policy's first rule that fires, or "allow". */
   public String decide(String policyName, Map<String, Long> event) {
-    admitArrivals();
-    Policy policy = policy(policyName);
-    if (policy.takeTurnToSpecialize()) {
-      specialize(policyName, policy);
-    }
-    return policy.decide(event);
+    return policy(policyName).decide(event);
   }
 
   public Origin origin(String policyName) {
-    admitArrivals();
     return policy(policyName).origin();
   }
 
-  public Counters counters() {
-    return cache.counters();
+  /** Such as {@code entries_received} and {@code published_saved}. */
+  public Map<String, Number> statistics() {
+    takeInNews();
+    Map<String, Number> statistics = new TreeMap<>();
+    sharing.addStatistics(statistics);
+    return statistics;
   }
 
   @Override
   public void close() {
-    cache.close();
+    sharing.close();
   }
 
   /** Covers all that a plan relies on without a claim: the rules, and the engine itself. */
-  private Hash fingerprint() {
+  private static Hash fingerprint(Map<String, List<Rule>> rulesByPolicy) {
     ByteWriter out = new ByteWriter().string(VERSION);
-    policies.forEach(
-        (name, policy) -> {
-          out.string(name).unsigned(policy.rules.size());
-          policy.rules.forEach(rule -> rule.write(out));
-        });
+    new TreeMap<>(rulesByPolicy)
+        .forEach(
+            (name, rules) -> {
+              out.string(name).unsigned(rules.size());
+              rules.forEach(rule -> rule.write(out));
+            });
     return Hash.of(out.toByteArray());
   }
 
-  private void specialize(String name, Policy policy) {
-    ClaimTree<Settings> recorder = new ClaimTree<>();
-    Plan plan = Plan.specialize(policy.rules, settings, recorder);
-    ClaimSet<Settings> claims = recorder.seal();
-    if (policy.offer(plan, Origin.LOCAL, owner -> ledger.submit(claims, owner)) == Verdict.HOLDS) {
-      cache.publish(name, /* hotness= */ 1, plan.encode(), claims.parts());
+  private void takeInNews() {
+    while (sharing.hasWork()) {
+      sharing.work(System.nanoTime());
     }
   }
 
-  /** The client's threads only queue entries. The ledger sees them here, on the engine's thread. */
-  private void admitArrivals() {
-    for (Received entry = arrivals.poll(); entry != null; entry = arrivals.poll()) {
-      cache.report(entry, admit(entry));
-    }
-  }
-
-  /** Returns whether the entry holds, or may yet. */
-  private boolean admit(Received entry) {
-    Policy policy = policies.get(entry.routine());
-    if (policy == null) {
-      return false;
-    }
-    Plan plan;
-    try {
-      plan = Plan.decode(policy.rules, entry.code());
-    } catch (MalformedException damaged) {
-      return false;
-    }
-    Ledger.Table table =
-        tables.computeIfAbsent(entry.catalog(), catalog -> ledger.open(new CatalogSource(catalog)));
-    return policy.offer(plan, Origin.CACHE, owner -> ledger.submit(table, entry.parts(), owner))
-        != Verdict.BROKEN;
-  }
-
-  private Policy policy(String name) {
-    Policy policy = policies.get(name);
+  private Ruleset policy(String name) {
+    takeInNews();
+    Ruleset policy = policies.get(name);
     if (policy == null) {
       throw new IllegalArgumentException("no policy is named '" + name + "'");
     }
     return policy;
+  }
+
+  /** The next plan made here leaves the false claims out, and so suits the other engine too. */
+  private final class PrivateSettings implements Observer<Settings> {
+    @Override
+    public void refuted(List<Claim<Settings>> claims) {
+      for (Claim<Settings> claim : claims) {
+        if (claim instanceof SettingClaim onSetting) { onSetting.subject(settings).markPrivate(); }
+      }
+    }
   }
 }

@@ -80,8 +80,8 @@ class RulesEngineTest {
     specializeAndSave(configured(RULES, 500));
     RulesEngine other = configured(RULES.subList(1, 3), 500);
     specializeAndSave(other);
-    await("its boot pack is complete", () -> other.counters().bootNs() > 0);
-    assertThat(other.counters().received()).isZero();
+    await("its boot pack is complete", () -> count(other, "crowd") > 0);
+    assertThat(count(other, "entries_received")).isZero();
 
     cluster.close();
     RulesEngine alone = configured(RULES, 500);
@@ -118,13 +118,17 @@ class RulesEngineTest {
 
   private static void specializeAndSave(RulesEngine engine) throws InterruptedException {
     heat(engine);
-    await("the plan is saved", () -> engine.counters().saved() == 1);
+    await("the plan is saved", () -> count(engine, "published_saved") == 1);
   }
 
   private static void awaitEntries(RulesEngine engine, int count) throws InterruptedException {
     await(
         "the entries have arrived",
-        () -> engine.counters().bootNs() > 0 && engine.counters().received() >= count);
+        () -> count(engine, "crowd") > 0 && count(engine, "entries_received") >= count);
+  }
+
+  private static long count(RulesEngine engine, String name) {
+    return engine.statistics().get(name).longValue();
   }
 
   private static void assertDecides(RulesEngine engine, long ceiling) {
