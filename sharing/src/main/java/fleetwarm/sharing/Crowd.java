@@ -13,7 +13,7 @@ final class Crowd {
   private static final double FIRST = 2;
 
   /** Time enough for a publish to come round by the feed. */
-  private static final double ROUND_NS = 1e9;
+  private static final double ROUND_NS = Integer.getInteger("fleetwarm.publishRound", 1000) * 1e6;
 
   private int size;
   private boolean cacheAway;

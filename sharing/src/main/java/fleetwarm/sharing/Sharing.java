@@ -174,7 +174,8 @@ public final class Sharing<W> {
       statistics.put("publishes_withdrawn", counts.withdrawn);
       statistics.put("crowd", crowd.size());
       transport.addStatistics(statistics);
-      statistics.put("entries_left", budget.left() + statistics.getOrDefault("entries_left", 0).longValue());
+      statistics.put(
+          "entries_left", budget.left() + statistics.getOrDefault("entries_left", 0).longValue());
     }
   }
 
@@ -207,7 +208,8 @@ public final class Sharing<W> {
   private boolean file(Offer offer) {
     boolean known = slots.containsKey(offer.routine());
     Slot<W> slot = slotOf(offer.routine());
-    if (slot.knows(offer.variant()) || (slot.pastEarly && Grade.read(offer.payload()) == Grade.EARLY)) {
+    if (slot.knows(offer.variant())
+        || (slot.pastEarly && Grade.read(offer.payload()) == Grade.EARLY)) {
       budget.give(Budget.bytesOf(offer));
       return false;
     }

@@ -134,7 +134,7 @@ public final class Slot<W> {
   public void submit(Compiled<W> code, Turn turn, long hotness, long nowNs) {
     if (gate.admit(this, code, turn.grade()) && !gate.hasCached(this, turn.grade(), true)) {
       Draft next = new Draft(routine, hotness, turn.grade(), code);
-      sharing.drafts.add(this, next, turn.instances() > 1, nowNs);
+      sharing.drafts.add(this, next, turn.instances() > 1 && (turn.grade() > Grade.EARLY || !Boolean.getBoolean("fleetwarm.paced")), nowNs);
     }
   }
 

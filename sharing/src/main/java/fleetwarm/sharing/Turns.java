@@ -25,7 +25,8 @@ final class Turns {
   }
 
   @Nullable Turn whenWarm(Slot<?> slot, double warmth, long nowNs) {
-    return warmth >= WARM && !slot.pastEarly
+    return warmth >= WARM
+            && !slot.pastEarly
             && slot.grade == Grade.FULL
             && goesFirst(slot, nowNs)
             && !slot.hasChecked()

@@ -13,7 +13,8 @@ class CrowdSimulationTest {
     SimCrowd crowd = new SimCrowd(800, 300, SEED).run(30);
 
     assertPromises(crowd);
-    assertThat(crowd.lostSeconds()).isLessThan(new SimCrowd(1, 300, SEED).run(60).lostSeconds() / 10);
+    assertThat(crowd.lostSeconds())
+        .isLessThan(new SimCrowd(1, 300, SEED).run(60).lostSeconds() / 10);
     assertThat(crowd.compilesOfAFlow()).isLessThan(10);
     assertThat(crowd.compilesOfAHelper()).isLessThan(20);
     assertThat(crowd.publishesOfARoutine()).isLessThan(5);
@@ -21,8 +22,10 @@ class CrowdSimulationTest {
   }
 
   @Test
-  void herd_of4000_publishesLittleMore() {
-    SimCrowd crowd = new SimCrowd(4_000, 100, SEED).run(10);
+  void herd_of4000OnSlowNodes_waitsBrieflyAndPublishesLittle() {
+    SimCrowd crowd = new SimCrowd(4_000, 100, SEED);
+    crowd.cache.saveNs = 1_000 * MS;
+    crowd.run(10);
 
     assertPromises(crowd);
     assertThat(crowd.compilesOfAFlow()).as("of 4,000 if nothing were shared").isLessThan(100);

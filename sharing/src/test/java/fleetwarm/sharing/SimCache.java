@@ -9,8 +9,6 @@ import java.util.Map;
 
 /** The nodes as one log. Publishes queue for them, and no two compiles give the same variant. */
 final class SimCache {
-  private static final long SAVE_NS = 60 * Bench.MS;
-
   private record Arrival(long atNs, Offer entry, HeldParcel parcel) {}
 
   final List<Offer> log = new ArrayList<>();
@@ -21,6 +19,9 @@ final class SimCache {
   final Map<String, Integer> bestGrades = new HashMap<>();
   int followers;
   boolean away;
+
+  /** From a publish until followers can have it, if nothing is queued. */
+  long saveNs = 60 * Bench.MS;
 
   private final SimService service;
   private final ArrayDeque<Arrival> arriving = new ArrayDeque<>();
@@ -39,7 +40,7 @@ final class SimCache {
             grade -> Arrays.copyOf(new byte[] {grade.byteValue()}, SimService.CODE_BYTES));
     Offer entry = new Flags.Entry(parcel.draft.routine(), publishers.size(), payload, new int[0]);
     publishers.add(publisher);
-    arriving.add(new Arrival(freeNs + SAVE_NS, entry, parcel));
+    arriving.add(new Arrival(freeNs + saveNs, entry, parcel));
   }
 
   void advance(long nowNs) {

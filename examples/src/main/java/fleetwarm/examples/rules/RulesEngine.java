@@ -1,30 +1,19 @@
 package fleetwarm.examples.rules;
 
-import fleetwarm.claims.ClaimSet;
-import fleetwarm.claims.ClaimTree;
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.Ledger;
+import fleetwarm.client.Address;
+import fleetwarm.client.CacheClient;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.ClientTransport;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
-
-import fleetwarm.claims.Verdict;
-import fleetwarm.client.Address;
-import fleetwarm.client.CacheClient;
-import fleetwarm.client.Counters;
-import fleetwarm.codec.ByteWriter;
-import fleetwarm.codec.MalformedException;
-import fleetwarm.protocol.Catalog;
-import fleetwarm.protocol.FleetKey;
-import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Received;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Decides events by named policies. Its answers are the same with any cache, or with none. */
 public final class RulesEngine implements AutoCloseable {
@@ -46,7 +35,8 @@ public final class RulesEngine implements AutoCloseable {
   public RulesEngine(Map<String, List<Rule>> rulesByPolicy, List<Address> nodes, FleetKey key) {
     CacheClient.Config config = new CacheClient.Config(nodes, key, fingerprint(rulesByPolicy), "");
     // It needs no waking, since it takes in the news before each decision.
-    Sharing.Wiring wiring = new Sharing.Wiring(new ClientTransport(() -> config, System.err), () -> {});
+    Sharing.Wiring wiring =
+        new Sharing.Wiring(new ClientTransport(() -> config, System.err), () -> {});
     Ledger<Settings> ledger = new Ledger<>(settings, SettingClaim::read);
     sharing = Sharing.start(ledger, new PrivateSettings(), wiring, System.nanoTime());
     rulesByPolicy.forEach(
@@ -111,7 +101,9 @@ public final class RulesEngine implements AutoCloseable {
     @Override
     public void refuted(List<Claim<Settings>> claims) {
       for (Claim<Settings> claim : claims) {
-        if (claim instanceof SettingClaim onSetting) { onSetting.subject(settings).markPrivate(); }
+        if (claim instanceof SettingClaim onSetting) {
+          onSetting.subject(settings).markPrivate();
+        }
       }
     }
   }
