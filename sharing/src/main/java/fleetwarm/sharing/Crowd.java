@@ -52,10 +52,9 @@ final class Crowd {
     return afterRounds(Math.max(1, ahead(lot) / FIRST), fromNs);
   }
 
-  long earlyTurnNs(int lot, long fromNs) {
-    long startNs = fromNs - sinceNs > 0 ? fromNs : sinceNs;
-    double growth = Math.max(1, ahead(lot) / Turns.FIRST);
-    return startNs + (long) (Turns.ROUND_NS * Math.log(growth) / Math.log(2));
+  /** How much of a stretch of time was after the cache was last found. */
+  long heardNs(long fromNs, long toNs) {
+    return Math.max(0, Math.min(toNs - fromNs, toNs - sinceNs));
   }
 
   /** The same with nobody sharing the first turn, which divides work among as few as two. */

@@ -52,6 +52,9 @@ public final class Slot<W> {
 
   boolean needed;
 
+ boolean warm;
+ long warmNs;
+
   /** Whether it takes no more {@link Grade#EARLY} code. */
   boolean pastEarly;
 
@@ -107,6 +110,10 @@ public final class Slot<W> {
   public @Nullable Turn turnWhenWarm(double warmth, long nowNs) {
     if (Turns.FROM_FIRST || warmth >= Turns.WARM) {
       need(nowNs);
+    }
+    if (!warm && warmth >= Turns.WARM) {
+      warm = true;
+      warmNs = nowNs;
     }
     return sharing.turns.whenWarm(this, warmth, nowNs);
   }
@@ -213,6 +220,7 @@ public final class Slot<W> {
     if (!needed) {
       needed = true;
       neededNs = nowNs;
+ warm = false;
     }
   }
 }
