@@ -13,7 +13,7 @@ final class Crowd {
   private static final double FIRST = 2;
 
   /** Time enough for a publish to come round by the feed. */
-  private static final double ROUND_NS = Integer.getInteger("fleetwarm.publishRound", 1000) * 1e6;
+  private static final double ROUND_NS = 1e9;
 
   private int size;
   private boolean cacheAway;
@@ -52,9 +52,10 @@ final class Crowd {
     return afterRounds(Math.max(1, ahead(lot) / FIRST), fromNs);
   }
 
-  /** How much of a stretch of time was after the cache was last found. */
-  long heardNs(long fromNs, long toNs) {
-    return Math.max(0, Math.min(toNs - fromNs, toNs - sinceNs));
+  long earlyTurnNs(int lot, long fromNs) {
+    long startNs = fromNs - sinceNs > 0 ? fromNs : sinceNs;
+    double growth = Math.max(1, ahead(lot) / Turns.FIRST);
+    return startNs + (long) (Turns.ROUND_NS * Math.log(growth) / Math.log(2));
   }
 
   /** The same with nobody sharing the first turn, which divides work among as few as two. */

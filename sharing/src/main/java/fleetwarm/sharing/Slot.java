@@ -52,9 +52,6 @@ public final class Slot<W> {
 
   boolean needed;
 
- boolean warm;
- long warmNs;
-
   /** Whether it takes no more {@link Grade#EARLY} code. */
   boolean pastEarly;
 
@@ -111,10 +108,6 @@ public final class Slot<W> {
     if (Turns.FROM_FIRST || warmth >= Turns.WARM) {
       need(nowNs);
     }
-    if (!warm && warmth >= Turns.WARM) {
-      warm = true;
-      warmNs = nowNs;
-    }
     return sharing.turns.whenWarm(this, warmth, nowNs);
   }
 
@@ -141,7 +134,7 @@ public final class Slot<W> {
   public void submit(Compiled<W> code, Turn turn, long hotness, long nowNs) {
     if (gate.admit(this, code, turn.grade()) && !gate.hasCached(this, turn.grade(), true)) {
       Draft next = new Draft(routine, hotness, turn.grade(), code);
-      sharing.drafts.add(this, next, turn.instances() > 1 && (turn.grade() > Grade.EARLY || !Boolean.getBoolean("fleetwarm.paced")), nowNs);
+      sharing.drafts.add(this, next, turn.instances() > 1, nowNs);
     }
   }
 
@@ -220,7 +213,6 @@ public final class Slot<W> {
     if (!needed) {
       needed = true;
       neededNs = nowNs;
- warm = false;
     }
   }
 }

@@ -13,12 +13,11 @@ final class Turns {
   /** Higher lots never compile for the others, however long it takes. */
   private static final int LAST_EARLY_LOT = Crowd.LOTS / Integer.getInteger("fleetwarm.cap", 4);
 
-  static final int MOST = Integer.getInteger("fleetwarm.most", 100000);
-  static final double LATE_NS = Integer.getInteger("fleetwarm.late", 1000) * 1e6;
+  static final int MOST = Integer.getInteger("fleetwarm.most", 16);
   static final double WARM = Integer.getInteger("fleetwarm.warm", 4) / 32.0;
   static final boolean FROM_FIRST = !Boolean.getBoolean("fleetwarm.fromWarm");
   static final double FIRST = Integer.getInteger("fleetwarm.first", 200) / 100.0;
-  static final double ROUND_NS = Integer.getInteger("fleetwarm.round", 200) * 1e6;
+  static final double ROUND_NS = Integer.getInteger("fleetwarm.round", 300) * 1e6;
 
   private final Crowd crowd;
 
@@ -50,7 +49,7 @@ final class Turns {
 
   private boolean goesFirst(Slot<?> slot, long nowNs) {
     return crowd.size() > 1
-        && slot.lot < LAST_EARLY_LOT
-        && crowd.ahead(slot.lot) < Math.min(MOST, FIRST * Math.pow(2, crowd.heardNs(slot.neededNs, slot.warm ? slot.warmNs : slot.neededNs) / ROUND_NS + crowd.heardNs(slot.warm ? slot.warmNs : slot.neededNs, nowNs) / LATE_NS));
+        && slot.lot < LAST_EARLY_LOT && crowd.ahead(slot.lot) < MOST
+        && nowNs - crowd.earlyTurnNs(slot.lot, slot.neededNs) >= 0;
   }
 }

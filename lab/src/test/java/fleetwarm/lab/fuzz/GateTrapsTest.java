@@ -107,6 +107,28 @@ class GateTrapsTest {
     assertThat(outcome.count("installed_from_cache")).isOne();
   }
 
+  /** Linking a lambda's site needs its interface, of which the code makes no claim. */
+  @Test
+  void gate_entryThatCannotLinkBeforeAPluginIsLoaded_waitsAndThenGoesIn() {
+    Trap trap =
+        new Trap(
+            """
+            public interface Plugin__one { int fire(); }
+            static final int[] hooked = {0};
+            static Object hot() { if (hooked[0] > 0) { Plugin__one hook = () -> 1; return "hooked"; } return 3; }
+            static Object hook() { return hooked[0] ^= 1; }
+            """);
+    List<Offer> offers = only("hot", trap.publish("@one hook hot*9 hook hot*20"));
+
+    Outcome young = trap.reference("@one hot*3").check(Stress.calm(Compiles.NEVER), offers);
+    Outcome older =
+        trap.reference("@one hot*3 hook hot*20").check(Stress.calm(Compiles.NEVER), offers);
+
+    assertThat(young.count("rejected")).isZero();
+    assertThat(young.count("waiting")).isOne();
+    assertThat(older.count("installed_from_cache")).isOne();
+  }
+
   /** After a failover, another node numbers the same claims differently. */
   @Test
   void gate_sameIndexesMeanOtherClaimsInAnotherPack() {
