@@ -49,7 +49,8 @@ final class Turns {
 
   private boolean goesFirst(Slot<?> slot, long nowNs) {
     return crowd.size() > 1
-        && slot.lot < LAST_EARLY_LOT && crowd.ahead(slot.lot) < MOST
+        && slot.lot < LAST_EARLY_LOT
+        && crowd.ahead(slot.lot) < MOST
         && nowNs - crowd.earlyTurnNs(slot.lot, slot.neededNs) >= 0;
   }
 }

@@ -46,11 +46,20 @@ class TurnsTest {
 
   @Test
   void warmRoutine_ofAHigherLot_stepsInIfNobodyHasSuppliedIt() {
-    Bench bench = new Bench(0.1).boot(800);
+    Bench bench = new Bench(0.01).boot(800);
     Slot<Flags> slot = bench.want("a").slot;
 
     assertThat(slot.turnWhenWarm(WARM, bench.nowNs)).isNull();
     assertThat(slot.turnWhenWarm(WARM, bench.nowNs + 10_000 * MS)).isNotNull();
+  }
+
+  @Test
+  void warmRoutine_ofMostLots_isNeverCompiledEarly() {
+    Bench bench = new Bench(0.1).boot(800);
+    Slot<Flags> slot = bench.want("a").slot;
+
+    assertThat(slot.turnWhenWarm(WARM, bench.nowNs)).isNull();
+    assertThat(slot.turnWhenWarm(WARM, bench.nowNs + 3_600_000 * MS)).isNull();
   }
 
   @Test
