@@ -1,0 +1,202 @@
+package fleetwarm.node.sim;
+
+import static fleetwarm.node.sim.Promises.check;
+import static fleetwarm.node.sim.SimCanary.BUILD;
+
+import fleetwarm.node.serve.Stretch;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
+import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.SegmentReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Reads the pack and the feed from the services' files, and checks every answer. While the schedule
+ * is rough it changes nodes on a whim, falls behind, and breaks off downloads.
+ */
+final class SimFollower {
+  private static final long SILENCE_MS = 3_000;
+
+  /** One request, and what had been promised when it was sent. */
+  private record Asked(
+      SimService of, boolean isBoot, int saved, long retiredTo, Promises.Moment moment) {}
+
+  int segments;
+  int completeAnswers;
+  int heartbeats;
+
+  private final ServingSchedule schedule;
+  private final World world;
+  private final SimCanary canary;
+  private final String cohort;
+  private final int key;
+  private final Outgoing opener;
+  private final SegmentReader reader = new SegmentReader(BUILD);
+  private final Set<String> routines = new HashSet<>();
+  private final List<Request.Outcome> outcomes = new ArrayList<>();
+  private byte[] position = Cursor.START.position();
+  private SimService node;
+  private int emptyAnswers;
+
+  SimFollower(ServingSchedule schedule, Sealer sealer) {
+    this.schedule = schedule;
+    world = schedule.world;
+    canary = schedule.canary;
+    cohort = world.anyOf(SimCanary.COHORTS);
+    key = world.random.nextInt(sealer.keys());
+    opener = new Outgoing(sealer, 0, new Request.Status());
+  }
+
+  void poll() {
+    List<SimService> up = schedule.services();
+    if (up.isEmpty()) {
+      world.after(100, this::poll);
+      return;
+    }
+    if (node == null || !up.contains(node) || roughly(0.15)) {
+      node = world.anyOf(up);
+    }
+    SimService to = node;
+    Asked asked =
+        new Asked(
+            to,
+            position.length == 0,
+            canary.saved.size(),
+            canary.retiredTo,
+            schedule.promises.now());
+    Request follow =
+        new Request.Follow(
+            BUILD,
+            cohort,
+            new Cursor(reader.chain(), position),
+            Heartbeat.waitMsAfter(emptyAnswers));
+    SimReply[] reply = {null};
+    reply[0] = new SimReply(key, (answer, stretch) -> receive(asked, reply[0], answer, stretch));
+    to.node.after(world.skewed(10), () -> to.service.handle(follow, reply[0]));
+    watch(reply[0], roughly(0.3) ? 1 + world.skewed(SILENCE_MS) : SILENCE_MS);
+    report(to);
+  }
+
+  private void watch(SimReply reply, long silenceMs) {
+    int before = reply.heartbeats;
+    world.after(
+        silenceMs,
+        () -> {
+          heartbeats += reply.heartbeats - before;
+          if (!reply.ended && reply.heartbeats > before) {
+            watch(reply, SILENCE_MS);
+          } else if (!reply.ended) {
+            reply.abandoned = true;
+            moveOn();
+          }
+        });
+  }
+
+  /** Reports change the ranking, and so have packs pressed anew. */
+  private void report(SimService to) {
+    if (!outcomes.isEmpty() && roughly(0.2)) {
+      Request report = new Request.Report(BUILD, cohort, List.copyOf(outcomes));
+      outcomes.clear();
+      to.node.after(0, () -> to.service.handle(report, new SimReply(key, (answer, none) -> {})));
+    }
+  }
+
+  /** The download takes a while, in which the node may drop the edition. */
+  private void receive(Asked asked, SimReply reply, Answer answer, Stretch stretch) {
+    world.after(
+        world.skewed(roughly(0.2) ? 2_000 : 20),
+        () -> {
+          if (!reply.abandoned) {
+            if (answer instanceof Answer.Segments head && download(asked, head, stretch)) {
+              accept(asked, head);
+            } else {
+              moveOn();
+            }
+          }
+          if (stretch != null && asked.of().isAlive()) {
+            stretch.release().run();
+          }
+        });
+  }
+
+  /** Returns whether it came to its end. */
+  private boolean download(Asked asked, Answer.Segments head, Stretch stretch) {
+    if (!asked.of().isAlive()) {
+      return false;
+    }
+    ByteBuffer body = ByteBuffer.allocate(stretch == null ? 0 : (int) stretch.length());
+    try {
+      check(
+          stretch == null || stretch.file().read(body, stretch.offset()) == stretch.length(),
+          () -> "a stretch runs past its file");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    body.flip();
+    int breaksAt = roughly(0.2) ? world.random.nextInt(head.nonces().size() + 1) : -1;
+    for (int i = 0; i < head.nonces().size() && i != breaksAt; i++) {
+      byte[] frame = new byte[body.getInt(body.position())];
+      body.get(frame);
+      check(schedule.sealer.keyOf(frame) == key, () -> "a segment has another key");
+      take(asked, opener.openSegment(head.nonces().get(i), frame));
+    }
+    return breaksAt < 0;
+  }
+
+  private void take(Asked asked, Segment segment) {
+    segments++;
+    for (Received entry : reader.read(segment)) {
+      SimCanary.Made made = canary.recognize(entry);
+      check(!isBinding(asked) || made.epoch() >= asked.retiredTo(), () -> "a poll brings " + made);
+      routines.add(made.routine());
+      outcomes.add(new Request.Outcome(entry.variant(), world.chance(0.7)));
+    }
+  }
+
+  /** A pack may be stale, and a majority that cannot rule out an old disk vouches for nothing. */
+  private boolean isBinding(Asked asked) {
+    return !asked.isBoot() && !schedule.promises.sawOldDiskSince(asked.moment());
+  }
+
+  private void accept(Asked asked, Answer.Segments head) {
+    position = head.position();
+    emptyAnswers = head.nonces().isEmpty() ? emptyAnswers + 1 : 0;
+    check(
+        position.length > 0 || (asked.isBoot() && emptyAnswers == 0),
+        () -> "an answer without a position is no piece of a pack");
+    if (isBinding(asked)) {
+      completeAnswers++;
+      List<String> lacking = lacking(asked.saved());
+      check(lacking.isEmpty(), () -> "a follower has missed " + lacking);
+    }
+    world.after(roughly(0.05) ? world.random.nextLong(6_000) : world.skewed(50), this::poll);
+  }
+
+  /** Of the first so many saved entries. */
+  List<String> lacking(int saved) {
+    return canary.saved.subList(0, saved).stream()
+        .filter(made -> made.epoch() == canary.epoch && !routines.contains(made.routine()))
+        .map(SimCanary.Made::routine)
+        .toList();
+  }
+
+  private void moveOn() {
+    node = null;
+    world.after(20 + world.skewed(200), this::poll);
+  }
+
+  private boolean roughly(double probability) {
+    return schedule.rough && world.chance(probability);
+  }
+}

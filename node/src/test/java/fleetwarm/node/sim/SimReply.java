@@ -1,0 +1,56 @@
+package fleetwarm.node.sim;
+
+import static fleetwarm.node.sim.Promises.check;
+
+import fleetwarm.node.serve.Reply;
+import fleetwarm.node.serve.Stretch;
+import fleetwarm.protocol.Answer;
+import java.util.function.BiConsumer;
+
+/** The way back to a simulated client, which checks that it is used once. */
+final class SimReply implements Reply {
+  boolean abandoned;
+  boolean ended;
+  int heartbeats;
+
+  private final int key;
+  private final BiConsumer<Answer, Stretch> onEnd;
+
+  /** The stretch is null unless there are segments. */
+  SimReply(int key, BiConsumer<Answer, Stretch> onEnd) {
+    this.key = key;
+    this.onEnd = onEnd;
+  }
+
+  @Override
+  public int key() {
+    return key;
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return abandoned;
+  }
+
+  @Override
+  public void heartbeat() {
+    check(!ended, () -> "a heartbeat follows the answer");
+    heartbeats++;
+  }
+
+  @Override
+  public void answer(Answer answer) {
+    end(answer, null);
+  }
+
+  @Override
+  public void send(Answer.Segments head, Stretch stretch) {
+    end(head, stretch);
+  }
+
+  private void end(Answer answer, Stretch stretch) {
+    check(!ended, () -> "a request is answered twice");
+    ended = true;
+    onEnd.accept(answer, stretch);
+  }
+}

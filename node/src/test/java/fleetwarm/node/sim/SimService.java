@@ -1,0 +1,77 @@
+package fleetwarm.node.sim;
+
+import fleetwarm.node.replica.Quotas;
+import fleetwarm.node.replica.Replica;
+import fleetwarm.node.serve.Budgets;
+import fleetwarm.node.serve.ReplicaThread;
+import fleetwarm.node.serve.Service;
+import fleetwarm.node.serve.Spool;
+import fleetwarm.node.serve.Storeroom;
+import fleetwarm.node.serve.Workshop;
+import fleetwarm.protocol.Sealer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.slf4j.helpers.NOPLogger;
+
+/** The real service of one process. Its threads are tasks in simulated time; its files are real. */
+final class SimService implements AutoCloseable {
+  /** What all services of a schedule are given. */
+  record Setup(World world, Sealer sealer, Budgets budgets, Path folder) {}
+
+  final SimNode node;
+  final Service service;
+
+  private final int life;
+  private final Spool spool;
+
+  SimService(Setup setup, SimNode node) {
+    this.node = node;
+    life = node.life();
+    World world = setup.world();
+    Replica replica = node.replica;
+    spool = new Spool(setup.folder(), Quotas.STANDARD, node.disk::freeBytes, world::nowMs);
+    Workshop shop =
+        new Workshop(
+            node.store.shelf(),
+            setup.sealer(),
+            new ReplicaThread(oneThread(world), replica, node.store),
+            task -> node.after(world.skewed(20), task),
+            task -> node.after(world.skewed(80), task),
+            new Storeroom(Quotas.STANDARD, setup.budgets(), spool),
+            world::nowMs,
+            NOPLogger.NOP_LOGGER);
+    service = new Service(shop, replica::standing, () -> Instant.ofEpochMilli(world.nowMs()));
+    node.after(0, this::beat);
+  }
+
+  private Executor oneThread(World world) {
+    Queue<Runnable> inOrder = new ArrayDeque<>();
+    return task -> {
+      inOrder.add(task);
+      node.after(world.skewed(5), () -> inOrder.remove().run());
+    };
+  }
+
+  private void beat() {
+    service.beat();
+    node.after(Service.BEAT_MS, this::beat);
+  }
+
+  boolean isAlive() {
+    return node.life() == life;
+  }
+
+  @Override
+  public void close() {
+    try {
+      spool.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
