@@ -7,6 +7,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Note;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ final class CacheOptions {
   private @Nullable String keyFile;
   private List<Address> addresses = List.of();
   private String cohort = "";
+  String name = "";
 
   /** Takes {@code option} and its value, or returns false if it is none of these. */
   boolean read(String option, Arguments arguments) throws UsageException {
@@ -39,6 +41,7 @@ final class CacheOptions {
   /** Checks the values, once all options are read. */
   void check() throws UsageException {
     try {
+      Note.checkName(name);
       if (cache != null && !cache.isBlank()) {
         addresses = Address.parseList(cache);
         Label.checkCohort(cohort);
@@ -46,6 +49,10 @@ final class CacheOptions {
     } catch (IllegalArgumentException | MalformedException e) {
       throw new UsageException(String.valueOf(e.getMessage()));
     }
+  }
+
+  boolean namesACache() {
+    return !addresses.isEmpty();
   }
 
   String cohort() {
@@ -69,7 +76,7 @@ final class CacheOptions {
     return new Callable<>() {
       @Override
       public CacheClient.Config call() throws IOException {
-        return new CacheClient.Config(addresses, key(), fingerprint.get(), cohort);
+        return new CacheClient.Config(addresses, key(), fingerprint.get(), cohort, name);
       }
     };
   }

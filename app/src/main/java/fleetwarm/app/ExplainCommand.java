@@ -1,6 +1,7 @@
 package fleetwarm.app;
 
 import fleetwarm.app.explain.Exchange;
+import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
 
 /** {@code fleetwarm explain}. */
@@ -27,7 +28,8 @@ final class ExplainCommand {
     if (instance == null) {
       throw new UsageException("explain needs --instance HOST:PORT, the address of a 'serve'");
     }
-    Exchange exchange = new Exchange(fleet.key());
+    FleetKey key = fleet.key(); // The instance may have only a reader's.
+    Exchange exchange = new Exchange(key.mayPublish() ? key.and(key.forReaders()) : key);
     try {
       return exchange.ask(instance.toString(), routine == null ? "" : routine);
     } catch (IOException e) {

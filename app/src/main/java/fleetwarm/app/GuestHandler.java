@@ -50,6 +50,11 @@ final class GuestHandler implements Handler {
   }
 
   @Override
+  public String buildName() {
+    return cache.name;
+  }
+
+  @Override
   public byte[] explain(byte[] sealedQuestion) throws Refusal {
     try {
       if (exchange == null) {

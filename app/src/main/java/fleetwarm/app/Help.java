@@ -19,8 +19,10 @@ final class Help {
         node      Run one cache node.
         cluster   Run a whole cache on this machine.
         status    Show the nodes and the builds that they hold.
+        await     Wait until a named build is seeded.
         inspect   Print a cached entry's code and claims.
         retire    Remove a build's entries.
+        pin       Keep a build from being retired. 'unpin' undoes it.
         keygen    Create a fleet key.
 
       Other
@@ -47,6 +49,8 @@ final class Help {
           + KEY_OPTION
           + """
             --cohort NAME          The traffic mix that this instance expects. Only a hint.
+            --name LABEL           The build's name in status, metrics, await and retire.
+            --seed                 At exit, wait up to 15 s until all code is saved, else exit with 1.
             --public PATTERN       Let shared code hold what is computed from these settings or
                                    variables ('*' is a wildcard), or the statics of CLASS or
                                    CLASS.FIELD. May be repeated. Default: nothing from outside.

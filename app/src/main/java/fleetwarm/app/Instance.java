@@ -31,6 +31,9 @@ final class Instance extends Thread {
 
   private static final long OUTPUT_LIMIT_MS = 500;
 
+  /** Long enough for a cache to get over a restart. */
+  private static final long SEED_LIMIT_MS = 15_000;
+
   private final InstanceOptions options;
   private final GuestOutput output = new GuestOutput();
 
@@ -46,6 +49,7 @@ final class Instance extends Thread {
   private final Object lifecycle = new Object();
 
   private volatile boolean signalled;
+  private volatile boolean seedFailed;
   private boolean finished;
 
   Instance(InstanceOptions options) {
@@ -132,7 +136,9 @@ final class Instance extends Thread {
     }
   }
 
-  /** Flushes publishes and writes the statistics, once. Returns false if they were not written. */
+  /**
+   * Flushes publishes and writes the statistics, once. Returns false if that, or seeding, failed.
+   */
   private boolean finish() {
     synchronized (lifecycle) {
       if (finished) {
@@ -140,6 +146,7 @@ final class Instance extends Thread {
       }
       finished = true;
       Tiering tiers = tiering;
+      seedFailed = options.seed && tiers != null && !seed(tiers);
       if (tiers != null) {
         tiers.close();
       }
@@ -149,12 +156,25 @@ final class Instance extends Thread {
         if (file != null && source != null) {
           StatisticsFile.write(file, source.get(), statistics());
         }
-        return true;
+        return !seedFailed;
       } catch (IOException e) {
         System.err.println("fleetwarm: cannot write the statistics: " + e.getMessage());
         return false;
       }
     }
+  }
+
+  private static boolean seed(Tiering tiers) {
+    String problem;
+    try {
+      problem = tiers.save(SEED_LIMIT_MS);
+    } catch (InterruptedException e) {
+      problem = "it was interrupted";
+    }
+    if (!problem.isEmpty()) {
+      System.err.println("fleetwarm: seeding failed: " + problem);
+    }
+    return problem.isEmpty();
   }
 
   private Map<String, ? extends Number> statistics() {
@@ -194,6 +214,9 @@ final class Instance extends Thread {
         interrupt();
       }
       finish();
+      if (seedFailed) {
+        Runtime.getRuntime().halt(1);
+      }
     }
   }
 }

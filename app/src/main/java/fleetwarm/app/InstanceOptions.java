@@ -16,6 +16,7 @@ final class InstanceOptions {
   String classPath = ".";
   @Nullable String pluginPath;
   boolean interpretOnly;
+  boolean seed;
   @Nullable File statsFile;
   @Nullable HostAndPort listen;
   String className = "";
@@ -43,6 +44,9 @@ final class InstanceOptions {
       throw new UsageException("serve needs --listen HOST:PORT");
     }
     options.cache.check();
+    if (options.seed && (options.interpretOnly || !options.cache.namesACache())) {
+      throw new UsageException("--seed needs a cache, and cannot go with --interpret-only");
+    }
     return options;
   }
 
@@ -52,6 +56,8 @@ final class InstanceOptions {
         case "-cp", "-classpath", "--class-path" -> classPath = arguments.value();
         case "--plugin-path" -> pluginPath = arguments.value();
         case "--public" -> publicPatterns.add(arguments.value());
+        case "--name" -> cache.name = arguments.value();
+        case "--seed" -> seed = true;
         case "--interpret-only" -> interpretOnly = true;
         case "--stats" -> statsFile = writable(new File(arguments.value()));
         default -> readOther(option, arguments);

@@ -6,6 +6,7 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.io.IOException;
@@ -26,12 +27,17 @@ public final class CacheAdmin implements AutoCloseable {
   /** The highest epoch among a majority, and whether that majority has ruled out old disks. */
   private record Raised(long epoch, boolean confirmed) {}
 
+  private final List<Address> addresses;
+  private final FleetKey key;
+  private final Network network;
   private final List<Link> links;
   private final long timeoutMs;
   private int node;
 
   public CacheAdmin(List<Address> addresses, FleetKey key, Duration timeout) {
-    Network network = new Network(addresses, key, new Resolver(), new Meters());
+    this.addresses = addresses;
+    this.key = key;
+    network = new Network(addresses, key, new Resolver(), new Meters());
     network.sealer();
     links = network.newLinks();
     timeoutMs = timeout.toMillis();
@@ -74,6 +80,7 @@ public final class CacheAdmin implements AutoCloseable {
    * throws.
    */
   public long retire(Hash fingerprint) throws IOException, InterruptedException {
+    checkMayChange();
     long deadlineNs = Clock.after(timeoutMs);
     long halfwayNs = Clock.after(timeoutMs / 2);
     Raised before = raiseEpoch(new Request.Retire(fingerprint, 0), halfwayNs);
@@ -86,10 +93,32 @@ public final class CacheAdmin implements AutoCloseable {
     return after.epoch();
   }
 
+  /** Returns once a majority has stored the note. */
+  public void save(Hash fingerprint, Note note) throws IOException, InterruptedException {
+    checkMayChange();
+    CacheClient.Config config = new CacheClient.Config(addresses, key, fingerprint, "");
+    Courier courier = new Courier(config, network, warning -> {});
+    long deadlineNs = Clock.after(timeoutMs);
+    for (Backoff backoff = new Backoff();
+        courier.deliver(Parcel.of(List.of(note), config)) != Courier.Outcome.SAVED;
+        Thread.sleep(backoff.nextMs())) {
+      if (Clock.msUntil(deadlineNs) == 0) {
+        throw new IOException(
+            "no majority of the cluster acknowledged ("
+                + network.meters.snapshot().problem()
+                + ")");
+      }
+    }
+  }
+
   @Override
   public void close() {
-    for (Link link : links) {
-      link.close();
+    network.close();
+  }
+
+  private void checkMayChange() throws IOException {
+    if (!key.mayPublish()) {
+      throw new IOException("this needs the fleet key, and the key is a reader's");
     }
   }
 

@@ -51,6 +51,7 @@ public final class CacheClient implements AutoCloseable {
   private final Resolver resolver;
   private final CountDownLatch configured = new CountDownLatch(1);
   private volatile @Nullable Session session;
+  private volatile boolean saveFailed;
   private boolean closed;
 
   CacheClient(Receiver receiver, Resolver resolver, long budgetBytes) {
@@ -184,6 +185,7 @@ public final class CacheClient implements AutoCloseable {
       Thread.sleep(SAVE_CHECK_MS);
       lacking = lacking();
     }
+    saveFailed = !lacking.isEmpty();
     String problem = counters().problem();
     return lacking.isEmpty() || problem.isEmpty() ? lacking : lacking + ": " + problem;
   }
@@ -206,11 +208,20 @@ public final class CacheClient implements AutoCloseable {
         open.follower.close();
         open.variants.close();
         open.publisher.flush(startNs);
+        warnIfUnsaved(open.config);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     shut();
+  }
+
+  /** Somebody may be waiting for a build that has a name. */
+  private void warnIfUnsaved(Config config) {
+    String lacking = config.name().isEmpty() || saveFailed ? "" : lacking();
+    if (!lacking.isEmpty() && mayPublish()) {
+      desk.inbox.warn("this run may not have seeded '" + config.name() + "': " + lacking);
+    }
   }
 
   private String lacking() {

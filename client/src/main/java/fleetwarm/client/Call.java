@@ -8,6 +8,7 @@ import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -260,9 +261,8 @@ final class Call implements Runnable {
     link.network.markAsked();
     lookingUp = true;
     try {
-      target =
-          new InetSocketAddress(
-              link.network.resolver.find(link.address.host(), link.failures), link.address.port());
+      InetAddress[] all = link.network.resolver.resolve(link.address.host());
+      target = new InetSocketAddress(all[link.failures % all.length], link.address.port());
     } finally {
       lookingUp = false;
     }

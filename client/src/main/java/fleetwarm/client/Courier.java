@@ -6,8 +6,9 @@ import fleetwarm.protocol.Request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** Takes one parcel or report at a time to all nodes. It belongs to the publisher's thread. */
+/** Takes one parcel or report at a time to all nodes. It belongs to one thread. */
 final class Courier {
   enum Outcome {
     SAVED,
@@ -27,10 +28,10 @@ final class Courier {
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
   private long epoch;
 
-  Courier(CacheClient.Config config, Network network, Inbox inbox) {
+  Courier(CacheClient.Config config, Network network, Consumer<String> warnings) {
     this.config = config;
     links = network.newLinks();
-    diagnosis = new Diagnosis(links.size(), network.meters, inbox);
+    diagnosis = new Diagnosis(links.size(), network.meters, warnings);
   }
 
   /** The build's epoch, as far as it is known. */

@@ -4,15 +4,16 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Member;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the two reasons for which a healthy cache saves nothing, and makes them known: it is full,
- * or the addresses name no majority of it. It belongs to the publisher's thread.
+ * or the addresses name no majority of it. It belongs to one thread.
  */
 final class Diagnosis {
   private final Meters meters;
-  private final Inbox inbox;
+  private final Consumer<String> warnings;
 
   /** Who last answered at each address. */
   private final @Nullable Member[] members;
@@ -20,9 +21,9 @@ final class Diagnosis {
   private String noRoom = "";
   private boolean minorityIsNews;
 
-  Diagnosis(int addresses, Meters meters, Inbox inbox) {
+  Diagnosis(int addresses, Meters meters, Consumer<String> warnings) {
     this.meters = meters;
-    this.inbox = inbox;
+    this.warnings = warnings;
     members = new Member[addresses];
   }
 
@@ -45,7 +46,7 @@ final class Diagnosis {
     meters.minority = "";
     if (meters.full) {
       meters.full = false;
-      inbox.warn("the cache has room again");
+      warnings.accept("the cache has room again");
     }
   }
 
@@ -53,7 +54,7 @@ final class Diagnosis {
   boolean failed() {
     if (!noRoom.isEmpty() && !meters.full) {
       meters.full = true;
-      inbox.warn("the cache is full, so publishes wait until there is room: " + noRoom);
+      warnings.accept("the cache is full, so publishes wait until there is room: " + noRoom);
     }
     return !noRoom.isEmpty();
   }
@@ -83,7 +84,7 @@ final class Diagnosis {
           ("the cache's addresses name only " + most + " of its " + member.clusterSize())
               + " nodes, and no publish is saved without a majority; name them all in --cache";
       minorityIsNews = true;
-      inbox.warn(meters.minority);
+      warnings.accept(meters.minority);
     }
   }
 }

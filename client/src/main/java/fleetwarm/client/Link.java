@@ -17,7 +17,7 @@ final class Link implements Runnable {
   /** The key to seal with. It moves on when the node doesn't know it, as during a rotation. */
   volatile int key;
 
-  /** How many calls in a row have failed here, as they do when the node has a new address. */
+  /** How many calls in a row have failed here. A name with several addresses gives them in turn. */
   volatile int failures;
 
   /** The newest call, which may be read on its owner's thread. */

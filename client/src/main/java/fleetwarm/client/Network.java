@@ -89,6 +89,7 @@ final class Network {
   }
 
   void close() {
+    resolver.close();
     for (Link link : all) {
       link.close();
     }

@@ -102,7 +102,7 @@ final class Outbox {
     if (outcome == State.SAVED) {
       meters.saved.incrementAndGet();
       meters.publishNs.addAndGet(Math.max(0, System.nanoTime() - publication.dueNs));
-    } else if (outcome == State.REFUSED) {
+    } else if (outcome == State.REFUSED && shutAs == null) {
       meters.refused.incrementAndGet();
     } else if (outcome == State.WITHDRAWN) {
       meters.withdrawn.incrementAndGet();

@@ -5,6 +5,7 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ final class Publisher extends Thread {
     inbox = desk.inbox;
     reports = desk.reports;
     announcer = desk.announcer;
-    courier = new Courier(config, network, inbox);
+    courier = new Courier(config, network, new Warnings());
   }
 
   /** Sends what is left, until an attempt fails, the cache falls silent or the time is up. */
@@ -202,6 +203,13 @@ final class Publisher extends Thread {
     List<Request.Outcome> outcomes = reports.take();
     if (!outcomes.isEmpty() && network.meters.reachable) {
       courier.report(outcomes);
+    }
+  }
+
+  private final class Warnings implements Consumer<String> {
+    @Override
+    public void accept(String warning) {
+      inbox.warn(warning);
     }
   }
 }

@@ -1,52 +1,95 @@
 package fleetwarm.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.util.Locale;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringTokenizer;
 
 /**
- * Looks up host names. A lookup can be neither timed out nor interrupted, only left behind.
+ * Looks up host names in the hosts file and then in DNS. Any thread may call it.
  *
- * <p>The JVM remembers an answer for 30 s and a failure for 10 s, so a node that has moved would be
- * away for that long. The settings for this belong to the program that the client runs in. But the
- * JVM remembers a name as it was spelled, and name services ignore case: another mix of capitals is
- * a fresh lookup of the same name.
+ * <p>The JVM's own lookup serves only for names that neither knows. It remembers an answer for 30
+ * s, by a setting that belongs to the program that the client runs in. And it cannot be ended, so
+ * that one which hangs holds up the JVM's exit for 300 ms.
  */
 class Resolver {
-  /** More than there are seconds in which the JVM remembers one. */
-  private static final int SPELLINGS = 64;
+  private final NameServers servers = new NameServers();
 
-  InetAddress[] resolve(String host) throws UnknownHostException {
-    return InetAddress.getAllByName(host);
+  /** Returns at least one address. */
+  InetAddress[] resolve(String host) throws IOException {
+    if (isLiteral(host)) {
+      return InetAddress.getAllByName(host);
+    }
+    // To the JVM, that property means this file and nothing else.
+    String onlyFile = System.getProperty("jdk.net.hosts.file");
+    List<InetAddress> found = inHostsFile(onlyFile == null ? "/etc/hosts" : onlyFile, host);
+    if (found.isEmpty() && onlyFile != null) {
+      throw new UnknownHostException(host);
+    } else if (found.isEmpty()) {
+      String settings = System.getProperty("fleetwarm.resolv.conf", "/etc/resolv.conf");
+      found = servers.lookUp(host, wordsOf(settings));
+    }
+    return found.isEmpty() ? InetAddress.getAllByName(host) : found.toArray(new InetAddress[0]);
   }
 
-  /**
-   * Finds an address for a host at which the last {@code failures} connections failed. After one,
-   * the answer is a second old at most, and a name with several addresses gives them in turn.
-   */
-  final InetAddress find(String host, int failures) throws UnknownHostException {
-    InetAddress[] addresses;
-    if (failures == 0 || host.startsWith("[")) {
-      addresses = resolve(host);
-    } else {
-      try {
-        addresses = resolve(spell(host, Math.floorMod(System.nanoTime() >> 30, SPELLINGS)));
-      } catch (UnknownHostException e) {
-        addresses = resolve(host); // The C library musl minds the case in its hosts file.
-      }
-    }
-    return addresses[failures % addresses.length];
+  /** Ends the lookups that wait for a name server. */
+  final void close() {
+    servers.close();
   }
 
-  /** Each bit of {@code capitals} stands for one letter. */
-  private static String spell(String host, int capitals) {
-    char[] name = host.toLowerCase(Locale.ROOT).toCharArray();
-    for (int i = 0; i < name.length; i++) {
-      if (name[i] >= 'a' && name[i] <= 'z') {
-        name[i] = capitals % 2 == 1 ? Character.toUpperCase(name[i]) : name[i];
-        capitals /= 2;
+  /** Whether it is an address already, so that reading it needs no lookup. */
+  static boolean isLiteral(String host) {
+    boolean digitsAndDots = true;
+    for (int i = 0; i < host.length(); i++) {
+      digitsAndDots &= host.charAt(i) == '.' || Character.isDigit(host.charAt(i));
+    }
+    return digitsAndDots || host.indexOf(':') >= 0;
+  }
+
+  /** IPv4 addresses come first, as they do from the JVM. */
+  private static List<InetAddress> inHostsFile(String file, String host) throws IOException {
+    List<InetAddress> found = new ArrayList<>();
+    int ipv4 = 0;
+    for (List<String> line : wordsOf(file)) {
+      for (String name : line.subList(1, line.size())) {
+        if (name.equalsIgnoreCase(host) && isLiteral(line.get(0))) {
+          int place = line.get(0).indexOf(':') < 0 ? ipv4++ : found.size();
+          found.add(place, InetAddress.getByName(line.get(0)));
+        }
       }
     }
-    return new String(name);
+    return found;
+  }
+
+  /** The words of each line that has any before a comment. Only a readable file has lines. */
+  private static List<List<String>> wordsOf(String path) throws IOException {
+    List<List<String>> all = new ArrayList<>();
+    File file = new File(path);
+    if (!file.isFile() || !file.canRead()) {
+      return all;
+    }
+    StringTokenizer lines;
+    try (InputStream in = new FileInputStream(file)) {
+      lines = new StringTokenizer(new String(in.readAllBytes(), ISO_8859_1), "\r\n");
+    }
+    while (lines.hasMoreTokens()) {
+      String line = lines.nextToken() + "#";
+      List<String> words = new ArrayList<>();
+      for (var rest = new StringTokenizer(line.substring(0, line.indexOf('#')));
+          rest.hasMoreTokens(); ) {
+        words.add(rest.nextToken());
+      }
+      if (!words.isEmpty()) {
+        all.add(words);
+      }
+    }
+    return all;
   }
 }

@@ -267,6 +267,7 @@ final class FakeNode implements AutoCloseable {
       }
       case FLIPS_A_BIT -> {
         response[response.length - 1] ^= 1;
+        response[response.length - 17] ^= 1; // A segment's digest covers its content, not its tag.
         out.write(response);
       }
       default -> {

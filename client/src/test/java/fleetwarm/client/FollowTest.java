@@ -10,6 +10,7 @@ import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -318,8 +319,8 @@ class FollowTest extends Fixture {
         List.of(new Address("hangs.invalid", 1), node.address()),
         new Resolver() {
           @Override
-          InetAddress[] resolve(String host) throws UnknownHostException {
-            if (host.equalsIgnoreCase("hangs.invalid")) {
+          InetAddress[] resolve(String host) throws IOException {
+            if (host.endsWith(".invalid")) {
               hanging.incrementAndGet();
               lookupsEnd.acquireUninterruptibly();
               throw new UnknownHostException(host);
@@ -343,7 +344,7 @@ class FollowTest extends Fixture {
             List.of(new Address("later.invalid", node.address().port())),
             new Resolver() {
               @Override
-              InetAddress[] resolve(String host) throws UnknownHostException {
+              InetAddress[] resolve(String host) throws IOException {
                 if (recorder.reachable.isEmpty()) {
                   throw new UnknownHostException(host);
                 }

@@ -56,8 +56,8 @@ public final class Node implements AutoCloseable {
   }
 
   private void open(Settings settings) throws IOException {
+    Sealer sealer = new Sealer(settings.key().answeringReaders());
     disk = new RocksDisk(settings.data(), threads.replica, log::warn);
-    Sealer sealer = new Sealer(settings.key());
     Store store = new Store(disk);
     PeerNetwork network =
         new PeerNetwork(

@@ -31,6 +31,9 @@ public enum Conversation {
   }
 
   public byte[] openQuestion(Sealer sealer, byte[] frame) {
+    if (this == PEERS && sealer.reader(sealer.keyOf(frame)) != null) {
+      throw new SealException("a reader's key cannot pass for a node's");
+    }
     return sealer.open(new byte[] {questionContext}, frame);
   }
 
@@ -40,6 +43,9 @@ public enum Conversation {
   }
 
   public byte[] openAnswer(Sealer sealer, byte[] questionFrame, byte[] frame) {
+    if (sealer.keyOf(frame) != sealer.keyOf(questionFrame)) {
+      throw new SealException("the answer is sealed with another key than the question");
+    }
     return sealer.open(answerTo(questionFrame), frame);
   }
 

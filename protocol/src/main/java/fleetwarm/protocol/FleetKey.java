@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringTokenizer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +21,36 @@ import org.jspecify.annotations.Nullable;
  * The secret that a fleet shares. A key file holds one key to a line, as 64 hex digits; blank lines
  * and lines that start with {@code #} are skipped. Requests are sealed with the first key, and any
  * of the keys opens one, so that a fleet can move from an old key to a new one.
+ *
+ * <p>The file of an instance that only consumes holds {@link #forReaders reader's keys} instead.
  */
 public final class FleetKey {
   private static final int KEY_BYTES = 32;
   private static final int MAX_FILE_BYTES = 4_096;
 
-  private final List<byte[]> secrets;
+  private static final String READER = "reader ";
 
-  private FleetKey(List<byte[]> secrets) {
+  /** One key; a fleet key unless it has a {@code reader}. */
+  record Secret(byte[] bytes, @Nullable ReaderKey reader) {}
+
+  private final List<Secret> secrets;
+
+  private FleetKey(List<Secret> secrets) {
     this.secrets = secrets;
   }
 
   public static FleetKey generate() {
+    return of(randomSecret());
+  }
+
+  static FleetKey of(byte[] secret) {
+    return new FleetKey(List.of(new Secret(secret, null)));
+  }
+
+  static byte[] randomSecret() {
     byte[] secret = new byte[KEY_BYTES];
     new SecureRandom().nextBytes(secret);
-    return new FleetKey(List.of(secret));
+    return secret;
   }
 
   /**
@@ -64,16 +80,21 @@ public final class FleetKey {
     if (content.length > MAX_FILE_BYTES) {
       throw new IOException(file + " is no key file: it is longer than 4 KiB");
     }
-    List<byte[]> secrets = new ArrayList<>();
+    List<Secret> secrets = new ArrayList<>();
     StringTokenizer lines = new StringTokenizer(new String(content, ISO_8859_1), "\r\n");
     while (lines.hasMoreTokens()) {
       String line = lines.nextToken().strip();
       if (!line.isEmpty() && !line.startsWith("#")) {
-        secrets.add(parse(line, file));
+        secrets.add(parseLine(line, file));
       }
     }
     if (secrets.isEmpty()) {
       throw new IOException(file + " is no key file: it holds no key");
+    }
+    for (Secret secret : secrets) {
+      if ((secret.reader() == null) != (secrets.get(0).reader() == null)) {
+        throw new IOException(file + " is no key file: it holds both fleet keys and readers' keys");
+      }
     }
     return new FleetKey(secrets);
   }
@@ -102,8 +123,14 @@ public final class FleetKey {
       Files.createDirectories(folder.normalize());
     }
     StringBuilder text = new StringBuilder();
-    for (byte[] secret : secrets) {
-      text.append(HexFormat.of().formatHex(secret)).append('\n');
+    for (Secret secret : secrets) {
+      String digits = HexFormat.of().formatHex(secret.bytes());
+      ReaderKey reader = secret.reader();
+      text.append(
+          reader == null
+              ? digits
+              : READER + digits + " " + HexFormat.of().formatHex(reader.fleetPublic()));
+      text.append('\n');
     }
     Path draft = Files.createTempFile(folder, "fleet", ".draft"); // Owner-only, as all such files.
     try {
@@ -117,18 +144,67 @@ public final class FleetKey {
 
   /** These keys, and after them those of {@code other}. */
   public FleetKey and(FleetKey other) {
-    List<byte[]> both = new ArrayList<>(secrets);
+    List<Secret> both = new ArrayList<>(secrets);
     both.addAll(other.secrets);
     return new FleetKey(both);
   }
 
   /** Whether nodes take publishes and retirements from the holder. */
   public boolean mayPublish() {
-    return true;
+    return secrets.get(0).reader() == null;
   }
 
-  List<byte[]> secrets() {
+  /**
+   * A reader's key for each of these, always the same. It fetches entries, and can neither change
+   * the cache nor pass for a node, not even before other holders of that key.
+   *
+   * @throws IllegalArgumentException if these are a reader's already
+   */
+  public FleetKey forReaders() {
+    List<Secret> readers = new ArrayList<>();
+    for (Secret derived : derive()) {
+      ReaderKey whole = Objects.requireNonNull(derived.reader());
+      readers.add(new Secret(whole.secret, new ReaderKey(whole.secret, whole.fleetPublic())));
+    }
+    return new FleetKey(readers);
+  }
+
+  /**
+   * These keys, and after them what it takes to answer their readers. It is for nodes: a client
+   * with it would take a reader's word for a node's.
+   *
+   * @throws IllegalArgumentException if these are a reader's
+   */
+  public FleetKey answeringReaders() {
+    return and(new FleetKey(derive()));
+  }
+
+  private List<Secret> derive() {
+    if (!mayPublish()) {
+      throw new IllegalArgumentException("this needs the fleet key, and the key is a reader's");
+    }
+    List<Secret> derived = new ArrayList<>();
+    for (Secret secret : secrets) {
+      ReaderKey reader = new ReaderKey(secret.bytes());
+      derived.add(new Secret(reader.secret, reader));
+    }
+    return derived;
+  }
+
+  List<Secret> secrets() {
     return secrets;
+  }
+
+  private static Secret parseLine(String line, Path file) throws IOException {
+    if (!line.startsWith(READER)) {
+      return new Secret(parse(line, file), null);
+    }
+    StringTokenizer words = new StringTokenizer(line.substring(READER.length()));
+    if (words.countTokens() != 2) {
+      throw new IOException(file + " is no key file: 'reader' needs twice 64 hex digits after it");
+    }
+    byte[] secret = parse(words.nextToken(), file);
+    return new Secret(secret, new ReaderKey(secret, parse(words.nextToken(), file)));
   }
 
   private static byte[] parse(String line, Path file) throws IOException {

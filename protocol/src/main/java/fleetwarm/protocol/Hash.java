@@ -29,8 +29,12 @@ public final class Hash implements Comparable<Hash> {
 
   /** Hashes {@code content}. */
   public static Hash of(byte[] content) {
+    return new Hash(newDigest().digest(content));
+  }
+
+  static MessageDigest newDigest() {
     try {
-      return new Hash(MessageDigest.getInstance("SHA-256").digest(content));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java platform has SHA-256", e);
     }

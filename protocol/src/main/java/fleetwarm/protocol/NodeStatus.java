@@ -19,6 +19,9 @@ public record NodeStatus(
     List<Peer> peers,
     List<Build> builds)
     implements Answer {
+  /** Joins a state to the reason why the node or a build has no room. */
+  public static final String FULL = ", but full: ";
+
   static final int KIND = 6;
 
   /**
@@ -28,9 +31,18 @@ public record NodeStatus(
    */
   public record Peer(String name, boolean reachable, long lagMs) {}
 
-  /** What this node holds of one build. */
+  /**
+   * What this node holds of one build.
+   *
+   * @param entries those with code, and not its notes
+   */
   public record Build(
-      Hash fingerprint, long epoch, long entries, long bytes, long lastUsedEpochMs) {}
+      Hash fingerprint,
+      long epoch,
+      long entries,
+      long bytes,
+      long lastUsedEpochMs,
+      BuildNotes notes) {}
 
   static NodeStatus read(ByteReader in) {
     NodeStatus status =
@@ -47,7 +59,13 @@ public record NodeStatus(
     }
     for (int left = in.count(); left > 0; left--) {
       status.builds.add(
-          new Build(Hash.read(in), in.unsigned(), in.unsigned(), in.unsigned(), in.unsigned()));
+          new Build(
+              Hash.read(in),
+              in.unsigned(),
+              in.unsigned(),
+              in.unsigned(),
+              in.unsigned(),
+              BuildNotes.read(in)));
     }
     return status;
   }
@@ -65,7 +83,7 @@ public record NodeStatus(
     for (Build build : builds) {
       build.fingerprint().write(out);
       out.unsigned(build.epoch()).unsigned(build.entries()).unsigned(build.bytes());
-      out.unsigned(build.lastUsedEpochMs());
+      build.notes().write(out.unsigned(build.lastUsedEpochMs()));
     }
   }
 }

@@ -18,13 +18,13 @@ public record Note(Kind kind, String text, long number) {
   private static final int NAME_CHARS = 128;
   private static final String MARK = "\0note ";
 
-  /** The constants' names are part of the format. */
+  /** The constants' names and order are part of the format. */
   public enum Kind {
     /** The text is a name of the build, given at that second of the epoch. */
     NAME,
     /** See {@link Note#seeded}. */
     SEEDED,
-    /** The number counts pins and unpins, so the build is pinned while it is odd. */
+    /** Each pin or unpin raises the number. The build is pinned while it is odd. */
     PIN,
     /** An instance named no majority of the nodes, at that second of the epoch. */
     MINORITY;
@@ -55,6 +55,10 @@ public record Note(Kind kind, String text, long number) {
 
   public static boolean isNote(String routine) {
     return routine.startsWith(MARK);
+  }
+
+  public static boolean isNote(Entry entry) {
+    return isNote(entry.label().routine());
   }
 
   /** Returns null for a routine of a runtime, or a kind of note from a later release. */

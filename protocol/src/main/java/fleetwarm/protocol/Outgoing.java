@@ -1,7 +1,6 @@
 package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteWriter;
-import java.util.Arrays;
 
 /**
  * A client's end of one exchange. Only an answer to this very request opens, so an old
@@ -9,12 +8,18 @@ import java.util.Arrays;
  */
 public final class Outgoing {
   private final Sealer sealer;
+  private final int key;
   private final byte[] body;
 
   public Outgoing(Sealer sealer, int key, Request request) {
     ByteWriter out = new ByteWriter();
+    ReaderKey reader = sealer.reader(key);
+    if (reader != null) {
+      out.raw(reader.own().publicKey());
+    }
     request.write(out);
     this.sealer = sealer;
+    this.key = key;
     this.body = Conversation.CACHE.sealQuestion(sealer, key, out.toByteArray());
   }
 
@@ -25,14 +30,15 @@ public final class Outgoing {
 
   /** Opens the first frame of the response. */
   public Answer openAnswer(byte[] frame) {
-    return Answer.decode(Conversation.CACHE.openAnswer(sealer, body, frame));
+    ReaderKey reader = sealer.reader(key);
+    return Answer.decode(
+        reader == null
+            ? Conversation.CACHE.openAnswer(sealer, body, frame)
+            : reader.own().answers().open(Hash.of(body).bytes(), frame));
   }
 
   /** Opens a later frame, which {@link Answer.Segments} announced under this nonce. */
   public Segment openSegment(byte[] nonce, byte[] frame) {
-    if (!Arrays.equals(nonce, Sealer.nonce(frame))) {
-      throw new SealException("the segment is not the one that the answer announced");
-    }
-    return Segment.decode(sealer.open(new byte[] {Conversation.SEGMENT}, frame));
+    return Segment.decode(sealer.openByDigest(nonce, frame));
   }
 }

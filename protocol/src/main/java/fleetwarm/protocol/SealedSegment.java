@@ -9,7 +9,7 @@ public final class SealedSegment {
     chain = segment.chain();
     frames = new byte[sealer.keys()][];
     for (int key = 0; key < frames.length; key++) {
-      frames[key] = sealer.seal(key, new byte[] {Conversation.SEGMENT}, segment.encoded());
+      frames[key] = sealer.sealByDigest(key, new byte[] {Conversation.SEGMENT}, segment.encoded());
     }
   }
 

@@ -2,12 +2,14 @@ package fleetwarm.protocol;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encrypts and authenticates frames with the fleet key. Any thread may call it.
@@ -28,18 +30,19 @@ public final class Sealer {
   private static final int HEADER_BYTES = NONCE_AT + NONCE_BYTES;
   private static final int OVERHEAD = HEADER_BYTES + Xaes.TAG_BYTES;
 
+  private final List<FleetKey.Secret> secrets;
   private final Xaes[] keys;
   private final int[] keyIds;
   private final byte[] salt = new byte[NONCE_BYTES - Long.BYTES];
   private final AtomicLong sealed = new AtomicLong();
 
   public Sealer(FleetKey fleetKey) {
-    List<byte[]> secrets = fleetKey.secrets();
+    secrets = fleetKey.secrets();
     keys = new Xaes[secrets.size()];
     keyIds = new int[keys.length];
     try {
       for (int i = 0; i < keys.length; i++) {
-        keys[i] = new Xaes(secrets.get(i));
+        keys[i] = new Xaes(secrets.get(i).bytes());
         keyIds[i] = keys[i].id();
       }
     } catch (GeneralSecurityException e) {
@@ -53,15 +56,56 @@ public final class Sealer {
     return keys.length;
   }
 
+  /** Null for a fleet key. */
+  @Nullable ReaderKey reader(int key) {
+    return secrets.get(key).reader();
+  }
+
   public byte[] seal(int key, byte[] context, byte[] plain) {
+    byte[] nonce =
+        ByteBuffer.allocate(NONCE_BYTES).put(salt).putLong(sealed.incrementAndGet()).array();
+    return seal(key, nonce, context, plain);
+  }
+
+  /** Seals under a nonce that is a keyed digest of the content, for {@link #openByDigest}. */
+  byte[] sealByDigest(int key, byte[] context, byte[] plain) {
+    Xaes.forgetNonce(); // Equal content has an equal nonce, which is safe, but the JDK refuses it.
+    return seal(key, digest(key, plain), context, plain);
+  }
+
+  /**
+   * Returns the content that has this digest, which must come from an authentic message. Unlike the
+   * tag, which it ignores, that holds against others who have the key. It also takes a cold JVM
+   * less than half the time.
+   */
+  byte[] openByDigest(byte[] digest, byte[] frame) {
+    int key = keyOf(frame);
+    byte[] plain;
+    try {
+      plain = keys[key].decryptUnchecked(frame, NONCE_AT, frame.length - OVERHEAD);
+    } catch (GeneralSecurityException e) {
+      throw unavailable(e);
+    }
+    if (!MessageDigest.isEqual(digest, digest(key, plain))) {
+      throw new SealException("the segment is not the one that the answer announced");
+    }
+    return plain;
+  }
+
+  private byte[] digest(int key, byte[] plain) {
+    MessageDigest sha = Hash.newDigest();
+    sha.update(keys[key].digestPrefix);
+    return Arrays.copyOf(sha.digest(plain), NONCE_BYTES);
+  }
+
+  private byte[] seal(int key, byte[] nonce, byte[] context, byte[] plain) {
     byte[] frame =
         new byte[Limits.check("a frame's size", plain.length + OVERHEAD, Limits.FRAME_BYTES)];
     ByteBuffer.wrap(frame)
         .putInt(frame.length)
         .put((byte) Limits.FORMAT_VERSION)
         .putInt(keyIds[key])
-        .put(salt)
-        .putLong(sealed.incrementAndGet());
+        .put(nonce);
     try {
       cipher(Cipher.ENCRYPT_MODE, key, frame, context)
           .doFinal(plain, 0, plain.length, frame, HEADER_BYTES);
@@ -110,7 +154,7 @@ public final class Sealer {
     return length;
   }
 
-  /** The nonce of a frame, which no other frame has. */
+  /** The nonce of a frame, which no frame with another content has. */
   public static byte[] nonce(byte[] frame) {
     return Arrays.copyOfRange(frame, NONCE_AT, HEADER_BYTES);
   }

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
@@ -20,12 +21,22 @@ final class Xaes {
   private static final int HALF_NONCE = NONCE_BYTES / 2;
   private static final ThreadLocal<Cipher> GCM = new ThreadLocal<>();
 
+  /** The JIT compiles the cipher after so many calls and not after so many bytes. */
+  private static final int PIECE_BYTES = 256;
+
+  /** GCM keeps its first counter for the tag. */
+  private static final byte FIRST_COUNTER = 2;
+
+  /** Keeps a digest from saying anything about the content to whoever lacks the key. */
+  final byte[] digestPrefix;
+
   private final Cipher blockCipher;
   private final byte[] cmacSubkey = new byte[BLOCK];
 
   Xaes(byte[] key) throws GeneralSecurityException {
     blockCipher = blockCipher();
     blockCipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));
+    digestPrefix = encryptBlockOf('D');
     byte[] zeros = encryptBlocks(new byte[BLOCK]);
     for (int i = 0; i < BLOCK; i++) {
       int carry = i + 1 < BLOCK ? (zeros[i + 1] & 0xFF) >>> 7 : (zeros[0] >> 7) & 0x87;
@@ -35,9 +46,35 @@ final class Xaes {
 
   /** Four bytes that tell this key from others and reveal nothing of it. */
   int id() throws GeneralSecurityException {
+    return ByteBuffer.wrap(encryptBlockOf('I')).getInt(Integer.BYTES);
+  }
+
+  private byte[] encryptBlockOf(char letter) throws GeneralSecurityException {
     byte[] block = new byte[BLOCK];
-    Arrays.fill(block, (byte) 'I');
-    return ByteBuffer.wrap(encryptBlocks(block)).getInt(Integer.BYTES);
+    Arrays.fill(block, (byte) letter);
+    return encryptBlocks(block);
+  }
+
+  /** Decrypts what follows the nonce at {@code offset}. The caller must authenticate the result. */
+  byte[] decryptUnchecked(byte[] frame, int offset, int length) throws GeneralSecurityException {
+    byte[] counter = new byte[BLOCK];
+    System.arraycopy(frame, offset + HALF_NONCE, counter, 0, HALF_NONCE);
+    counter[BLOCK - 1] = FIRST_COUNTER;
+    Cipher ctr = Cipher.getInstance("AES/CTR/NoPadding");
+    ctr.init(
+        Cipher.DECRYPT_MODE,
+        new SecretKeySpec(derive(frame, offset), "AES"),
+        new IvParameterSpec(counter));
+    byte[] plain = new byte[length];
+    for (int at = 0; at < length; at += PIECE_BYTES) {
+      ctr.update(frame, offset + NONCE_BYTES + at, Math.min(PIECE_BYTES, length - at), plain, at);
+    }
+    return plain;
+  }
+
+  /** Drops this thread's cipher, which remembers the last nonce that it sealed with. */
+  static void forgetNonce() {
+    GCM.remove();
   }
 
   /** This thread's cipher, set up for the nonce that stands at {@code offset}. */

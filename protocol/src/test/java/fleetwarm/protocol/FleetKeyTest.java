@@ -24,7 +24,8 @@ class FleetKeyTest {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
     assertThat(file.getParent().toFile().list()).containsExactly("fleet.key");
-    assertThat(FleetKey.readOrCreate(file).secrets().get(0)).isEqualTo(created.secrets().get(0));
+    assertThat(FleetKey.readOrCreate(file).secrets().get(0).bytes())
+        .isEqualTo(created.secrets().get(0).bytes());
   }
 
   @Test
@@ -41,7 +42,8 @@ class FleetKeyTest {
     String text = "# new\r\n" + "AB".repeat(32) + " \r\n\r\n" + "01".repeat(32);
     FleetKey key = FleetKey.read(Files.writeString(folder.resolve("key"), text));
 
-    assertThat(key.secrets().stream().map(secret -> (int) secret[0])).containsExactly(-85, 1);
+    assertThat(key.secrets().stream().map(secret -> (int) secret.bytes()[0]))
+        .containsExactly(-85, 1);
   }
 
   @ParameterizedTest

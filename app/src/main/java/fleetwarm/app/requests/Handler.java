@@ -13,6 +13,11 @@ public interface Handler {
   /** The instance's statistics, by name. */
   Map<String, ? extends Number> statistics();
 
+  /** What operators call the build, or the empty string. */
+  default String buildName() {
+    return "";
+  }
+
   /** Answers an operator's sealed question. A question that is not authentic throws. */
   byte[] explain(byte[] sealedQuestion) throws Refusal;
 

@@ -28,7 +28,8 @@ final class Endpoints {
       case "/explain" -> post ? explain(request.body()) : only("POST");
       // The server runs only once the service is initialized, and the cache plays no part in that.
       case "/live", "/ready" -> get ? Response.text(Response.OK, "ok\n") : only("GET, HEAD");
-      case "/metrics" -> get ? metrics.report(handler.statistics()) : only("GET, HEAD");
+      case "/metrics" ->
+          get ? metrics.report(handler.statistics(), handler.buildName()) : only("GET, HEAD");
       default -> Response.text("404 Not Found", "try POST /handle, or /live, /ready or /metrics\n");
     };
   }

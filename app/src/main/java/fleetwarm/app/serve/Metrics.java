@@ -42,8 +42,13 @@ final class Metrics {
     totalNs += durationNs;
   }
 
-  Response report(Map<String, ? extends Number> statistics) {
+  Response report(Map<String, ? extends Number> statistics, String buildName) {
     StringBuilder text = new StringBuilder();
+    if (!buildName.isEmpty()) {
+      String quoted = buildName.replace("\\", "\\\\").replace("\"", "\\\"");
+      writeFamily(text, PREFIX + "build_info", "gauge", "The build's --name.");
+      text.append(PREFIX + "build_info{name=\"" + quoted + "\"} 1\n");
+    }
     for (Map.Entry<String, ? extends Number> statistic : statistics.entrySet()) {
       if (!statistic.getKey().startsWith(REFUSAL)) {
         writeStatistic(text, statistic.getKey(), statistic.getValue());

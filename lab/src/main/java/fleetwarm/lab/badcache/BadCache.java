@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -31,7 +32,9 @@ public final class BadCache implements AutoCloseable {
     DIES_MID_PACK,
     ANSWERS_GARBAGE,
     NAME_UNKNOWN,
-    LOOKUP_HANGS
+    ADDRESS_IS_OLD,
+    LOOKUP_HANGS,
+    NAME_SERVER_SILENT
   }
 
   private static final String NAME = "cache.invalid";
@@ -41,7 +44,7 @@ public final class BadCache implements AutoCloseable {
 
   private final Fault fault;
   private final Address node;
-  private final Path hostsFile;
+  private final Path namesFile;
   private final int port;
   private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
   private volatile boolean healed;
@@ -51,31 +54,38 @@ public final class BadCache implements AutoCloseable {
       throws IOException, InterruptedException {
     this.fault = fault;
     node = Address.parseList(nodeAddress).get(0);
-    hostsFile = Files.createTempDirectory(folder, "names").resolve("hosts");
+    namesFile = Files.createTempDirectory(folder, "names").resolve("hosts");
     ServerSocket listener = listen(0);
     port = listener.getLocalPort();
     if (fault == Fault.REFUSES) {
       listener.close();
     }
-    if (fault != Fault.LOOKUP_HANGS) {
-      Files.createFile(hostsFile);
-    } else if (new ProcessBuilder("mkfifo", hostsFile.toString()).start().waitFor() != 0) {
+    if (fault == Fault.NAME_SERVER_SILENT) {
+      DatagramSocket server = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+      open.add(server);
+      Files.writeString(namesFile, "nameserver [127.0.0.1]:" + server.getLocalPort());
+    } else if (fault != Fault.LOOKUP_HANGS) {
+      Files.writeString(namesFile, fault == Fault.ADDRESS_IS_OLD ? "127.0.0.2 " + NAME + "\n" : "");
+    } else if (new ProcessBuilder("mkfifo", namesFile.toString()).start().waitFor() != 0) {
       throw new LabException("cannot make a named pipe in " + folder);
     }
   }
 
   /** The value for {@code --cache}. */
   public String address() {
-    boolean byName = fault == Fault.NAME_UNKNOWN || fault == Fault.LOOKUP_HANGS;
+    boolean byName =
+        isHealedByName() || fault == Fault.LOOKUP_HANGS || fault == Fault.NAME_SERVER_SILENT;
     return (byName ? NAME : "127.0.0.1") + ":" + port;
   }
 
   /**
-   * Makes an instance look names up in our file, and in no name server. Where the file is a pipe
-   * that nobody writes to, a lookup never returns.
+   * Makes an instance look names up in our hosts file or at our name server, and nowhere else.
+   * Where the file is a pipe that nobody writes to, a lookup by the JVM never returns.
    */
   public Map<String, String> environment() {
-    return Map.of("FLEETWARM_JAVA_OPTS", "-Djdk.net.hosts.file=" + hostsFile);
+    String property =
+        fault == Fault.NAME_SERVER_SILENT ? "fleetwarm.resolv.conf" : "jdk.net.hosts.file";
+    return Map.of("FLEETWARM_JAVA_OPTS", "-D" + property + "=" + namesFile);
   }
 
   /** From now on, new connections reach the node. A lookup that hangs cannot be healed. */
@@ -83,8 +93,8 @@ public final class BadCache implements AutoCloseable {
     healed = true;
     if (fault == Fault.REFUSES) {
       listen(port);
-    } else if (fault == Fault.NAME_UNKNOWN) {
-      Files.writeString(hostsFile, "127.0.0.1 " + NAME + "\n");
+    } else if (isHealedByName()) {
+      Files.writeString(namesFile, "127.0.0.1 " + NAME + "\n");
     }
   }
 
@@ -93,6 +103,10 @@ public final class BadCache implements AutoCloseable {
     for (Closeable socket = open.poll(); socket != null; socket = open.poll()) {
       socket.close();
     }
+  }
+
+  private boolean isHealedByName() {
+    return fault == Fault.NAME_UNKNOWN || fault == Fault.ADDRESS_IS_OLD;
   }
 
   private ServerSocket listen(int wantedPort) throws IOException {

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "fleetwarm lab bad-cache",
     description =
-        "Times the first response and the first optimized code of 'serve' on one core, from"
+        "Times the first response, the first optimized code and the exit of 'serve' on one core, from"
             + " outside: cache-free, and against each kind of bad cache. Checks every response.",
     footer = "%nExample: fleetwarm lab bad-cache --runs 9 --core 3")
 public final class BadCacheCommand implements Callable<Integer> {
@@ -75,7 +75,11 @@ public final class BadCacheCommand implements Callable<Integer> {
           }
         }
       }
-      System.out.println(sample + ", " + launcher.cores() + "; ms from launch, median (range)");
+      System.out.println(
+          sample
+              + ", "
+              + launcher.cores()
+              + "; ms: median (range), and the delays of the median and the p99");
       print();
       return 0;
     }
@@ -115,11 +119,15 @@ public final class BadCacheCommand implements Callable<Integer> {
   }
 
   private void print() {
-    String row = "%-18s%-32s%s%n";
-    System.out.printf(row, "cache", "first response, and delay", "first code, and delay");
+    String row = "%-20s%-32s%-32s%s%n";
+    System.out.printf(row, "cache", "first response", "first code", "exit");
     for (String name : starts.keySet()) {
       System.out.printf(
-          row, name, cell(name, TimedStart::firstResponseMs), cell(name, TimedStart::firstCodeMs));
+          row,
+          name,
+          cell(name, TimedStart::firstResponseMs),
+          cell(name, TimedStart::firstCodeMs),
+          cell(name, TimedStart::exitMs));
     }
   }
 
@@ -127,7 +135,13 @@ public final class BadCacheCommand implements Callable<Integer> {
     var range = timed(name).stream().mapToDouble(figure).summaryStatistics();
     double median = Figures.median(timed(name).stream().mapToDouble(figure));
     double delay = median - Figures.median(timed(CACHE_FREE).stream().mapToDouble(figure));
-    return "%.0f (%.0f-%.0f) %+.0f".formatted(median, range.getMin(), range.getMax(), delay);
+    double tail = p99(name, figure) - p99(CACHE_FREE, figure);
+    return "%.0f (%.0f-%.0f) %+.0f %+.0f"
+        .formatted(median, range.getMin(), range.getMax(), delay, tail);
+  }
+
+  private double p99(String name, ToDoubleFunction<TimedStart> figure) {
+    return Figures.percentile(timed(name).stream().mapToDouble(figure), 0.99);
   }
 
   private List<TimedStart> timed(String name) {

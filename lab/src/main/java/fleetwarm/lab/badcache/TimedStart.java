@@ -21,8 +21,9 @@ import java.util.regex.Pattern;
  *
  * @param firstCodeMs when its metrics first showed optimized code, compiled locally or installed
  *     from the part of a pack that did arrive
+ * @param exitMs from a SIGTERM at that moment, with publishes waiting, to the end of the process
  */
-record TimedStart(double firstResponseMs, double firstCodeMs) {
+record TimedStart(double firstResponseMs, double firstCodeMs, double exitMs) {
   private static final long LIMIT_NS = 60_000_000_000L;
   private static final long METRICS_EVERY_NS = 10_000_000;
   private static final Pattern HAS_CODE =
@@ -52,7 +53,13 @@ record TimedStart(double firstResponseMs, double firstCodeMs) {
         if (nowNs - metricsNs >= METRICS_EVERY_NS) {
           metricsNs = nowNs;
           if (HAS_CODE.matcher(read(connect(address, "/metrics"))).find()) {
-            return new TimedStart(firstResponseNs / 1e6, (System.nanoTime() - launchNs) / 1e6);
+            long codeNs = System.nanoTime();
+            process.destroy();
+            process.waitFor();
+            return new TimedStart(
+                firstResponseNs / 1e6,
+                (codeNs - launchNs) / 1e6,
+                (System.nanoTime() - codeNs) / 1e6);
           }
         }
       }

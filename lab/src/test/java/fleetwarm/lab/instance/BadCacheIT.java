@@ -41,7 +41,9 @@ class BadCacheIT {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "LOOKUP_HANGS")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"LOOKUP_HANGS", "NAME_SERVER_SILENT"})
   void serve_cacheAwayThenBack_saysSoOnceAndUsesItAgain(Fault fault) throws Exception {
     try (BadCache bad = new BadCache(fault, node, box.path(""))) {
       Running serve = start(bad, "serve --listen 127.0.0.1:0");

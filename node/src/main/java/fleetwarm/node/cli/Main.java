@@ -17,7 +17,10 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ClusterCommand.class,
       StatusCommand.class,
+      AwaitCommand.class,
       RetireCommand.class,
+      PinCommand.Pin.class,
+      PinCommand.Unpin.class,
       KeygenCommand.class
     })
 public final class Main {

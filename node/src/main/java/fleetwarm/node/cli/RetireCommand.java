@@ -1,13 +1,12 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.CacheAdmin;
-import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -23,25 +22,25 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "retire",
     sortOptions = false,
-    customSynopsis = "fleetwarm retire --cache HOST:PORT,... (FINGERPRINT | --unused-for DURATION)",
+    customSynopsis = {
+      "fleetwarm retire --cache HOST:PORT,... [--dry-run] BUILD",
+      "       fleetwarm retire --cache HOST:PORT,... [--dry-run] [--unused-for DURATION] [--keep-last N]"
+    },
     description = {
       "Drop all entries of a build, to free the disk or to purge bad ones.",
       "A node that is away cannot bring them back. Instances of the build go on running, and may "
-          + "publish to it again, so a rollback still works."
+          + "publish to it again, so a rollback still works. A build that is pinned ('fleetwarm pin') is never retired."
     },
     footerHeading = "%nExamples:%n",
     footer = {
-      "  fleetwarm retire --cache a:7400,b:7400,c:7400 3fa85f6457174562",
-      "  fleetwarm retire --cache a:7400,b:7400,c:7400 --unused-for 7d"
+      "  fleetwarm retire --cache a:7400,b:7400,c:7400 pay-1.4.0",
+      "  fleetwarm retire --cache a:7400,b:7400,c:7400 --unused-for 7d --keep-last 3 --dry-run"
     })
 final class RetireCommand implements Callable<Integer> {
   @Mixin CacheOptions cache = new CacheOptions();
 
-  @Parameters(
-      arity = "0..1",
-      paramLabel = "FINGERPRINT",
-      description = "A build as 'status' shows it, or its first 8 or more digits.")
-  @Nullable String fingerprint;
+  @Parameters(arity = "0..1", paramLabel = "BUILD", description = Survey.BUILD_HELP)
+  @Nullable String wanted;
 
   @Option(
       names = "--unused-for",
@@ -50,59 +49,68 @@ final class RetireCommand implements Callable<Integer> {
       description = "Every build that no instance has used for so long: 90s, 15m, 12h, 7d.")
   @Nullable Duration unusedFor;
 
+  @Option(
+      names = "--keep-last",
+      paramLabel = "N",
+      description =
+          "Every build but the N that were used last. With --unused-for, both must apply.")
+  @Nullable Integer keepLast;
+
+  @Option(names = "--dry-run", description = "Only list what would be retired.")
+  boolean dryRun;
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     CommandLine command = Objects.requireNonNull(spec).commandLine();
-    if ((fingerprint == null) == (unusedFor == null)) {
-      throw new ParameterException(command, "Give either a FINGERPRINT or --unused-for");
-    }
-    if (fingerprint != null && !fingerprint.matches("\\p{XDigit}{8,64}")) {
-      throw new ParameterException(command, "A FINGERPRINT has 8 to 64 hex digits");
+    if ((wanted == null) == (unusedFor == null && keepLast == null)) {
+      throw new ParameterException(command, "Give either a BUILD, or --unused-for or --keep-last");
+    } else if (keepLast != null && keepLast < 0) {
+      throw new ParameterException(command, "--keep-last cannot be negative");
     }
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
-      List<Hash> builds = choose(admin);
-      for (Hash build : builds) {
-        out.println("retired " + build + "; its epoch is now " + admin.retire(build));
+      Survey survey = Survey.ofMajority(admin);
+      List<Build> builds =
+          wanted == null ? choose(survey, out) : List.of(unpinned(survey.find(wanted)));
+      for (Build build : builds) {
+        String title = Survey.title(build);
+        out.println(
+            dryRun
+                ? "would retire " + title + ", which holds " + Units.size(build.bytes())
+                : "retired " + title + "; its epoch is now " + admin.retire(build.fingerprint()));
       }
       if (builds.isEmpty()) {
-        out.println("no build has been unused for that long");
+        out.println("no build is to be retired");
       }
     }
     return 0;
   }
 
-  private List<Hash> choose(CacheAdmin admin) throws IOException, InterruptedException {
-    if (fingerprint != null && fingerprint.length() == 2 * Hash.BYTES) {
-      return List.of(Hash.parse(fingerprint));
+  private static Build unpinned(Build build) {
+    if (build.notes().pinned()) {
+      throw new IllegalArgumentException(
+          Survey.title(build) + " is pinned; see 'fleetwarm unpin --help'");
     }
-    Survey survey = new Survey(admin.status());
-    if (!survey.hasMajority()) {
-      throw new IOException(
-          "no majority of the cluster answered as ready; name all nodes, and see 'fleetwarm status'");
-    }
-    if (fingerprint != null) {
-      return List.of(startingWith(fingerprint.toLowerCase(Locale.ROOT), survey));
-    }
-    long cutoffMs = System.currentTimeMillis() - Objects.requireNonNull(unusedFor).toMillis();
-    return survey.builds().stream()
-        .filter(build -> build.bytes() > 0 && build.lastUsedEpochMs() <= cutoffMs)
-        .map(Build::fingerprint)
-        .toList();
+    return build;
   }
 
-  private static Hash startingWith(String digits, Survey survey) {
-    List<Hash> matches =
-        survey.builds().stream()
-            .map(Build::fingerprint)
-            .filter(build -> build.toString().startsWith(digits))
-            .toList();
-    if (matches.size() != 1) {
-      throw new IllegalArgumentException(
-          matches.size() + " builds start with " + digits + "; see 'fleetwarm status'");
+  /** Neither a pinned build nor one with no code yet takes one of the places that are kept. */
+  private List<Build> choose(Survey survey, PrintWriter out) {
+    long cutoffMs =
+        unusedFor == null ? Long.MAX_VALUE : System.currentTimeMillis() - unusedFor.toMillis();
+    int places = keepLast == null ? 0 : keepLast;
+    List<Build> chosen = new ArrayList<>();
+    for (Build build : survey.builds()) {
+      if (build.notes().pinned()) {
+        out.println("kept " + Survey.title(build) + ", which is pinned");
+      } else if (places > 0) {
+        places -= build.entries() > 0 ? 1 : 0;
+      } else if (build.bytes() > 0 && build.lastUsedEpochMs() <= cutoffMs) {
+        chosen.add(build);
+      }
     }
-    return matches.get(0);
+    return chosen;
   }
 }

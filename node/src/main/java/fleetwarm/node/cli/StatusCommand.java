@@ -1,10 +1,12 @@
 package fleetwarm.node.cli;
 
+import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Show the nodes of a cache and the builds that they hold.",
-      "LAG is how long ago a node last had all that its reachable peers had. The exit status is 1 "
+      "LAG is how long ago a node last had all that its reachable peers had. SEEDED is the highest share of a named instance's work that ran in saved code. The exit status is 1 "
           + "unless a node is ready and in touch with a majority."
     },
     footerHeading = "%nExample:%n",
@@ -50,10 +52,11 @@ final class StatusCommand implements Callable<Integer> {
     } else {
       printNodes(survey, out);
       printBuilds(survey.builds(), out);
+      survey.warnings().forEach(warning -> out.println("Warning: " + warning + "."));
     }
     out.flush();
     if (!survey.isServing()) {
-      throw new IOException("no node is ready and in touch with a majority");
+      throw new IOException(Survey.NOT_SERVING);
     }
     return 0;
   }
@@ -85,15 +88,17 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static void printBuilds(List<Build> all, PrintWriter out) {
-    List<Build> builds = all.stream().filter(build -> build.entries() > 0).toList();
+    List<Build> builds = all.stream().filter(build -> build.bytes() > 0).toList();
     out.println();
     if (builds.isEmpty()) {
       out.println("No build has entries.");
       return;
     }
-    String row = "%-64s  %5s  %9s  %10s  %s%n";
-    out.printf(row, "BUILD", "EPOCH", "ENTRIES", "STORED", "LAST USED");
+    String row = "%-64s  %5s  %9s  %10s  %10s  %6s  %6s  %s%n";
+    out.printf(
+        row, "BUILD", "EPOCH", "ENTRIES", "STORED", "LAST USED", "SEEDED", "PINNED", "NAMES");
     for (Build build : builds) {
+      BuildNotes notes = build.notes();
       String used = Units.time(System.currentTimeMillis() - build.lastUsedEpochMs()) + " ago";
       out.printf(
           row,
@@ -101,7 +106,10 @@ final class StatusCommand implements Callable<Integer> {
           build.epoch(),
           build.entries(),
           Units.size(build.bytes()),
-          used);
+          used,
+          notes.names().isEmpty() ? "-" : notes.seededPercent() + "%",
+          notes.pinned() ? "yes" : "-",
+          notes.names().isEmpty() ? "-" : String.join(", ", notes.names()));
     }
   }
 
@@ -112,6 +120,7 @@ final class StatusCommand implements Callable<Integer> {
     survey.answers().forEach(answer -> nodes.add(toJson(answer)));
     json.add("nodes", nodes);
     json.add("builds", toJson(survey.builds()));
+    json.add("warnings", new Gson().toJsonTree(survey.warnings()));
     return json;
   }
 
@@ -151,7 +160,10 @@ final class StatusCommand implements Callable<Integer> {
       json.addProperty("epoch", build.epoch());
       json.addProperty("entries", build.entries());
       json.addProperty("bytes", build.bytes());
-      if (build.entries() > 0) {
+      json.add("names", new Gson().toJsonTree(build.notes().names()));
+      json.addProperty("seeded_percent", build.notes().seededPercent());
+      json.addProperty("pinned", build.notes().pinned());
+      if (build.bytes() > 0) {
         json.addProperty("last_used", Instant.ofEpochMilli(build.lastUsedEpochMs()).toString());
       }
       array.add(json);

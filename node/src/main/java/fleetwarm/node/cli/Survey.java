@@ -1,18 +1,47 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** What the nodes said of themselves, taken together. */
 record Survey(List<NodeAnswer> answers) {
+  static final String NOT_SERVING = "no node is ready and in touch with a majority";
+  static final String BUILD_HELP = "A build's name, or 8 or more digits of its fingerprint.";
+
+  /** An instance says only once that it names a minority, and may have been mended since. */
+  private static final long MINORITY_SHOWN_MS = Duration.ofHours(24).toMillis();
+
+  /** A survey that has seen everything that is saved, pins among it. */
+  static Survey ofMajority(CacheAdmin admin) throws IOException, InterruptedException {
+    Survey survey = new Survey(admin.status());
+    if (!survey.hasMajority()) {
+      throw new IOException(
+          "no majority of the cluster answered as ready; name all nodes, and see 'fleetwarm status'");
+    }
+    return survey;
+  }
+
+  /** The fingerprint, and the names if there are any. */
+  static String title(Build build) {
+    List<String> names = build.notes().names();
+    return build.fingerprint() + (names.isEmpty() ? "" : " (" + String.join(", ", names) + ")");
+  }
+
   List<NodeStatus> statuses() {
     return answers.stream().map(NodeAnswer::status).filter(Objects::nonNull).toList();
   }
@@ -28,7 +57,7 @@ record Survey(List<NodeAnswer> answers) {
   }
 
   /** Whether distinct ready members of one cluster, a majority of it, have answered. */
-  boolean hasMajority() {
+  private boolean hasMajority() {
     return statuses().stream()
         .filter(NodeStatus::ready)
         .map(NodeStatus::member)
@@ -53,6 +82,75 @@ record Survey(List<NodeAnswer> answers) {
         .toList();
   }
 
+  List<Build> named(String name) {
+    return builds().stream().filter(build -> build.notes().names().contains(name)).toList();
+  }
+
+  /** The one build that has this name or whose fingerprint starts so. A whole one always exists. */
+  Build find(String wanted) {
+    String digits = wanted.toLowerCase(Locale.ROOT);
+    boolean isHex = digits.matches("\\p{XDigit}{8,64}");
+    List<Build> matches =
+        builds().stream()
+            .filter(
+                build ->
+                    build.notes().names().contains(wanted)
+                        || (isHex && build.fingerprint().toString().startsWith(digits)))
+            .toList();
+    if (matches.size() > 1) {
+      List<String> all = matches.stream().map(Survey::title).toList();
+      throw new IllegalArgumentException(
+          "'"
+              + wanted
+              + "' fits several builds; give one's fingerprint: "
+              + String.join("; ", all));
+    } else if (!matches.isEmpty()) {
+      return matches.get(0);
+    } else if (isHex && digits.length() == 2 * Hash.BYTES) {
+      return new Build(Hash.parse(digits), 0, 0, 0, 0, BuildNotes.NONE);
+    }
+    throw new IllegalArgumentException(
+        "no build is named '"
+            + wanted
+            + "', or has it as its first 8 or more digits; see 'fleetwarm status'");
+  }
+
+  /** Each node's state or problem. */
+  String states() {
+    return answers.stream()
+        .map(
+            each ->
+                each.status() == null
+                    ? each.problem()
+                    : each.address() + ": " + each.status().state())
+        .collect(Collectors.joining("; "));
+  }
+
+  /** What keeps publishes from being saved by nodes that are up. */
+  List<String> warnings() {
+    List<String> warnings = new ArrayList<>();
+    List<Member> members = statuses().stream().map(NodeStatus::member).distinct().toList();
+    int named = members.size() + answers.size() - statuses().size();
+    if (!members.isEmpty() && named < members.get(0).majority()) {
+      warnings.add(
+          "--cache names only %s of the %s nodes, and no publish is saved without a majority"
+              .formatted(named, members.get(0).clusterSize()));
+    }
+    statuses().stream()
+        .filter(status -> status.state().contains(NodeStatus.FULL))
+        .findAny()
+        .ifPresent(status -> warnings.add("a node is " + status.state()));
+    for (Build build : builds()) {
+      long agoMs = System.currentTimeMillis() - 1_000 * build.notes().minorityAtS();
+      if (agoMs < MINORITY_SHOWN_MS) {
+        warnings.add(
+            "%s ago an instance of %.16s had a --cache that names a minority of the nodes, and could save nothing"
+                .formatted(Units.time(agoMs), build.fingerprint()));
+      }
+    }
+    return warnings;
+  }
+
   /** The latest use counts, so a node whose clock is behind cannot get a build retired. */
   private static Build merge(Build one, Build other) {
     if (one.epoch() != other.epoch()) {
@@ -63,6 +161,7 @@ record Survey(List<NodeAnswer> answers) {
         one.epoch(),
         Math.max(one.entries(), other.entries()),
         Math.max(one.bytes(), other.bytes()),
-        Math.max(one.lastUsedEpochMs(), other.lastUsedEpochMs()));
+        Math.max(one.lastUsedEpochMs(), other.lastUsedEpochMs()),
+        one.notes().and(other.notes()));
   }
 }

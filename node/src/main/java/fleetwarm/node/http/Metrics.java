@@ -26,7 +26,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A node's figures for Prometheus. They need no key, so they name no build and no routine. */
+/**
+ * A node's figures for Prometheus. They need no key, so they name no routine, and only builds that
+ * were given a name.
+ */
 final class Metrics {
   private static final String PREFIX = "fleetwarm_node_";
 
@@ -93,6 +96,7 @@ final class Metrics {
     setStatus(status);
     status.peers().forEach(this::setPeer);
     setRoom(now);
+    setNotes(status.builds());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(out, registry.scrape());
@@ -113,6 +117,26 @@ final class Metrics {
         .set((double) status.diskBytes());
     gauge("followers", "Polls of the feed being held.").set(status.followers());
     gauge("connections", "Open connections.").set(connections.get());
+  }
+
+  private void setNotes(List<NodeStatus.Build> builds) {
+    Gauge seeded =
+        gauge(
+            "build_seeded_ratio", "Share of a named build's work in saved code.", "build", "name");
+    seeded.clear();
+    for (NodeStatus.Build build : builds) {
+      for (String name : build.notes().names()) {
+        seeded
+            .labelValues("%.16s".formatted(build.fingerprint()), name)
+            .set(build.notes().seededPercent() / 100.0);
+      }
+    }
+    gauge("minority_seen_timestamp_seconds", "When an instance last named too few nodes, or 0.")
+        .set(
+            builds.stream()
+                .mapToDouble(build -> (double) build.notes().minorityAtS())
+                .max()
+                .orElse(0));
   }
 
   /** A peer never seen is as far behind as the process is old, so an alert on its lag fires. */

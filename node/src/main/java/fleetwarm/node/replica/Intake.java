@@ -10,6 +10,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Stores what clients publish, and acknowledges it once it is durable. */
 final class Intake {
   private static final long FREE_SPACE_INTERVAL_MS = 200;
+  private static final long NOTE_RESERVE_BYTES = Quotas.RESERVE_BYTES / 8;
 
   private final Store store;
   private final Quotas quotas;
@@ -48,7 +50,7 @@ final class Intake {
     }
     List<Entry> lacking = new ArrayList<>(publish.entries());
     lacking.removeIf(entry -> store.hasEntry(id, entry.name()));
-    Refused refusal = lacking.isEmpty() ? null : refusal(build);
+    Refused refusal = lacking.isEmpty() ? null : refusal(build, lacking);
     if (refusal != null) {
       reply.accept(refusal);
       return;
@@ -72,14 +74,16 @@ final class Intake {
     store.whenDurable(answer);
   }
 
-  private @Nullable Refused refusal(Build build) {
+  private @Nullable Refused refusal(Build build, List<Entry> entries) {
     if (host.nowMs() >= nextLookMs) {
       freeBytes = store.freeBytes();
       nextLookMs = host.nowMs() + FREE_SPACE_INTERVAL_MS;
     }
     String why = quotas.whyBuildIsFull(build);
     why = why != null ? why : quotas.whyNodeIsFull(store.bytes(), freeBytes);
-    if (why != null) {
+    // A build must be pinned or named when the cache is full too, and notes are few and tiny.
+    boolean exempt = freeBytes > NOTE_RESERVE_BYTES && entries.stream().allMatch(Note::isNote);
+    if (why != null && !exempt) {
       return full(why);
     }
     return store.isBacklogged() ? new Refused(Reason.BUSY, "the disk is behind") : null;

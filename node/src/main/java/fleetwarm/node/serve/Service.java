@@ -12,6 +12,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Request;
 import java.time.InstantSource;
@@ -34,6 +35,7 @@ public final class Service {
   private final Channels channels;
   private final Usage usage;
   private final WarmUp warmUp;
+  private final NoteReader notes;
   private final AtomicInteger fetches = new AtomicInteger();
   private long beats;
   private String loggedFullness = "";
@@ -44,6 +46,7 @@ public final class Service {
     this.standing = standing;
     channels = new Channels(shop);
     usage = new Usage(shop, wallClock);
+    notes = new NoteReader(shop.shelf());
     warmUp = new WarmUp(shop, usage, channels);
   }
 
@@ -115,7 +118,7 @@ public final class Service {
 
   private void publish(Request.Publish publish, Reply reply) {
     checkParts(publish);
-    if (!publish.entries().isEmpty()) {
+    if (!publish.entries().stream().allMatch(Note::isNote)) {
       String cohort = publish.entries().get(0).label().cohort();
       usage.touch(publish.fingerprint(), cohort);
       channels.of(publish.fingerprint(), cohort).want();
@@ -188,7 +191,7 @@ public final class Service {
     return new NodeStatus(
         replica.member(),
         replica.standing().isReady(),
-        replica.standing().words() + (full.isEmpty() ? "" : ", but full: " + full),
+        replica.standing().words() + (full.isEmpty() ? "" : NodeStatus.FULL + full),
         builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
         channels.followers(),
         replica.peers(),
@@ -196,12 +199,7 @@ public final class Service {
   }
 
   private NodeStatus.Build status(Build build) {
-    return new NodeStatus.Build(
-        build.id().fingerprint(),
-        build.id().epoch(),
-        build.entries(),
-        build.bytes(),
-        build.bytes() == 0 ? 0 : usage.lastUsedMs(build));
+    return notes.status(build, build.bytes() == 0 ? 0 : usage.lastUsedMs(build));
   }
 
   public Gauges gauges() {

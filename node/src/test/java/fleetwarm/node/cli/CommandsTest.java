@@ -21,12 +21,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommandsTest {
-  private record Result(int status, String out, String err) {}
+  record Result(int status, String out, String err) {}
 
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"node", "cluster", "status", "retire", "keygen"})
+  @ValueSource(strings = {"node", "cluster", "status", "await", "retire", "pin", "unpin", "keygen"})
   void help_anyCommand_showsAnExample(String command) {
     Result result = run(command, "--help");
     assertThat(result.status()).isZero();
@@ -54,8 +54,10 @@ class CommandsTest {
         "node --listen 0.0.0.0:1 --peers a:1 --data d | --advertise",
         "node --listen a:1 --peers a:1 --data d --disk-quota lots | not a size",
         "cluster --nodes 4 --data d | not 4",
-        "retire --cache a:1 | either a FINGERPRINT or --unused-for",
-        "retire --cache a:1 xyz | 8 to 64 hex digits",
+        "retire --cache a:1 | either a BUILD, or --unused-for or --keep-last",
+        "retire --cache a:1 --keep-last -1 | cannot be negative",
+        "await --cache a:1 | --name",
+        "await --cache a:1 --name v1 --percent 101 | from 1 to 100",
         "retire --cache a:1 --unused-for week | not a duration",
       })
   void command_badInput_namesTheCause(String line, String cause) {
@@ -92,7 +94,7 @@ class CommandsTest {
     }
   }
 
-  private static Result run(String... args) {
+  static Result run(String... args) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int status =

@@ -1,0 +1,105 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Note;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "await",
+    sortOptions = false,
+    description = {
+      "Wait until a build is seeded: nearly all the work of an instance that was started with this "
+          + "--name runs in code that is saved.",
+      "The exit status is 0 once it is, and otherwise 1, with the reason. Give each build a name "
+          + "of its own: of several with one name, the last to get it counts."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  fleetwarm await --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --timeout 10m")
+final class AwaitCommand implements Callable<Integer> {
+  private static final int POLL_MS = 250;
+
+  @Mixin CacheOptions cache = new CacheOptions();
+
+  @Option(names = "--name", paramLabel = "LABEL", required = true, description = "The build.")
+  String name = "";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      converter = Units.Time.class,
+      description = "How long to wait: 0s, 90s, 15m. Default: 10m.")
+  Duration timeout = Duration.ofMinutes(10);
+
+  @Option(
+      names = "--percent",
+      paramLabel = "N",
+      description = "The share of the work that is enough. Default: ${DEFAULT-VALUE}.")
+  int percent = Note.SEEDED_PERCENT;
+
+  @Spec @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    if (percent < 1 || percent > 100) {
+      throw new ParameterException(command, "--percent is from 1 to 100");
+    } else if (name.isEmpty()) {
+      throw new ParameterException(command, "--name is empty");
+    }
+    Note.checkName(name);
+    long startNs = System.nanoTime();
+    try (CacheAdmin admin = cache.connect()) {
+      while (true) {
+        Survey survey = new Survey(admin.status());
+        Optional<Build> build =
+            survey.named(name).stream()
+                .max(Comparator.comparingLong(each -> each.notes().namedAtS(name)));
+        if (survey.isServing() && build.filter(this::isSeeded).isPresent()) {
+          command.getOut().println(progress(build.get(), "is seeded"));
+          return 0;
+        } else if (timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNs)) <= 0) {
+          throw new IOException(reason(survey, build));
+        }
+        Thread.sleep(POLL_MS);
+      }
+    }
+  }
+
+  private boolean isSeeded(Build build) {
+    return build.entries() > 0 && build.notes().seededPercent() >= percent;
+  }
+
+  private String reason(Survey survey, Optional<Build> named) {
+    if (!survey.isServing()) {
+      return Survey.NOT_SERVING + " (" + survey.states() + ")";
+    } else if (named.isEmpty()) {
+      String hint = survey.warnings().stream().map(warning -> "; " + warning).findAny().orElse("");
+      return "no build is named '%s'; start an instance with that --name, this cache and a key that may publish%s"
+          .formatted(name, hint);
+    }
+    StringBuilder reason = new StringBuilder(progress(named.get(), "is not seeded"));
+    reason.append(", and ").append(percent).append("% is needed");
+    survey.warnings().forEach(warning -> reason.append("; ").append(warning));
+    return reason.toString();
+  }
+
+  private String progress(Build build, String verdict) {
+    return "'%s' (%.16s) %s: %s entries are saved, in which %s%% of an instance's work ran"
+        .formatted(
+            name, build.fingerprint(), verdict, build.entries(), build.notes().seededPercent());
+  }
+}

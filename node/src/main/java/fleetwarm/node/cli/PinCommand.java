@@ -1,0 +1,63 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.NodeStatus.Build;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Saves a build's pin, or its removal, on a majority. */
+abstract class PinCommand implements Callable<Integer> {
+  @Command(
+      name = "pin",
+      description = "Keep a build from being retired, such as the one that a rollback would need.",
+      footerHeading = "%nExample:%n",
+      footer = "  fleetwarm pin --cache a:7400,b:7400,c:7400 pay-1.4.1")
+  static final class Pin extends PinCommand {
+    Pin() {
+      super(true);
+    }
+  }
+
+  @Command(
+      name = "unpin",
+      description = "Let a pinned build be retired again.",
+      footerHeading = "%nExample:%n",
+      footer = "  fleetwarm unpin --cache a:7400,b:7400,c:7400 pay-1.4.1")
+  static final class Unpin extends PinCommand {
+    Unpin() {
+      super(false);
+    }
+  }
+
+  @Mixin CacheOptions cache = new CacheOptions();
+
+  @Parameters(paramLabel = "BUILD", description = Survey.BUILD_HELP)
+  String wanted = "";
+
+  @Spec @Nullable CommandSpec spec;
+
+  private final boolean pinned;
+
+  PinCommand(boolean pinned) {
+    this.pinned = pinned;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (CacheAdmin admin = cache.connect()) {
+      Build build = Survey.ofMajority(admin).find(wanted);
+      // Also if it looks done: an earlier try may have reached only a minority.
+      admin.save(build.fingerprint(), build.notes().pin(pinned));
+      String done = pinned ? "pinned " : "unpinned ";
+      Objects.requireNonNull(spec).commandLine().getOut().println(done + Survey.title(build));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,71 @@
+package fleetwarm.node.serve;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.node.store.Build;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.Shelf;
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tells a build's notes from its code, for the node's status. It reads a build again only when that
+ * has changed. It belongs to one thread.
+ */
+final class NoteReader {
+  private record Reading(Build build, long noteEntries, BuildNotes notes) {}
+
+  private final Shelf shelf;
+  private final Map<Hash, Reading> readings = new HashMap<>();
+
+  NoteReader(Shelf shelf) {
+    this.shelf = shelf;
+  }
+
+  NodeStatus.Build status(Build build, long lastUsedMs) {
+    BuildId id = build.id();
+    Reading reading =
+        readings.compute(
+            id.fingerprint(),
+            (fingerprint, last) -> last != null && last.build().equals(build) ? last : read(build));
+    long entries = Math.max(0, build.entries() - reading.noteEntries());
+    return new NodeStatus.Build(
+        id.fingerprint(), id.epoch(), entries, build.bytes(), lastUsedMs, reading.notes());
+  }
+
+  private Reading read(Build build) {
+    List<Note> notes = new ArrayList<>();
+    long count = 0;
+    for (Note.Kind kind : Note.Kind.values()) {
+      List<Listing> listings = shelf.listings(build.id(), kind.routine());
+      count += listings.size();
+      Set<Long> variants = new HashSet<>();
+      listings.stream()
+          .sorted(Comparator.comparingLong(Listing::hotness).reversed())
+          .filter(listing -> variants.add(listing.variant()))
+          .limit(BuildNotes.mostOf(kind))
+          .forEach(listing -> add(build.id(), kind, listing, notes));
+    }
+    return new Reading(build, count, new BuildNotes(notes));
+  }
+
+  /** A note whose build is being retired is left out. */
+  private void add(BuildId build, Note.Kind kind, Listing listing, List<Note> notes) {
+    Entry entry = shelf.entry(build, listing.name());
+    byte[] text = entry == null ? null : shelf.chunk(build, entry.code());
+    if (text != null) {
+      notes.add(new Note(kind, new String(text, UTF_8), listing.hotness()));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a build's {@link Note}s come to. Notes may be added in any order and any number of times, so
+ * the views of several nodes merge.
+ *
+ * @param notes the highest of each kind; of names the latest few
+ */
+public record BuildNotes(List<Note> notes) {
+  public static final BuildNotes NONE = new BuildNotes(List.of());
+
+  private static final int MAX_NAMES = 16;
+
+  public BuildNotes {
+    List<Note> sorted = new ArrayList<>(notes);
+    sorted.sort(Comparator.comparingLong(Note::number).reversed().thenComparing(Note::text));
+    List<Note> kept = new ArrayList<>();
+    for (Note.Kind kind : Note.Kind.values()) {
+      Set<String> texts = new HashSet<>();
+      sorted.stream()
+          .filter(note -> note.kind() == kind && texts.add(note.text()))
+          .limit(mostOf(kind))
+          .forEach(kept::add);
+    }
+    notes = List.copyOf(kept);
+  }
+
+  /** How many notes of a kind, with different texts, can count. */
+  public static int mostOf(Note.Kind kind) {
+    return kind == Note.Kind.NAME ? MAX_NAMES : 1;
+  }
+
+  public BuildNotes and(BuildNotes other) {
+    List<Note> both = new ArrayList<>(notes);
+    both.addAll(other.notes);
+    return new BuildNotes(both);
+  }
+
+  /** The latest first. */
+  public List<String> names() {
+    return notes.stream().filter(note -> note.kind() == Note.Kind.NAME).map(Note::text).toList();
+  }
+
+  /** When the build got this name, in seconds of the epoch; 0 if it has not. */
+  public long namedAtS(String name) {
+    return notes.stream()
+        .filter(note -> note.kind() == Note.Kind.NAME && note.text().equals(name))
+        .mapToLong(Note::number)
+        .max()
+        .orElse(0);
+  }
+
+  public long seededPercent() {
+    return highest(Note.Kind.SEEDED);
+  }
+
+  public boolean pinned() {
+    return highest(Note.Kind.PIN) % 2 == 1;
+  }
+
+  /** A note that leaves the build pinned or not, whatever these say. */
+  public Note pin(boolean pinned) {
+    return new Note(Note.Kind.PIN, "", highest(Note.Kind.PIN) + (pinned == pinned() ? 2 : 1));
+  }
+
+  /** When an instance last found that it names a minority of the nodes; 0 for never. */
+  public long minorityAtS() {
+    return highest(Note.Kind.MINORITY);
+  }
+
+  private long highest(Note.Kind kind) {
+    return notes.stream().filter(note -> note.kind() == kind).mapToLong(Note::number).sum();
+  }
+
+  static BuildNotes read(ByteReader in) {
+    Note.Kind[] kinds = Note.Kind.values();
+    List<Note> notes = new ArrayList<>();
+    for (int left = in.below(Byte.MAX_VALUE); left > 0; left--) {
+      notes.add(new Note(kinds[in.below(kinds.length)], in.string(), in.unsigned()));
+    }
+    return new BuildNotes(notes);
+  }
+
+  void write(ByteWriter out) {
+    out.unsigned(notes.size());
+    for (Note note : notes) {
+      out.unsigned(note.kind().ordinal()).string(note.text()).unsigned(note.number());
+    }
+  }
+}
