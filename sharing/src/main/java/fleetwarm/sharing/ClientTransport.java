@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientTransport implements Transport {
   private final Callable<CacheClient.Config> config;
   private final PrintStream log;
+  private volatile boolean closed;
   private @Nullable CacheClient client;
 
   /** The client's thread calls {@code config}, which may read the key and hash the build. */
@@ -71,6 +72,7 @@ public final class ClientTransport implements Transport {
 
   @Override
   public void close() {
+    closed = true;
     client().close();
   }
 
@@ -108,9 +110,37 @@ public final class ClientTransport implements Transport {
     }
   }
 
+  /** An idle feed is silent for many seconds. */
+  private final class Ticker extends Thread {
+    private static final int TICK_MS = 500;
+
+    private final Inbox inbox;
+
+    Ticker(Inbox inbox) {
+      super("fleetwarm-ticker");
+      setDaemon(true);
+      this.inbox = inbox;
+    }
+
+    @Override
+    public void run() {
+      while (!closed) {
+        try {
+          sleep(TICK_MS);
+          inbox.tick();
+        } catch (InterruptedException e) {
+          return;
+        } catch (OutOfMemoryError e) {
+          // The guest has filled the heap, and hears of it. The next tick does as well.
+        }
+      }
+    }
+  }
+
   private final class Arrivals implements Receiver {
     private final Inbox inbox;
     private boolean away;
+    private boolean ticking;
 
     Arrivals(Inbox inbox) {
       this.inbox = inbox;
@@ -129,6 +159,10 @@ public final class ClientTransport implements Transport {
     @Override
     public void crowd(int instances) {
       inbox.crowd(instances);
+      if (!ticking) {
+        ticking = true;
+        new Ticker(inbox).start();
+      }
     }
 
     @Override

@@ -39,7 +39,7 @@ final class Drafts {
   private final List<Ref> pending = new ArrayList<>();
 
   private int pruneAt = 1;
-  private int timedFor;
+  private int timedFor = -1;
 
   Drafts(@Nullable Transport transport, Crowd crowd, Counts counts) {
     this.transport = transport;
@@ -73,7 +73,7 @@ final class Drafts {
   /** Times the drafts anew, unless the crowd is much as it was. */
   void crowdChanged(long nowNs) {
     int size = crowd.size();
-    if (size <= 2 * timedFor && timedFor <= 2 * size && size > 0) {
+    if (size <= 2 * timedFor && timedFor <= 2 * size) {
       return;
     }
     timedFor = size;

@@ -51,6 +51,11 @@ public final class Inbox {
   /** Says how many instances run this build, this one included; 0 if the cache does not answer. */
   public void crowd(int instances) {
     crowd = instances;
+    tick();
+  }
+
+  /** Has the machine run, for what is due by the clock. Call it about twice a second. */
+  public void tick() {
     if (!crowdInLine.getAndSet(true)) {
       news.add(Signal.CROWD);
     }

@@ -41,7 +41,7 @@ final class Refiner<W> {
     }
   }
 
-  /** Returns the slots whose code is to come out now. Call it after each answer of the cache. */
+  /** Returns the slots whose code is to come out now. Call it at each tick. */
   List<Slot<W>> due(long nowNs) {
     List<Slot<W>> due = new ArrayList<>();
     double share = Math.min(MAX_SHARE, (double) REFINERS / Math.max(1, crowd.size()));

@@ -112,7 +112,7 @@ public final class Tiering implements Tier {
       finish(compiler.done.remove(), nowNs);
     }
     sharing.work(nowNs);
-    if (nowNs - shareTakenNs >= SHARE_INTERVAL_NS) { // Each answer of the feed leads here.
+    if (nowNs - shareTakenNs >= SHARE_INTERVAL_NS) { // The transport's ticks lead here.
       shareTakenNs = nowNs;
       reportShare();
     }
