@@ -6,6 +6,8 @@ import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.Host;
 import fleetwarm.runtime.check.ClassCheck;
 import fleetwarm.runtime.model.Modules;
+import fleetwarm.sharing.cli.Arguments;
+import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;

@@ -2,6 +2,9 @@ package fleetwarm.app;
 
 import fleetwarm.app.explain.Exchange;
 import fleetwarm.protocol.FleetKey;
+import fleetwarm.sharing.cli.Arguments;
+import fleetwarm.sharing.cli.CacheOptions;
+import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
 
 /** {@code fleetwarm explain}. */

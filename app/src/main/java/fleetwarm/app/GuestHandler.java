@@ -6,6 +6,7 @@ import fleetwarm.app.tiering.Tiering;
 import fleetwarm.protocol.SealException;
 import fleetwarm.runtime.Escaped;
 import fleetwarm.runtime.Service;
+import fleetwarm.sharing.cli.CacheOptions;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,7 +52,7 @@ final class GuestHandler implements Handler {
 
   @Override
   public String buildName() {
-    return cache.name;
+    return cache.name();
   }
 
   @Override

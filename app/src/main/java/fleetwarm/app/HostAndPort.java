@@ -1,5 +1,7 @@
 package fleetwarm.app;
 
+import fleetwarm.sharing.cli.UsageException;
+
 /** An address as the user wrote it, not yet looked up. An IPv6 host keeps its brackets. */
 record HostAndPort(String host, int port) {
   static HostAndPort parse(String option, String text) throws UsageException {

@@ -5,6 +5,9 @@ import fleetwarm.app.explain.EntryListing;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
+import fleetwarm.sharing.cli.Arguments;
+import fleetwarm.sharing.cli.CacheOptions;
+import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -12,6 +12,7 @@ import fleetwarm.runtime.GuestExit;
 import fleetwarm.runtime.GuestFailure;
 import fleetwarm.runtime.Host;
 import fleetwarm.runtime.PublicNames;
+import fleetwarm.sharing.cli.StatisticsFile;
 import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;

@@ -1,5 +1,9 @@
 package fleetwarm.app;
 
+import fleetwarm.sharing.cli.Arguments;
+import fleetwarm.sharing.cli.CacheOptions;
+import fleetwarm.sharing.cli.StatisticsFile;
+import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,10 +60,10 @@ final class InstanceOptions {
         case "-cp", "-classpath", "--class-path" -> classPath = arguments.value();
         case "--plugin-path" -> pluginPath = arguments.value();
         case "--public" -> publicPatterns.add(arguments.value());
-        case "--name" -> cache.name = arguments.value();
+        case "--name" -> cache.setName(arguments.value());
         case "--seed" -> seed = true;
         case "--interpret-only" -> interpretOnly = true;
-        case "--stats" -> statsFile = writable(new File(arguments.value()));
+        case "--stats" -> statsFile = StatisticsFile.writable(new File(arguments.value()));
         default -> readOther(option, arguments);
       }
     }
@@ -83,18 +87,5 @@ final class InstanceOptions {
     properties.put(
         equals < 0 ? setting : setting.substring(0, equals),
         equals < 0 ? "" : setting.substring(equals + 1));
-  }
-
-  /** The file is written only at exit, which is too late to learn that it cannot be. */
-  private static File writable(File file) throws UsageException {
-    File folder = file.getAbsoluteFile().getParentFile();
-    boolean writable =
-        file.exists()
-            ? file.canWrite() && !file.isDirectory()
-            : folder != null && folder.isDirectory() && folder.canWrite();
-    if (!writable || file.getPath().isEmpty()) {
-      throw new UsageException("--stats needs a file that can be written, not '" + file + "'");
-    }
-    return file;
   }
 }

@@ -2,6 +2,8 @@ package fleetwarm.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.sharing.cli.Arguments;
+import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
 
 /** The entry point of the instance commands. The launcher sends the cache's commands elsewhere. */

@@ -1,6 +1,8 @@
 package fleetwarm.app;
 
 import fleetwarm.app.classpath.PreparedBuilds;
+import fleetwarm.sharing.cli.Arguments;
+import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
 
 /** The part of {@code fleetwarm prepare} that is about a build. The launcher makes the archive. */

@@ -2,7 +2,6 @@ package fleetwarm.lab.baselines;
 
 import fleetwarm.app.GuestOutput;
 import fleetwarm.app.InstanceClasses;
-import fleetwarm.app.StatisticsFile;
 import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.app.replay.Replay;
@@ -12,6 +11,7 @@ import fleetwarm.app.tiering.Tiering;
 import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.Host;
 import fleetwarm.runtime.Service;
+import fleetwarm.sharing.cli.StatisticsFile;
 import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;

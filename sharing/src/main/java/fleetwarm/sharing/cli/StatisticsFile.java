@@ -1,4 +1,4 @@
-package fleetwarm.app;
+package fleetwarm.sharing.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,6 +28,19 @@ public final class StatisticsFile {
   };
 
   private StatisticsFile() {}
+
+  /** The file is written only at exit, which is too late to learn that it cannot be. */
+  public static File writable(File file) throws UsageException {
+    File folder = file.getAbsoluteFile().getParentFile();
+    boolean writable =
+        file.exists()
+            ? file.canWrite() && !file.isDirectory()
+            : folder != null && folder.isDirectory() && folder.canWrite();
+    if (!writable || file.getPath().isEmpty()) {
+      throw new UsageException("--stats needs a file that can be written, not '" + file + "'");
+    }
+    return file;
+  }
 
   public static void write(File file, Hash fingerprint, Map<String, ? extends Number> statistics)
       throws IOException {

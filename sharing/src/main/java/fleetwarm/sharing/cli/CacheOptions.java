@@ -1,4 +1,4 @@
-package fleetwarm.app;
+package fleetwarm.sharing.cli;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
@@ -16,17 +16,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The options that say how to reach the cache, with their defaults from the environment. */
-final class CacheOptions {
+public final class CacheOptions {
   private static final int TOOL_TIMEOUT_S = 5;
 
   private @Nullable String cache = System.getenv("FLEETWARM_CACHE");
   private @Nullable String keyFile;
   private List<Address> addresses = List.of();
   private String cohort = "";
-  String name = "";
+  private String name = "";
 
   /** Takes {@code option} and its value, or returns false if it is none of these. */
-  boolean read(String option, Arguments arguments) throws UsageException {
+  public boolean read(String option, Arguments arguments) throws UsageException {
     switch (option) {
       case "--cache" -> cache = arguments.value();
       case "--key-file" -> keyFile = arguments.value();
@@ -39,7 +39,7 @@ final class CacheOptions {
   }
 
   /** Checks the values, once all options are read. */
-  void check() throws UsageException {
+  public void check() throws UsageException {
     try {
       Note.checkName(name);
       if (cache != null && !cache.isBlank()) {
@@ -51,15 +51,24 @@ final class CacheOptions {
     }
   }
 
-  boolean namesACache() {
+  public boolean namesACache() {
     return !addresses.isEmpty();
   }
 
-  String cohort() {
+  /** For an instance's {@code --name}, which tools do not take. */
+  public void setName(String label) {
+    name = label;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public String cohort() {
     return cohort;
   }
 
-  FleetKey key() throws IOException {
+  public FleetKey key() throws IOException {
     try {
       return FleetKey.read(FleetKey.locate(keyFile));
     } catch (IOException e) {
@@ -69,7 +78,7 @@ final class CacheOptions {
   }
 
   /** For an instance. Returns null if no cache was named. */
-  @Nullable Callable<CacheClient.Config> config(Supplier<Hash> fingerprint) {
+  public @Nullable Callable<CacheClient.Config> config(Supplier<Hash> fingerprint) {
     if (addresses.isEmpty()) {
       return null;
     }
@@ -82,7 +91,7 @@ final class CacheOptions {
   }
 
   /** For a tool, which cannot do without the cache. */
-  CacheAdmin admin() throws UsageException, IOException {
+  public CacheAdmin admin() throws UsageException, IOException {
     if (addresses.isEmpty()) {
       throw new UsageException("name the cache, with --cache or FLEETWARM_CACHE");
     }

@@ -1,4 +1,4 @@
-package fleetwarm.app;
+package fleetwarm.sharing.cli;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A cursor over the words that follow the command. It is written by hand because a library's first
  * parse takes a cold JVM some 300 ms.
  */
-final class Arguments {
+public final class Arguments {
   private final String[] words;
   private int next = 1;
   private String option = "";
@@ -15,12 +15,12 @@ final class Arguments {
   /** What followed the current option's equals sign, until {@link #value} takes it. */
   private @Nullable String attached;
 
-  Arguments(String[] words) {
+  public Arguments(String[] words) {
     this.words = words;
   }
 
   /** Returns the next option's name, or null if an operand or nothing comes next. */
-  @Nullable String nextOption() throws UsageException {
+  public @Nullable String nextOption() throws UsageException {
     if (attached != null) {
       throw new UsageException(option + " takes no value");
     }
@@ -40,7 +40,7 @@ final class Arguments {
   }
 
   /** Returns the current option's value, given as {@code --name VALUE} or {@code --name=VALUE}. */
-  String value() throws UsageException {
+  public String value() throws UsageException {
     String value = attached;
     attached = null;
     if (value != null) {
@@ -52,26 +52,26 @@ final class Arguments {
     return words[next++];
   }
 
-  UsageException unknownOption() {
+  public UsageException unknownOption() {
     return new UsageException(words[0] + " has no option " + option);
   }
 
-  boolean atEnd() {
+  public boolean atEnd() {
     return next == words.length;
   }
 
-  void expectEnd() throws UsageException {
+  public void expectEnd() throws UsageException {
     if (!atEnd()) {
       throw new UsageException("'" + words[next] + "' is one word too many for " + words[0]);
     }
   }
 
-  String operand() {
+  public String operand() {
     return words[next++];
   }
 
   /** Takes all remaining words, whatever they look like. */
-  String[] rest() {
+  public String[] rest() {
     String[] rest = Arrays.copyOfRange(words, next, words.length);
     next = words.length;
     return rest;

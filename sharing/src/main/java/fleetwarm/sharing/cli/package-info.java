@@ -1,0 +1,5 @@
+/**
+ * What the command lines of all runtimes have in common. It belongs to the thread that starts an
+ * instance.
+ */
+package fleetwarm.sharing.cli;
