@@ -10,8 +10,10 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Incoming;
+import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
@@ -103,6 +105,23 @@ final class FakeNode implements AutoCloseable {
 
   <T extends Request> List<T> requests(Class<T> kind) {
     return requests.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Adds an entry to the pack only, and ends the segment with it if {@code last}. */
+  synchronized void append(String routine, byte[] code, List<byte[]> claims, boolean last) {
+    Chunk codeChunk = Chunk.of(code);
+    Chunk part = Chunk.of(PartChunk.encode(claims));
+    Label label = new Label(Fixture.BUILD, routine, "", 1, 99);
+    writer.add(
+        Entry.of(label, codeChunk.hash(), List.of(part.hash())),
+        hash -> hash.equals(part.hash()) ? part.bytes() : code);
+    if (last) {
+      writer.flush().forEach(segment -> segments.add(new SealedSegment(sealer, segment)));
+    }
+  }
+
+  synchronized long packBytes() {
+    return segments.stream().mapToLong(SealedSegment::bytes).sum();
   }
 
   synchronized boolean holds(String routine) {
