@@ -35,6 +35,10 @@ spec:
   replicas: 5
   # No node of a new cluster is ready until all have started, so they cannot start one by one.
   podManagementPolicy: Parallel
+  # A rolling update of parallel pods ignores the disruption budget and the pods that it has not
+  # reached, so with two nodes down it takes a third. Evict the pods instead, as the runbook shows.
+  updateStrategy:
+    type: OnDelete
   selector:
     matchLabels:
       app.kubernetes.io/name: fleetwarm
@@ -87,7 +91,7 @@ spec:
           startupProbe:
             httpGet: {path: /live, port: cache}
             periodSeconds: 2
-            failureThreshold: 90
+            failureThreshold: 30
           livenessProbe:
             httpGet: {path: /live, port: cache}
             timeoutSeconds: 5
@@ -121,4 +125,4 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests:
-            storage: 40Gi # Twice the default --disk-quota, for compaction.
+            storage: 40Gi # The default --disk-quota of 20G, up to 10G of packs, and slack.
