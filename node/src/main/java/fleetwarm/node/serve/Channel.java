@@ -17,6 +17,9 @@ final class Channel {
   /** An edition that was extended this recently is good enough to boot from. */
   private static final long FRESH_MS = 250;
 
+  /** Idle polls are looked at this often at least, to notice clients that have hung up. */
+  private static final long REST_MS = 1_000;
+
   /** A poll, and the end of the view that came with it. */
   private record Held(Poll poll, long needed) {}
 
@@ -34,6 +37,8 @@ final class Channel {
   private final Press press;
   private final Consumer<Poll> reroute;
   private final List<Held> held = new ArrayList<>();
+  private long restUntilMs = Long.MIN_VALUE;
+  private long restingAt;
   private volatile long bootedAtMs;
   private volatile boolean wanted;
   private volatile boolean urgent;
@@ -148,7 +153,9 @@ final class Channel {
       view = latest;
       heartbeat = heartbeatDue;
       heartbeatDue = false;
-      held.addAll(inbox);
+      if (held.addAll(inbox) || heartbeat) {
+        restUntilMs = Long.MIN_VALUE;
+      }
       inbox.clear();
       hasWork = false;
     }
@@ -178,9 +185,11 @@ final class Channel {
       press.start(now, view);
     }
     urgent = urgent && editions.current() == null;
-    followers = held.size();
     Turn turn = new Turn(shop, editions, press, now, view, crowd());
-    held.removeIf(waiting -> turn.serve(waiting.poll(), waiting.needed()));
+    followers = held.size();
+    if (shop.nowMs() >= restUntilMs || now.lastSequence() != restingAt) {
+      serveHeld(turn, now, view);
+    }
     if (heartbeat) {
       turn.idle().forEach(Poll::heartbeat);
     }
@@ -191,5 +200,16 @@ final class Channel {
     editions.prune();
     reports.saveIfDue();
     return hasMore;
+  }
+
+  /** If all polls turn out idle, the next turns pass them over until the build or they change. */
+  private void serveHeld(Turn turn, Build now, View view) {
+    held.removeIf(waiting -> turn.serve(waiting.poll(), waiting.needed()));
+    restingAt = now.lastSequence();
+    boolean mayRest = turn.idle().size() == held.size() && view.end() >= restingAt;
+    restUntilMs = mayRest ? shop.nowMs() + REST_MS : Long.MIN_VALUE;
+    for (Poll poll : turn.idle()) {
+      restUntilMs = Math.min(restUntilMs, poll.deadlineMs());
+    }
   }
 }

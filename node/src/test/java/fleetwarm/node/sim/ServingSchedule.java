@@ -131,9 +131,18 @@ final class ServingSchedule implements AutoCloseable {
     return followers.stream().allMatch(one -> one.lacking(canary.saved.size()).isEmpty());
   }
 
-  /** Followers whose polls are held for long still get an entry within 2 s of its saving. */
+  /**
+   * Followers whose polls are held for long still get an entry within 2 s of its saving, also if
+   * their node has just been cut off or paused.
+   */
   private void checkIdleFeed() {
     world.runFor(10_000);
+    SimNode victim = world.anyOf(nodes);
+    if (world.chance(0.5)) {
+      faults.cutOff(List.of(victim));
+    } else {
+      victim.pause();
+    }
     int saved = canary.saved.size();
     canary.publish();
     world.runFor(200);
@@ -141,6 +150,7 @@ final class ServingSchedule implements AutoCloseable {
       world.runFor(2_000);
       check(haveAllEverything(), () -> "an idle follower is late");
     }
+    calm();
   }
 
   private boolean retires() {

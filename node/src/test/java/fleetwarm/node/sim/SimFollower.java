@@ -27,6 +27,8 @@ import java.util.Set;
  */
 final class SimFollower {
   private static final long SILENCE_MS = 3_000;
+  private static final long HELD_SILENCE_MS = Heartbeat.INTERVAL_MS + 300;
+  private static final long WATCH_MS = 100;
 
   /** One request, and what had been promised when it was sent. */
   private record Asked(
@@ -84,18 +86,20 @@ final class SimFollower {
     SimReply[] reply = {null};
     reply[0] = new SimReply(key, (answer, stretch) -> receive(asked, reply[0], answer, stretch));
     to.node.after(world.skewed(10), () -> to.service.handle(follow, reply[0]));
-    watch(reply[0], roughly(0.3) ? 1 + world.skewed(SILENCE_MS) : SILENCE_MS);
+    long usualMs = Heartbeat.mostFor(follow) > 0 ? HELD_SILENCE_MS : SILENCE_MS;
+    watch(reply[0], roughly(0.3) ? 1 + world.skewed(SILENCE_MS) : usualMs, 0);
     report(to);
   }
 
-  private void watch(SimReply reply, long silenceMs) {
+  private void watch(SimReply reply, long patienceMs, long silentMs) {
     int before = reply.heartbeats;
     world.after(
-        silenceMs,
+        WATCH_MS,
         () -> {
           heartbeats += reply.heartbeats - before;
-          if (!reply.ended && reply.heartbeats > before) {
-            watch(reply, SILENCE_MS);
+          long nowSilentMs = reply.heartbeats > before ? 0 : silentMs + WATCH_MS;
+          if (!reply.ended && nowSilentMs < patienceMs) {
+            watch(reply, patienceMs, nowSilentMs);
           } else if (!reply.ended) {
             reply.abandoned = true;
             moveOn();
@@ -192,7 +196,8 @@ final class SimFollower {
   }
 
   private void moveOn() {
-    node = null;
+    List<SimService> up = schedule.services();
+    node = up.isEmpty() ? null : up.get((up.indexOf(node) + 1) % up.size());
     world.after(20 + world.skewed(200), this::poll);
   }
 
