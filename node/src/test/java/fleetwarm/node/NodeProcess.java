@@ -32,7 +32,12 @@ final class NodeProcess implements AutoCloseable {
     command.add("--data=" + folder.resolve("data"));
     command.add("--key-file=" + folder.resolve("key"));
     process = new ProcessBuilder(command).redirectError(log.toFile()).start();
-    LocalCluster.await("the node to be ready", () -> log().contains("ready\n"));
+    try {
+      LocalCluster.await("the node to be ready", () -> log().contains("ready\n"));
+    } catch (AssertionError late) {
+      close();
+      throw new AssertionError(log(), late);
+    }
   }
 
   String log() throws IOException {

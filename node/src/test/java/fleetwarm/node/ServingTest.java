@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Publication;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Request;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,6 +102,18 @@ class ServingTest {
       TestInstance.seed(cluster, "late", 1);
       follower.awaitRoutine("late0");
     }
+  }
+
+  @Test
+  void crowd_manyReadersHaveBooted_countsOnlyPublishersForAPublisher() throws Exception {
+    for (int i = 0; i < 5; i++) {
+      new TestInstance(List.of(cluster.address(0)), cluster.key.forReaders(), BUILD, "")
+          .awaitBoot()
+          .close();
+    }
+    Request boot = new Request.Follow(BUILD, "", Cursor.START, 0);
+    Answer answer = Wire.ask(cluster.address(0), cluster.key, boot);
+    assertThat(((Answer.Segments) answer).crowd()).isOne();
   }
 
   @Test

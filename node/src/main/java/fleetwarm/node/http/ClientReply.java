@@ -32,6 +32,11 @@ final class ClientReply implements Reply {
   }
 
   @Override
+  public boolean isReader() {
+    return incoming.isReader();
+  }
+
+  @Override
   public boolean isAbandoned() {
     return responder.isAbandoned();
   }

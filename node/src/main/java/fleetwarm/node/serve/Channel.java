@@ -44,6 +44,7 @@ final class Channel {
   private volatile boolean urgent;
   private volatile boolean closed;
   private volatile int followers;
+  private volatile int publishers;
 
   // Guarded by this.
   private final List<Held> inbox = new ArrayList<>();
@@ -89,7 +90,7 @@ final class Channel {
     want();
     bootedAtMs = wantedAtMs;
     if (poll.chain() == 0) {
-      reports.countBoot();
+      reports.countBoot(poll.reply().isReader());
     }
     Edition pack = editions.current();
     if (pack == null || (poll.chain() != 0 && !pack.knows(poll.chain()))) {
@@ -135,7 +136,10 @@ final class Channel {
 
   /** Followers who are busy with an answer hold no poll, so those who just booted count too. */
   private Poll.Crowd crowd() {
-    return new Poll.Crowd(reports.oneIn(), Math.max(followers, reports.recentBoots()));
+    return new Poll.Crowd(
+        reports.oneIn(),
+        Math.max(followers, reports.recentBoots()),
+        Math.max(publishers, reports.publishersBoots()));
   }
 
   private synchronized void wake() {
@@ -185,9 +189,13 @@ final class Channel {
       press.start(now, view);
     }
     urgent = urgent && editions.current() == null;
+    boolean isResting = shop.nowMs() < restUntilMs && now.lastSequence() == restingAt;
+    if (!isResting || held.size() != followers) {
+      followers = held.size();
+      publishers = (int) held.stream().filter(each -> !each.poll().reply().isReader()).count();
+    }
     Turn turn = new Turn(shop, editions, press, now, view, crowd());
-    followers = held.size();
-    if (shop.nowMs() >= restUntilMs || now.lastSequence() != restingAt) {
+    if (!isResting) {
       serveHeld(turn, now, view);
     }
     if (heartbeat) {

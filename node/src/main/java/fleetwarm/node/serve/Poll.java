@@ -9,8 +9,11 @@ import java.util.List;
 
 /** A follower's request, which may be held until {@code deadlineMs} while there is nothing new. */
 record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
-  /** What every answer tells a follower of the others. */
-  record Crowd(int reportOneIn, int size) {}
+  /**
+   * What every answer tells a follower of the others. Publishers divide their work by the size that
+   * they are told, so they count only each other. Readers only space their polls by it.
+   */
+  record Crowd(int reportOneIn, int all, int publishers) {}
 
   /** Whether the follower has yet to finish a pack. */
   boolean isBoot() {
@@ -28,7 +31,7 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
   }
 
   void sendNothing(byte[] position, Crowd crowd) {
-    reply.answer(new Answer.Segments(position, crowd.reportOneIn(), crowd.size(), List.of()));
+    reply.answer(head(position, crowd, List.of()));
   }
 
   /**
@@ -47,10 +50,13 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
     Stretch stretch = edition.hold(reply.key(), first, end);
     if (stretch != null) {
       byte[] position = end == state.segments() ? state.position() : Cursor.START.position();
-      reply.send(
-          new Answer.Segments(position, crowd.reportOneIn(), crowd.size(), stretch.nonces()),
-          stretch);
+      reply.send(head(position, crowd, stretch.nonces()), stretch);
     }
     return stretch != null;
+  }
+
+  private Answer.Segments head(byte[] position, Crowd crowd, List<byte[]> nonces) {
+    int size = reply.isReader() ? crowd.all() : crowd.publishers();
+    return new Answer.Segments(position, crowd.reportOneIn(), size, nonces);
   }
 }

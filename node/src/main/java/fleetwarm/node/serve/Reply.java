@@ -7,6 +7,9 @@ public interface Reply {
   /** The number of the key under which this client reads segments. */
   int key();
 
+  /** Whether the client has a key that cannot publish. */
+  boolean isReader();
+
   /** Whether the client has hung up. The reply must be ended all the same. */
   boolean isAbandoned();
 

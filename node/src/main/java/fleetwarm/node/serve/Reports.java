@@ -16,6 +16,7 @@ final class Reports {
   private final BuildId build;
   private final String note;
   private final AtomicInteger recentBoots = new AtomicInteger();
+  private final AtomicInteger publishersBoots = new AtomicInteger();
   private long savedVersion;
   private long savedAtMs;
 
@@ -27,12 +28,17 @@ final class Reports {
     savedAtMs = shop.nowMs();
   }
 
-  void countBoot() {
+  void countBoot(boolean isReader) {
+    publishersBoots.addAndGet(isReader ? 0 : 1);
     recentBoots.incrementAndGet();
   }
 
   int recentBoots() {
     return recentBoots.get();
+  }
+
+  int publishersBoots() {
+    return publishersBoots.get();
   }
 
   int oneIn() {
@@ -46,6 +52,7 @@ final class Reports {
     }
     savedAtMs = shop.nowMs();
     recentBoots.updateAndGet(boots -> boots / 2);
+    publishersBoots.updateAndGet(boots -> boots / 2);
     save();
   }
 

@@ -28,6 +28,11 @@ final class SimReply implements Reply {
   }
 
   @Override
+  public boolean isReader() {
+    return false;
+  }
+
+  @Override
   public boolean isAbandoned() {
     return abandoned;
   }
