@@ -33,7 +33,7 @@ record FullSpeed(double coreSpeed, double requestsASecond, double lostSeconds) {
   /** Judges a run that had no {@link Yardstick} beside it. */
   Timed judge(Outcome run, Gauge gauge) {
     double share = gauge.correct(run.curve(), coreSpeed).steadySpeed() / requestsASecond;
-    return new Timed(run, share, requestsASecond).corrected(gauge, coreSpeed);
+    return new Timed(run, share, requestsASecond).corrected(gauge, this);
   }
 
   private static Gson json() {

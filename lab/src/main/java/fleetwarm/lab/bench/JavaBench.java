@@ -97,14 +97,14 @@ final class JavaBench {
     if (!wasCutShort) {
       full.write(keptFullSpeed);
     }
-    reference = reference == null ? full : reference;
-    double coreSpeed = reference.coreSpeed();
+    FullSpeed first = reference == null ? full : reference;
+    reference = first;
     for (Map.Entry<Start, Launch> other : launches.entrySet()) {
       Instance instance = other.getValue().start();
       Timed run = yardstick.time(other.getKey().column, instance, patience);
-      add(other.getKey(), run.corrected(gauge, coreSpeed), instance);
+      add(other.getKey(), run.corrected(gauge, first), instance);
     }
-    add(Start.PLAIN, yardstick.finish().corrected(gauge, coreSpeed), cold);
+    add(Start.PLAIN, yardstick.finish().corrected(gauge, first), cold);
     return full;
   }
 

@@ -56,9 +56,8 @@ record Row(String name, int decimals, ToDoubleFunction<Timed> figure) {
             new Row("  uncorrected", 3, Timed::lostUncorrected),
             TO_FULL_SPEED,
             FIRST_ANSWER,
-            new Row(
-                "requests in " + seconds + " s", 0, run -> run.outcome().curve().servedIn(seconds)),
-            new Row("  projected to 600 s", 0, run -> run.outcome().curve().servedIn(600)),
+            new Row("requests in " + seconds + " s", 0, run -> run.servedIn(seconds)),
+            new Row("  projected to 600 s", 0, run -> run.servedIn(600)),
             STEADY_SPEED,
             new Row("  % of full speed", 1, run -> 100 * run.shareOfFullSpeed()),
             new Row("C2's CPU (s)", 2, run -> run.outcome().cpuSeconds("C2 ")),

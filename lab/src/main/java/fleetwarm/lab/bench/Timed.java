@@ -33,11 +33,15 @@ record Timed(Outcome outcome, double shareOfFullSpeed, double earlierFullSpeed, 
     return uncorrected.start(uncorrected.steadySpeed() / shareOfFullSpeed).lostSeconds();
   }
 
-  Timed corrected(Gauge gauge, double coreSpeed) {
+  double servedIn(double seconds) {
+    return outcome.curve().servedIn(seconds, shareOfFullSpeed * earlierFullSpeed);
+  }
+
+  Timed corrected(Gauge gauge, FullSpeed reference) {
     return new Timed(
-        outcome.withCurve(gauge.correct(uncorrected, coreSpeed)),
+        outcome.withCurve(gauge.correct(uncorrected, reference.coreSpeed())),
         shareOfFullSpeed,
-        earlierFullSpeed,
+        reference.requestsASecond(),
         uncorrected);
   }
 }

@@ -62,9 +62,9 @@ public final class Curve {
     return rate(tick(fromSeconds), tick(toSeconds));
   }
 
-  /** Its answers in so many seconds. Past its end, it is taken to keep its steady speed. */
-  public double servedIn(double seconds) {
-    return servedBefore[tick(seconds)] + Math.max(0, seconds - lengthSeconds()) * steadySpeed();
+  /** Its answers in so many seconds. Past its end, it is taken to go on at the given speed. */
+  public double servedIn(double seconds, double laterSpeed) {
+    return servedBefore[tick(seconds)] + Math.max(0, seconds - lengthSeconds()) * laterSpeed;
   }
 
   /** The same answers on a clock that runs at a given pace at each {@link System#nanoTime}. */
