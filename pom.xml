@@ -13,6 +13,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>sharing</module>
+    <module>hotspot</module>
     <module>node</module>
     <module>runtime</module>
     <module>optimizer</module>
@@ -31,6 +32,8 @@
     <!-- The installed form: what the launcher runs, and what the distribution archive holds. -->
     <fleetwarm.home>${fleetwarm.root}/target/fleetwarm</fleetwarm.home>
     <fleetwarm.distribution>${fleetwarm.root}/target/fleetwarm-${project.version}.tar.gz</fleetwarm.distribution>
+    <jdk25.home>${java.home}</jdk25.home>
+    <jdk25.missing>true</jdk25.missing>
     <knows.nothing.of>fleetwarm:fleetwarm-lab</knows.nothing.of>
     <errorprone.options>-Xplugin:ErrorProne -XepOpt:NullAway:AnnotatedPackages=fleetwarm -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:StringSplitter:OFF</errorprone.options>
   </properties>
@@ -123,6 +126,53 @@
   </build>
 
   <profiles>
+    <!-- Where to find the JDK that the hotspot module needs. The last one that applies wins. -->
+    <profile>
+      <id>openjdk-25</id>
+      <activation>
+        <file>
+          <exists>/usr/lib/jvm/java-25-openjdk-amd64/bin/javac</exists>
+        </file>
+      </activation>
+      <properties>
+        <jdk25.home>/usr/lib/jvm/java-25-openjdk-amd64</jdk25.home>
+        <jdk25.missing>false</jdk25.missing>
+      </properties>
+    </profile>
+    <profile>
+      <id>temurin-25</id>
+      <activation>
+        <file>
+          <exists>/usr/lib/jvm/temurin-25-jdk-amd64/bin/javac</exists>
+        </file>
+      </activation>
+      <properties>
+        <jdk25.home>/usr/lib/jvm/temurin-25-jdk-amd64</jdk25.home>
+        <jdk25.missing>false</jdk25.missing>
+      </properties>
+    </profile>
+    <profile>
+      <id>running-on-25</id>
+      <activation>
+        <jdk>25</jdk>
+      </activation>
+      <properties>
+        <jdk25.home>${java.home}</jdk25.home>
+        <jdk25.missing>false</jdk25.missing>
+      </properties>
+    </profile>
+    <profile>
+      <id>named-25</id>
+      <activation>
+        <property>
+          <name>env.JAVA25_HOME</name>
+        </property>
+      </activation>
+      <properties>
+        <jdk25.home>${env.JAVA25_HOME}</jdk25.home>
+        <jdk25.missing>false</jdk25.missing>
+      </properties>
+    </profile>
     <!-- Services for the lab, which builds them when it needs them after a quick build. -->
     <profile>
       <id>samples</id>

@@ -10,6 +10,13 @@
   <description>Sample services, rollouts, fault injection and benchmarks.</description>
 
   <dependencies>
+    <!-- Only so that it is built first. -->
+    <dependency>
+      <groupId>fleetwarm</groupId>
+      <artifactId>fleetwarm-hotspot</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+    </dependency>
     <dependency>
       <groupId>fleetwarm</groupId>
       <artifactId>fleetwarm-app</artifactId>
@@ -63,6 +70,9 @@
                 </copy>
                 <chmod file="${fleetwarm.home}/fleetwarm" perm="755"/>
                 <copy file="${fleetwarm.root}/app/target/instance.jar" todir="${fleetwarm.home}/lib"/>
+                <copy todir="${fleetwarm.home}/lib/hotspot">
+                  <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
+                </copy>
                 <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">
                   <fileset dir="${fleetwarm.home}" includes="lib/instance.jar,conf/instance.options"/>
                 </checksum>

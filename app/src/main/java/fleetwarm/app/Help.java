@@ -9,6 +9,7 @@ final class Help {
       A shared cache of optimized code: a fresh instance starts on what its twins compiled.
 
       Instances
+        java      Start any Java service on JDK 25, with shared machine code.
         run       Run a program.
         replay    Answer each line of standard input with a service.
         serve     Answer HTTP requests with a service.
@@ -101,17 +102,41 @@ final class Help {
         curl --data-binary 'a request' http://127.0.0.1:8080/handle
       """;
 
+  private static final String JAVA =
+      """
+      Usage: fleetwarm java [OPTIONS] -- JAVA_ARGUMENT...
+
+      Runs the java of JAVA_HOME or PATH with those arguments, on machine code that a seeder of the
+      same build has compiled. That takes JDK 25 on Linux x86-64; any other runs as plain java.
+      Standard streams, signals and the exit status are the JVM's.
+
+      Options:
+        --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE.
+      %s  --seed                 Compile the hot methods and publish them. Give it the same collector
+                               as the instances, real traffic, four cores and 512 MB more heap.
+        --name LABEL           A name for this build in status, await and retire.
+        --cohort NAME          The traffic mix that this instance expects. Only a hint.
+        --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or
+                               CLASS.FIELD ('*' is a wildcard). May be repeated.
+        --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
+
+      Examples:
+        fleetwarm java --seed --name v42 -- -XX:+UseG1GC -jar shop.jar
+        fleetwarm java -- -XX:+UseG1GC -jar shop.jar
+      """;
+
   private static final String EXPLAIN =
       """
-      Usage: fleetwarm explain [OPTIONS] --instance HOST:PORT [ROUTINE]
+      Usage: fleetwarm explain [OPTIONS] (--instance HOST:PORT | --pid PID) [ROUTINE]
 
-      Asks a running 'fleetwarm serve' why routines are not on cached code: which claim waits or
+      Asks a running instance why routines are not on cached code: which claim waits or
       broke, what it expected, and what that process has. ROUTINE is any part of a name.
       Without it, shows the hottest routines that are interpreted. Either way it ends with the
       claims that keep cached code from the most routines.
 
       Options:
-        --instance HOST:PORT   The instance's --listen address.
+        --instance HOST:PORT   The --listen address of a 'fleetwarm serve'.
+        --pid PID              The process of a 'fleetwarm java' on this machine. Needs no key.
       %s
       Examples:
         fleetwarm explain --instance 127.0.0.1:8080
@@ -172,6 +197,7 @@ final class Help {
 
   static String of(String command) {
     return switch (command) {
+      case "java" -> JAVA.replace("%s", KEY_OPTION);
       case "run" -> RUN.replace("%s", INSTANCE_OPTIONS);
       case "replay" -> REPLAY.replace("%s", INSTANCE_OPTIONS);
       case "serve" -> SERVE.replace("%s", INSTANCE_OPTIONS);

@@ -1,0 +1,130 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>fleetwarm</groupId>
+    <artifactId>fleetwarm</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>fleetwarm-hotspot</artifactId>
+  <description>Shared machine code on the stock JVM: claims, relocation and install, and a seeder that runs Graal.</description>
+
+  <properties>
+    <knows.nothing.of>fleetwarm:fleetwarm-runtime,fleetwarm:fleetwarm-node,io.netty,org.rocksdb</knows.nothing.of>
+    <!-- With a release, javac would hide the JDK's internals. -->
+    <maven.compiler.release></maven.compiler.release>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+    <maven.main.skip>${jdk25.missing}</maven.main.skip>
+    <maven.test.skip>${jdk25.missing}</maven.test.skip>
+    <lib>${project.build.directory}/lib</lib>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>fleetwarm</groupId>
+      <artifactId>fleetwarm-sharing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.graalvm.compiler</groupId>
+      <artifactId>compiler</artifactId>
+      <version>25.0.3</version>
+      <optional>true</optional>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <fork>true</fork>
+          <createMissingPackageInfoClass>false</createMissingPackageInfoClass>
+          <executable>${jdk25.home}/bin/javac</executable>
+          <compilerArgs combine.children="append">
+            <arg>--add-modules=jdk.internal.vm.ci</arg>
+            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.amd64=ALL-UNNAMED</arg>
+            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.code=ALL-UNNAMED</arg>
+            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.code.site=ALL-UNNAMED</arg>
+            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.common=ALL-UNNAMED</arg>
+            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED</arg>
+            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.meta=ALL-UNNAMED</arg>
+            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.runtime=ALL-UNNAMED</arg>
+            <arg>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED</arg>
+            <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
+            <!-- For the linter, as in .mvn/jvm.config. -->
+            <arg>-J--sun-misc-unsafe-memory-access=allow</arg>
+            <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.model=ALL-UNNAMED</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.parser=ALL-UNNAMED</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.processing=ALL-UNNAMED</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.tree=ALL-UNNAMED</arg>
+            <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.util=ALL-UNNAMED</arg>
+            <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</arg>
+            <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.comp=ALL-UNNAMED</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <jvm>${jdk25.home}/bin/java</jvm>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>lay-out</id>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target xmlns:if="ant:if" xmlns:unless="ant:unless">
+                <delete dir="${lib}"/>
+                <echo if:true="${jdk25.missing}" level="error" message="The hotspot module was skipped: it needs a JDK 25. Name one in JAVA25_HOME."/>
+                <sequential unless:true="${jdk25.missing}">
+                  <!-- The agent must load on an older JDK too, if only to say that it is one. -->
+                  <mkdir dir="${project.build.directory}/agent"/>
+                  <javac srcdir="src/agent/java" destdir="${project.build.directory}/agent" release="17" includeantruntime="false" fork="true">
+                    <compilerarg line="-Xlint:all -Werror -XDstringConcat=inline"/>
+                  </javac>
+                  <jar destfile="${lib}/agent.jar" basedir="${project.build.directory}/agent">
+                    <manifest>
+                      <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.Agent"/>
+                    </manifest>
+                  </jar>
+                  <zip destfile="${lib}/hotspot.jar" compress="false">
+                    <fileset dir="${project.build.outputDirectory}"/>
+                    <restrict>
+                      <archives>
+                        <zips>
+                          <restrict>
+                            <path refid="maven.runtime.classpath"/>
+                            <name name="*fleetwarm-*.jar"/>
+                          </restrict>
+                        </zips>
+                      </archives>
+                      <name name="**/*.class"/>
+                    </restrict>
+                  </zip>
+                  <copy todir="${lib}/graal" flatten="true">
+                    <restrict>
+                      <path refid="maven.runtime.classpath"/>
+                      <name name="*-25.*.jar"/>
+                    </restrict>
+                  </copy>
+                </sequential>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>

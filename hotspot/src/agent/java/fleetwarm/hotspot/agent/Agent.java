@@ -1,0 +1,62 @@
+package fleetwarm.hotspot.agent;
+
+import java.io.File;
+import java.lang.instrument.Instrumentation;
+import java.lang.module.Configuration;
+import java.lang.module.ModuleFinder;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What {@code -javaagent} starts, on any JDK from 17 on. It loads the rest apart from the service,
+ * which so sees none of our classes, and none of the JDK's internals that are opened to them.
+ */
+public final class Agent {
+  private static final String GRAAL = "jdk.graal.compiler";
+
+  private Agent() {}
+
+  /** The options are those of {@code fleetwarm java}, with semicolons between the words. */
+  public static void premain(String options, Instrumentation instrumentation) {
+    try {
+      String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+      if (Runtime.version().feature() != 25 || !platform.equals("Linux amd64")) {
+        String found = Runtime.version().feature() + " on " + platform;
+        giveUp("shared code needs JDK 25 on Linux amd64, and this is JDK " + found);
+        return;
+      }
+      List<String> words =
+          options == null || options.isEmpty() ? List.of() : List.of(options.split(";", -1));
+      File home =
+          new File(Agent.class.getProtectionDomain().getCodeSource().getLocation().toURI())
+              .getParentFile();
+      File jar = new File(home, "hotspot.jar");
+      ClassLoader parent =
+          words.contains("--seed")
+              ? loadGraal(new File(home, "graal"))
+              : ClassLoader.getPlatformClassLoader();
+      new URLClassLoader("fleetwarm", new URL[] {jar.toURI().toURL()}, parent)
+          .loadClass("fleetwarm.hotspot.instance.Instance")
+          .getMethod("start", List.class, File.class, Instrumentation.class)
+          .invoke(null, words, jar, instrumentation);
+    } catch (Exception | LinkageError e) {
+      giveUp(String.valueOf(e.getCause() != null ? e.getCause() : e));
+    }
+  }
+
+  /** In a layer of its own: upgrading the JDK's empty module would turn class-data sharing off. */
+  private static ClassLoader loadGraal(File folder) {
+    ModuleLayer boot = ModuleLayer.boot();
+    Configuration graal =
+        boot.configuration()
+            .resolve(ModuleFinder.of(folder.toPath()), ModuleFinder.of(), Set.of(GRAAL));
+    return boot.defineModulesWithOneLoader(graal, ClassLoader.getPlatformClassLoader())
+        .findLoader(GRAAL);
+  }
+
+  private static void giveUp(String why) {
+    System.err.println("fleetwarm: running as plain java: " + why);
+  }
+}

@@ -1,0 +1,38 @@
+package fleetwarm.hotspot.claims;
+
+import fleetwarm.claims.Verdict;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.names.Name;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.VmClass;
+
+/** A class has the loader, layout, members and supertypes that the code was compiled for. */
+public final class ClassShape extends NameClaim {
+  private final long digest;
+
+  public ClassShape(Name type, long digest) {
+    super(type);
+    this.digest = digest;
+  }
+
+  @Override
+  Verdict judge(World world, Object found) {
+    VmClass type = world.classOf(subject);
+    return settled(type != null && type.shape() == digest);
+  }
+
+  @Override
+  String objection(World world, Object found) {
+    return "it or a supertype has other members here, or another loader";
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    subject.writeTo(out.u8(JvmClaims.CLASS_SHAPE)).unsigned(digest);
+  }
+
+  @Override
+  public String describe() {
+    return subject + " has the shape " + Long.toHexString(digest);
+  }
+}

@@ -1,0 +1,45 @@
+package fleetwarm.hotspot.claims;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
+import fleetwarm.hotspot.names.Name;
+import fleetwarm.hotspot.names.World;
+
+/** A claim about what a name stands for. It waits until there is such a thing. */
+public abstract class NameClaim extends Claim<World> {
+  final Name subject;
+
+  NameClaim(Name subject) {
+    this.subject = subject;
+  }
+
+  public final Name subject() {
+    return subject;
+  }
+
+  abstract Verdict judge(World world, Object found);
+
+  /** Why the claim does not hold, given that its subject is there. */
+  abstract String objection(World world, Object found);
+
+  @Override
+  public final Verdict check(World world, Watch watch) {
+    Object found = world.resolve(subject);
+    Verdict verdict = found == null ? Verdict.NOT_YET : judge(world, found);
+    if (verdict == Verdict.NOT_YET) {
+      watch.on(world.progress);
+    }
+    return verdict;
+  }
+
+  @Override
+  public final String observed(World world) {
+    Object found = world.resolve(subject);
+    return found == null ? subject + " is not there yet" : objection(world, found);
+  }
+
+  static Verdict settled(boolean holds) {
+    return holds ? Verdict.HOLDS : Verdict.BROKEN;
+  }
+}

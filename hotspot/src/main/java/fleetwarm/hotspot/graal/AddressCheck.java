@@ -1,0 +1,64 @@
+package fleetwarm.hotspot.graal;
+
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.code.Template;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Looks through a finished image for anything that points into this process. It knows nothing of
+ * how addresses were cut out, so it also finds one that nobody expected.
+ */
+final class AddressCheck {
+  /** Below this lie the heap and the classes, and also every ordinary number. */
+  private static final long HIGH_MEMORY = 1L << 40;
+
+  private AddressCheck() {}
+
+  /** {@code pointers} are the addresses that the compile is known to have had, low ones too. */
+  static void require(Image image, Set<Long> pointers) {
+    NavigableMap<Long, Long> mapped = mappedRanges();
+    for (Template template : List.of(image.code(), image.data(), image.description())) {
+      ByteBuffer words = ByteBuffer.wrap(template.bytes()).order(ByteOrder.LITTLE_ENDIAN);
+      for (int at = 0; at + Long.BYTES <= words.limit(); at++) {
+        long word = words.getLong(at);
+        if (word > 0
+            && word < 1L << 47
+            && (pointers.contains(word) || (word >= HIGH_MEMORY && isIn(mapped, word)))) {
+          throw new Unnameable("address", "one that points into the seeder");
+        }
+      }
+    }
+  }
+
+  private static boolean isIn(NavigableMap<Long, Long> ranges, long address) {
+    Map.Entry<Long, Long> range = ranges.floorEntry(address);
+    return range != null && address < range.getValue();
+  }
+
+  private static NavigableMap<Long, Long> mappedRanges() {
+    NavigableMap<Long, Long> ranges = new TreeMap<>();
+    try {
+      for (String line :
+          Files.readAllLines(Path.of("/proc/self/maps"), StandardCharsets.ISO_8859_1)) {
+        int dash = line.indexOf('-');
+        ranges.put(
+            Long.parseUnsignedLong(line, 0, dash, 16),
+            Long.parseUnsignedLong(line, dash + 1, line.indexOf(' '), 16));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ranges;
+  }
+}

@@ -1,0 +1,114 @@
+package fleetwarm.hotspot.graal;
+
+import fleetwarm.claims.ClaimSet;
+import fleetwarm.hotspot.instance.MethodSlot;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.CodeCache;
+import fleetwarm.hotspot.vm.CompilerHooks;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.List;
+import java.util.function.Predicate;
+import jdk.graal.compiler.core.common.GraalOptions;
+import jdk.graal.compiler.hotspot.CompilerConfigurationFactory;
+import jdk.graal.compiler.hotspot.HotSpotBackend;
+import jdk.graal.compiler.hotspot.HotSpotGraalCompilerFactory;
+import jdk.graal.compiler.hotspot.HotSpotGraalOptionValues;
+import jdk.graal.compiler.nodes.StructuredGraph;
+import jdk.graal.compiler.nodes.graphbuilderconf.InvocationPlugins;
+import jdk.graal.compiler.options.OptionValues;
+import jdk.graal.compiler.vector.replacements.vectorapi.VectorAPIIntrinsics;
+import jdk.vm.ci.hotspot.HotSpotJVMCIRuntime;
+import jdk.vm.ci.meta.ResolvedJavaType;
+
+/** The compiler, set up once. Any number of threads may compile with it. */
+public final class Graal {
+
+  final Vm vm;
+  final Origins origins;
+  final Publicity publicity;
+  final Machine machine;
+  final HotSpotBackend backend;
+  final OptionValues options;
+
+  /** What Graal reads once and keeps: its configuration, and the constants in its snippets. */
+  final Recording shared = new Recording();
+
+  final Naming sharedNaming;
+
+  /** A method's code and claims. */
+  public record Result(ClaimSet<World> claims, byte[] image, CodeCache.Speculations speculations)
+      implements MethodSlot.Local {
+    @Override
+    public byte[] encode() {
+      return image;
+    }
+  }
+
+  /** The patterns are those of {@code --public}. */
+  public Graal(Vm vm, Origins origins, List<String> publicPatterns) {
+    this.vm = vm;
+    this.origins = origins;
+    publicity = new Publicity(publicPatterns);
+    machine = new Machine(shared);
+    sharedNaming = new Naming(vm, origins, shared, null);
+    HotSpotJVMCIRuntime jvmci = HotSpotJVMCIRuntime.runtime();
+    CompilerHooks.replaceConfig(machine);
+    CompilerHooks.replaceProviders(
+        new StubCatcher(jvmci.getHostJVMCIBackend().getCodeCache(), machine),
+        new Answers(
+            sharedNaming,
+            shared,
+            publicity,
+            new Initialization(sharedNaming, shared, Graal::isInSnippets)));
+    options =
+        new OptionValues(
+            HotSpotGraalOptionValues.defaultOptions(),
+            // Positions in a vtable differ between processes, so the VM's own stubs look them up.
+            GraalOptions.InlineVTableStubs,
+            false,
+            // That reads a call site's target behind the back of Answers.
+            InvocationPlugins.Options.DisableIntrinsics,
+            "java.lang.invoke.*.getTarget,java.lang.invoke.MethodHandleImpl.profileBoolean,jdk.internal.vm.vector.*.*",
+            VectorAPIIntrinsics.Options.OptimizeVectorAPI,
+            false);
+    CompilerConfigurationFactory configuration =
+        CompilerConfigurationFactory.selectFactory("community", options, jvmci);
+    backend =
+        HotSpotGraalCompilerFactory.createCompiler("fleetwarm", jvmci, options, configuration)
+            .getGraalRuntime()
+            .getHostBackend();
+    trustOwnClasses(backend.getProviders().getGraphBuilderPlugins().getInvocationPlugins());
+  }
+
+  /** Snippets count only on the JDK's core, and on the caches of boxes, which instances fill. */
+  private static boolean isInSnippets(Class<?> type) {
+    return type.getClassLoader() == null;
+  }
+
+  /** Graal has intrinsics for its own classes, but expects those to be part of the JDK. */
+  private static void trustOwnClasses(InvocationPlugins plugins) {
+    Predicate<ResolvedJavaType> own = type -> Origins.isOurs(Vm.mirrorOf(type));
+    try {
+      java.lang.reflect.Method register =
+          plugins.getClass().getMethod("registerIntrinsificationPredicate", Predicate.class);
+      register.setAccessible(true);
+      register.invoke(plugins, own);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this is another version of Graal", e);
+    }
+  }
+
+  /**
+   * Compiles a method, or throws {@link Unnameable}. The predicate tells which classes an instance
+   * will have initialized by the time that the method is hot.
+   */
+  public Result compile(VmMethod method, Predicate<Class<?>> isEarly) {
+    try {
+      return new Compile(this, isEarly).run(method, StructuredGraph.AllowAssumptions.YES);
+    } catch (Unnameable e) {
+      // The hierarchy may have led to a class that no profile would have.
+      return new Compile(this, isEarly).run(method, StructuredGraph.AllowAssumptions.NO);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package fleetwarm.hotspot.names;
+
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What the VM made of one instruction when it linked it. */
+public final class AtSite extends Name {
+  /** Which of the results. See {@link VmSite}. */
+  public enum Part {
+    APPENDIX,
+    CALLEE,
+    CONSTANT
+  }
+
+  private final Part part;
+  private final Name method;
+  private final int bci;
+
+  public AtSite(Part part, Name method, int bci) {
+    this.part = part;
+    this.method = method;
+    this.bci = bci;
+  }
+
+  @Override
+  protected @Nullable Object find(World world) {
+    VmMethod holder = world.linkedMethod(method);
+    VmSite site = holder == null ? null : holder.siteAt(bci);
+    if (site == null) {
+      return null;
+    }
+    if (world.isEager()) {
+      site.link();
+    }
+    return part == Part.APPENDIX
+        ? site.appendix()
+        : part == Part.CALLEE ? site.callee() : site.constant();
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    method.writeTo(out.u8(Names.SITE).u8(part.ordinal())).unsigned(bci);
+  }
+
+  @Override
+  public String toString() {
+    return "the " + part.name().toLowerCase(Locale.ROOT) + " at " + method + "@" + bci;
+  }
+}

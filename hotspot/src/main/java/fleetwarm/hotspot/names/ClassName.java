@@ -1,0 +1,45 @@
+package fleetwarm.hotspot.names;
+
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.vm.VmLoader;
+import org.jspecify.annotations.Nullable;
+
+/** A class by its name and the label of the loader that defines it; or a primitive type. */
+public final class ClassName extends Name {
+  /** In place of a loader's label. */
+  public static final String PRIMITIVE = "";
+
+  private final String loader;
+  private final String name;
+
+  public ClassName(String loader, String name) {
+    this.loader = loader;
+    this.name = name;
+  }
+
+  @Override
+  protected @Nullable Object find(World world) {
+    if (loader.equals(PRIMITIVE)) {
+      return Class.forPrimitiveName(name);
+    }
+    VmLoader definer = world.vm.loader(loader);
+    if (definer == null || name.startsWith("[")) {
+      return null;
+    }
+    Class<?> type = definer.defined(name);
+    if (type == null && world.isEager()) {
+      type = definer.load(name);
+    }
+    return type != null && world.vm.loaderOf(type) == definer ? type : null;
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    out.u8(Names.CLASS).string(loader).string(name);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

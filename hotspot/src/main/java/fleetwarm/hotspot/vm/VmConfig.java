@@ -1,0 +1,94 @@
+package fleetwarm.hotspot.vm;
+
+import java.util.List;
+import java.util.Objects;
+import jdk.vm.ci.hotspot.HotSpotVMConfigStore;
+import jdk.vm.ci.hotspot.VMField;
+import org.jspecify.annotations.Nullable;
+
+/** The JVM's flags, static values and entry points, by the names that JVMCI gives them. */
+public final class VmConfig {
+  private static final String DATA = "CompilerToVM::Data::";
+
+  private VmConfig() {}
+
+  /** A flag or static value in words, or "absent". */
+  public static String setting(String name) {
+    VMField field = Natives.CONFIG.getStore().getFields().get(name);
+    return String.valueOf(
+        Objects.requireNonNullElse(field != null ? field.value : Natives.flag(name), "absent"));
+  }
+
+  /** The options that let modules at each other, and so decide which classes link. */
+  public static String moduleOptions() {
+    StringBuilder options = new StringBuilder();
+    for (String kind : List.of("addexports", "addreads")) {
+      String value;
+      for (int i = 0;
+          (value = jdk.internal.misc.VM.getSavedProperty("jdk.module." + kind + "." + i)) != null;
+          i++) {
+        options.append(kind).append(' ').append(value).append(' ');
+      }
+    }
+    return options.toString();
+  }
+
+  public static boolean hasFeature(String feature) {
+    for (Object each : Natives.RUNTIME.getHostJVMCIBackend().getTarget().arch.getFeatures()) {
+      if (each.toString().equals(feature)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The address of a function, or that which a static holds; with {@code &} before its name, that
+   * of the static. Null if this JVM lacks it.
+   */
+  public static @Nullable Long address(String name) {
+    HotSpotVMConfigStore store = Natives.CONFIG.getStore();
+    boolean location = name.startsWith("&");
+    VMField field = store.getFields().get(location ? name.substring(1) : name);
+    if (field == null) {
+      return store.getAddresses().get(name);
+    }
+    long address = location ? field.address : field.value instanceof Long value ? value : 0;
+    return address != 0 || name.endsWith("_base") ? address : null;
+  }
+
+  /**
+   * What no code can be shared across: the JDK's build, the collector and the pointer encodings.
+   */
+  public static String machine() {
+    StringBuilder machine = new StringBuilder(System.getProperty("java.vm.vendor"));
+    machine.append(' ').append(System.getProperty("java.vm.version"));
+    for (String flag :
+        List.of(
+            "UseSerialGC",
+            "UseParallelGC",
+            "UseG1GC",
+            "UseCompressedOops",
+            "UseCompactObjectHeaders")) {
+      machine.append(setting(flag).equals("true") ? " +" + flag : "");
+    }
+    machine.append(", references shifted by ").append(setting(DATA + "Universe_narrow_oop_shift"));
+    machine.append(setting(DATA + "Universe_narrow_oop_base").equals("0") ? "" : " and based");
+    return machine
+        .append(", classes by ")
+        .append(setting(DATA + "Universe_narrow_klass_shift"))
+        .toString();
+  }
+
+  /** Why this JVM can take no shared code, or null if it can. */
+  public static @Nullable String obstacle() {
+    for (String collector : List.of("UseSerialGC", "UseParallelGC", "UseG1GC")) {
+      if (setting(collector).equals("true")) {
+        return setting("UseCompiler").equals("true") && setting("TieredStopAtLevel").equals("4")
+            ? null
+            : "its optimizing compiler is turned off";
+      }
+    }
+    return "only G1 and the serial and parallel collectors are supported";
+  }
+}
