@@ -7,7 +7,7 @@ public final class Limits {
   /** The version of every format in this package. It stands in each frame. */
   public static final int FORMAT_VERSION = 1;
 
-  /** The longest that a node may hold a follower's request while it has nothing new. */
+  /** The longest that a node may hold a follower's request without a {@link Heartbeat}. */
   public static final int FOLLOW_WAIT_MS = 500;
 
   /** One sealed frame, and so one request body. */
