@@ -130,6 +130,11 @@ final class Courier {
         continue;
       }
       diagnosis.heard(call.link, call.answer());
+      if (call.answer() instanceof Answer.Refused refused
+          && refused.reason() == Answer.Reason.NOT_READY) {
+        // It may have been replaced, and its name lead elsewhere by now.
+        call.link.closeIdle();
+      }
       Request more = attempt.answered(call.link.index, call.answer());
       if (more != null) {
         broadcast.send(call.link, more);

@@ -14,6 +14,9 @@ final class Checker {
   /** After an outage, a follower may be in the pause between two tries for so long. */
   private static final long RETRY_US = 2_000_000;
 
+  /** What slow links may add to a deadline. */
+  private static final int ROUND_TRIPS = 8;
+
   private final History history;
   private final Verdict verdict = new Verdict();
   private final List<Event.Publish> publishes;
@@ -78,8 +81,10 @@ final class Checker {
 
   private void checkFetch(Event.Fetch fetch) {
     Supplier<String> evidence = () -> at(fetch.startUs()) + Recorder.line(fetch);
-    long dueUs = fetch.startUs() + DEADLINE_US;
-    if (fetch.node() == Event.ANY_NODE && history.hasMajority(fetch.startUs(), dueUs)) {
+    long dueUs = due(fetch.startUs());
+    if (fetch.node() == Event.ANY_NODE
+        && history.hasMajority(fetch.startUs(), dueUs)
+        && !mayBeLeftOpen(fetch, dueUs)) {
       verdict.took(Rule.FETCH_IN_TIME, fetch.endUs() - fetch.startUs());
       verdict.expect(
           Rule.FETCH_IN_TIME,
@@ -98,17 +103,36 @@ final class Checker {
         verdict.expect(Rule.WHOLE, wanted.contains(entry), evidence);
       }
     }
+    boolean oldDisk = history.doubts(fetch.startUs(), fetch.endUs()).anyMatch(Event.Doubt::oldDisk);
     for (int entry : wanted) {
       Event.Publish publish = history.publish(entry).orElse(null);
       if (publish == null || Entries.build(entry) != fetch.build()) {
         continue;
       }
       if (history.isOwed(publish, fetch.startUs(), fetch.endUs())) {
-        verdict.expect(Rule.PRESENT, fetch.found().contains(entry), evidence);
-      } else if (history.isRetired(publish, fetch.startUs())) {
+        boolean admitsIt = oldDisk && fetch.partial();
+        verdict.expect(Rule.PRESENT, fetch.found().contains(entry) || admitsIt, evidence);
+      } else if (history.isRetired(publish, fetch.startUs()) && !oldDisk) {
         verdict.expect(Rule.RETIRED, !fetch.found().contains(entry), evidence);
       }
     }
+  }
+
+  /** Nodes in doubt must hand out what is saved, but may not say that anything else is absent. */
+  private boolean mayBeLeftOpen(Event.Fetch fetch, long dueUs) {
+    boolean isOwed =
+        Entries.build(fetch.entry()) == fetch.build()
+            && history
+                .publish(fetch.entry())
+                .filter(publish -> history.isOwed(publish, fetch.startUs(), dueUs))
+                .isPresent();
+    return !isOwed && history.doubts(fetch.startUs(), dueUs).findAny().isPresent();
+  }
+
+  /** What was sent over a slow link is still under way for a moment after the link is mended. */
+  private long due(long fromUs) {
+    long roundTripUs = history.roundTripUs(fromUs - DEADLINE_US, fromUs + DEADLINE_US);
+    return fromUs + DEADLINE_US + ROUND_TRIPS * roundTripUs;
   }
 
   private void checkFollow(Event.Follow follow) {
@@ -134,7 +158,7 @@ final class Checker {
         verdict.expect(Rule.RETIRED, arrivalUs == null, () -> what);
       }
       long fromUs = afterOutages(Math.max(publish.endUs(), follow.startUs()));
-      long dueUs = fromUs + DEADLINE_US;
+      long dueUs = due(fromUs);
       if (follow.node() == Event.ANY_NODE
           && dueUs <= follow.endUs()
           && history.isOwed(publish, fromUs, dueUs)) {

@@ -91,7 +91,16 @@ final class Clients {
     long endUs = recorder.nowUs();
     List<Integer> found = answer.toReceived(fingerprint).stream().map(Entries::identify).toList();
     recorder.add(
-        new Event.Fetch(startUs, endUs, node, build, wanted.entry(), byRoutine, found, problem));
+        new Event.Fetch(
+            startUs,
+            endUs,
+            node,
+            build,
+            wanted.entry(),
+            byRoutine,
+            found,
+            answer.truncated(),
+            problem));
     return problem == null;
   }
 

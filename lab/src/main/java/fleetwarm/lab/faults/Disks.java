@@ -22,8 +22,15 @@ final class Disks {
 
   private Disks() {}
 
+  /**
+   * Writes into the files that are there, as rsync does, so that no inode gives the backup away.
+   */
   static void restore(Path folder, Map<String, byte[]> files) throws IOException {
-    Folders.delete(folder);
+    for (String name : Folders.read(folder).keySet()) {
+      if (!files.containsKey(name)) {
+        Files.delete(folder.resolve(name));
+      }
+    }
     for (Map.Entry<String, byte[]> file : files.entrySet()) {
       Folders.write(folder, file.getKey(), file.getValue());
     }

@@ -25,6 +25,7 @@ sealed interface Event {
   /**
    * Asks {@code build} for an entry by its name, or for all entries of its routine.
    *
+   * @param partial whether the answer said that there may be more
    * @param problem why there was no answer; null if there was one, even an empty one
    */
   record Fetch(
@@ -35,6 +36,7 @@ sealed interface Event {
       int entry,
       boolean byRoutine,
       List<Integer> found,
+      boolean partial,
       @Nullable String problem)
       implements Event {}
 
@@ -79,6 +81,16 @@ sealed interface Event {
    */
   record Fault(long startUs, long struckUs, long endUs, String what, List<Integer> nodes)
       implements Event {}
+
+  /**
+   * So many nodes had restarted, with others missing, that they could not rule out an old disk.
+   *
+   * @param oldDisk whether one of them did have one
+   */
+  record Doubt(long startUs, long endUs, boolean oldDisk) implements Event {}
+
+  /** All links had this round trip. */
+  record Slow(long startUs, long endUs, int roundTripMs) implements Event {}
 
   /** A node's answer to {@code /ready}. Only the first of equal answers in a row is recorded. */
   record Readiness(long atUs, int node, boolean ready) implements Event {}

@@ -1,6 +1,5 @@
 package fleetwarm.lab.faults;
 
-import fleetwarm.lab.faults.Schedule.Step;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.support.Commands;
 import fleetwarm.lab.support.Folders;
@@ -34,12 +33,16 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Fixes the schedule of faults.")
   long seed = 1;
 
+  @Option(names = "--suite", description = "Which faults: ${COMPLETION-CANDIDATES}.")
+  Step.Suite suite = Step.Suite.PROCESSES;
+
   @Option(
       names = "--steps",
       split = ",",
       paramLabel = "STEP",
-      description = "The faults, which run in the seed's order.")
-  Step[] steps = Step.promised();
+      description =
+          "Faults in place of a suite: ${COMPLETION-CANDIDATES}. They run in the seed's order.")
+  List<Step> steps = new ArrayList<>();
 
   @Mixin LoadOptions load = new LoadOptions();
 
@@ -69,14 +72,24 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     Path folder = Files.createTempDirectory(Files.createDirectories(out), "faults-");
     Path record = folder.resolve("run.record");
+    List<Step> chosen = steps.isEmpty() ? suite.steps() : steps;
+    boolean wired = chosen.stream().anyMatch(Step::needsSwitchboard);
     try (Scratch scratch = new Scratch();
-        Recorder recorder = new Recorder(record)) {
+        Recorder recorder = new Recorder(record);
+        Switchboard board = wired ? new Switchboard(scratch.folder(), nodeCount) : null) {
       Replays replays = load.prepare(scratch);
-      Nodes nodes = Nodes.start(scratch, nodeCount);
-      Path nodesFolder = list(scratch.folder(), "nodes-*").get(0);
-      Schedule schedule = new Schedule(nodes, nodesFolder, recorder, replays, seed);
-      load.run(nodes.cache(), replays, recorder, () -> schedule.run(List.of(steps)));
-      for (Path log : list(nodesFolder, "*.log")) {
+      Nodes nodes =
+          board == null
+              ? Nodes.start(scratch, nodeCount)
+              : Nodes.start(scratch, board, scratch.folder().resolve("fleet.key"), List.of());
+      LinkFaults links = board == null ? null : new LinkFaults(nodes, board, recorder);
+      load.run(
+          nodes.cache(),
+          replays,
+          recorder,
+          running ->
+              () -> new Schedule(nodes, links, running, recorder, replays, seed).run(chosen));
+      for (Path log : list(list(scratch.folder(), "nodes-*").get(0), "*.log")) {
         Files.copy(log, folder.resolve(log.getFileName()));
       }
     }

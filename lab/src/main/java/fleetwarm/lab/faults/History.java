@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A record, and what follows from it: which entries had to be there, and when a majority was. */
 final class History {
@@ -26,6 +27,8 @@ final class History {
   private final List<Event> events;
   private final Map<Integer, Event.Publish> publishes = new HashMap<>();
   private final List<Event.Retire> retires;
+  private final List<Event.Doubt> doubts;
+  private final List<Event.Slow> slowTimes;
   private final int nodes;
   private final List<Span> outages;
 
@@ -37,6 +40,8 @@ final class History {
     nodes = all(Event.Begin.class).get(0).nodes();
     all(Event.Publish.class).forEach(publish -> publishes.put(publish.entry(), publish));
     retires = all(Event.Retire.class);
+    doubts = all(Event.Doubt.class);
+    slowTimes = all(Event.Slow.class);
     outages = findOutages();
   }
 
@@ -74,6 +79,20 @@ final class History {
                         && retire.epoch() > publish.epoch()
                         && retire.startUs() > publish.endUs()
                         && retire.endUs() <= atUs);
+  }
+
+  /** The doubts that the nodes had at some time in between. */
+  Stream<Event.Doubt> doubts(long fromUs, long toUs) {
+    return doubts.stream().filter(doubt -> doubt.startUs() <= toUs && fromUs <= doubt.endUs());
+  }
+
+  /** The longest round trip that all links had at some time in between, or 0. */
+  long roundTripUs(long fromUs, long toUs) {
+    return slowTimes.stream()
+        .filter(slow -> slow.startUs() <= toUs && fromUs <= slow.endUs())
+        .mapToLong(slow -> 1_000L * slow.roundTripMs())
+        .max()
+        .orElse(0);
   }
 
   /** The times without a majority, in order. */

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -43,6 +44,8 @@ final class Load {
   private final Crew newcomers;
   private final Crew readers;
   private final List<Saved> saved = new CopyOnWriteArrayList<>();
+  private final AtomicInteger retiresBegun = new AtomicInteger();
+  private final AtomicInteger retiresEnded = new AtomicInteger();
   private final AtomicIntegerArray serials = new AtomicIntegerArray(Entries.BUILDS);
 
   Load(Clients clients, Recorder recorder, int publishesASecond) {
@@ -96,6 +99,32 @@ final class Load {
     auditors.stop();
     readers.stop();
     recorder.add(new Event.End(recorder.nowUs()));
+  }
+
+  int savedSoFar() {
+    return saved.size();
+  }
+
+  /** Returns when a retire is over that began after this call, well or not. */
+  void awaitRetire() throws InterruptedException {
+    int next = retiresBegun.get() + 1;
+    while (retiresEnded.get() < next) {
+      Thread.sleep(PROBE_EVERY_MS);
+    }
+  }
+
+  /**
+   * Fetches the retired build's entries by name, from the one that was saved as number {@code
+   * first}.
+   */
+  void fetchRetiredBuild(int first) throws InterruptedException {
+    try (CacheAdmin admin = clients.admin(Event.ANY_NODE, TIMEOUT)) {
+      for (Saved wanted : saved.stream().skip(first).toList()) {
+        if (Entries.build(wanted.entry()) == Entries.RETIRED_BUILD) {
+          clients.fetch(admin, Event.ANY_NODE, Entries.RETIRED_BUILD, wanted, false);
+        }
+      }
+    }
   }
 
   private void publish(int build) throws Exception {
@@ -177,7 +206,9 @@ final class Load {
     try (CacheAdmin admin = clients.admin(Event.ANY_NODE, TIMEOUT)) {
       for (int ms = PROBE_EVERY_MS; !writers.isStopping(); ms += PROBE_EVERY_MS) {
         if (ms % RETIRE_EVERY_MS == 0) {
+          retiresBegun.incrementAndGet();
           clients.retire(admin, Entries.RETIRED_BUILD);
+          retiresEnded.incrementAndGet();
           // An entry that is sure to be in the new epoch, for the audit to wait for.
           publishOne(Entries.RETIRED_BUILD);
         }

@@ -8,6 +8,7 @@ import fleetwarm.lab.services.WorkspaceOption;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
+import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -32,7 +33,7 @@ final class LoadOptions {
   }
 
   /** Keeps the cache under load while {@code faults} runs, and audits it afterwards. */
-  void run(Cache cache, Replays replays, Recorder recorder, Crew.Job faults)
+  void run(Cache cache, Replays replays, Recorder recorder, Function<Load, Crew.Job> faults)
       throws IOException, InterruptedException {
     Load load = new Load(new Clients(cache, recorder), recorder, rate);
     load.start();
@@ -41,7 +42,7 @@ final class LoadOptions {
       fleet.repeat("an instance", 0, () -> replays.runOne(cache, recorder));
     }
     Crew saboteur = new Crew(recorder);
-    saboteur.start("the schedule", faults);
+    saboteur.start("the schedule", faults.apply(load));
     saboteur.stop();
     fleet.stop();
     load.audit();

@@ -56,7 +56,7 @@ final class RecordCommand implements Callable<Integer> {
         Recorder recorder = new Recorder(file)) {
       Replays replays = load.prepare(scratch);
       System.out.println("Loading for " + seconds + " s");
-      load.run(cache, replays, recorder, () -> sitOut(cache, members.size()));
+      load.run(cache, replays, recorder, running -> () -> sitOut(cache, members.size()));
     }
     return 0;
   }

@@ -1,15 +1,13 @@
 package fleetwarm.lab.faults;
 
-import fleetwarm.client.Address;
+import static java.util.Objects.requireNonNull;
+
 import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.support.Folders;
 import java.io.IOException;
-import java.net.Socket;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,36 +15,13 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes local nodes fail, one step after another, and waits until all are ready in between. The
  * seed fixes the order, the victims, the damage and the pauses.
  */
 final class Schedule {
-  /** Unless it says otherwise, a step hits the largest minority. */
-  enum Step {
-    KILL,
-    PAUSE,
-    EMPTY_DISK,
-    OLD_DISK,
-    DAMAGED_DISK,
-    WIPE_EACH,
-    KILL_MAJORITY,
-    /** Lasts until a new instance has served its requests and ended. */
-    KILL_ALL,
-    /** Lasts until a new instance has served its requests and ended. */
-    PAUSE_ALL,
-    /** See {@link #ambush}. */
-    AMBUSH_EMPTY,
-    AMBUSH_DAMAGED,
-    /** Outside the promises, since a node cannot always tell that its disk is old. */
-    AMBUSH_OLD;
-
-    static Step[] promised() {
-      return EnumSet.complementOf(EnumSet.of(AMBUSH_OLD)).toArray(Step[]::new);
-    }
-  }
-
   private interface Action {
     void apply(int node) throws IOException, InterruptedException;
   }
@@ -54,17 +29,28 @@ final class Schedule {
   /** Longer than a listening node needs to become ready, if it wrongly thinks that it may. */
   private static final int AMBUSH_MS = 8_000;
 
+  /** How long an old disk that already serves may take to catch up, once its peers are back. */
+  private static final long CONFIRM_US = 2_000_000;
+
   private final Nodes nodes;
-  private final Path folder;
+  private final @Nullable LinkFaults links;
+  private final Load load;
   private final Recorder recorder;
   private final Replays replays;
   private final Random random;
   private final int minority;
 
-  /** {@code folder} holds the nodes' data folders. */
-  Schedule(Nodes nodes, Path folder, Recorder recorder, Replays replays, long seed) {
+  /** {@code links} is needed only by the steps that say so. */
+  Schedule(
+      Nodes nodes,
+      @Nullable LinkFaults links,
+      Load load,
+      Recorder recorder,
+      Replays replays,
+      long seed) {
     this.nodes = nodes;
-    this.folder = folder;
+    this.links = links;
+    this.load = load;
     this.recorder = recorder;
     this.replays = replays;
     random = new Random(seed);
@@ -109,18 +95,65 @@ final class Schedule {
       case PAUSE_ALL -> pause(step, all, instance);
       case AMBUSH_EMPTY -> ambush(step, all, () -> nodes::wipe);
       case AMBUSH_DAMAGED -> ambush(step, all, () -> this::damage);
-      case AMBUSH_OLD -> ambush(step, all, () -> backUp(all.subList(minority, minority + 1)));
+      case AMBUSH_OLD -> ambushWithAnOldDisk(all);
+      case POWER_CUT -> powerCut(few, all.subList(minority, all.size()));
+      case PAUSE_RETIRE -> {
+        int savedBefore = load.savedSoFar();
+        pause(step, few, load::awaitRetire);
+        linger();
+        load.fetchRetiredBuild(savedBefore);
+      }
+      case TWIN -> requireNonNull(links).twin(all.get(minority), few);
+      case SLOW_MINORITY -> requireNonNull(links).slowMinority(few);
+      case SLOW_ALL -> {
+        requireNonNull(links).slowAll(all, 200);
+        links.slowAll(all, 800);
+      }
     }
+  }
+
+  /** The node lacks its data until the other holders are back, though it says that it is ready. */
+  private void ambushWithAnOldDisk(List<Integer> all) throws Exception {
+    List<Integer> loser = all.subList(minority, minority + 1);
+    long[] restoredUs = new long[1];
+    ambush(
+        Step.AMBUSH_OLD,
+        all,
+        () -> {
+          Action restore = backUp(loser);
+          return node -> {
+            restoredUs[0] = recorder.nowUs();
+            restore.apply(node);
+          };
+        });
+    recorder.add(new Event.Fault(restoredUs[0], restoredUs[0], recorder.nowUs(), "OLD", loser));
+    awaitReady();
+    recorder.add(new Event.Doubt(restoredUs[0], recorder.nowUs() + CONFIRM_US, true));
+  }
+
+  private void powerCut(List<Integer> late, List<Integer> prompt) throws Exception {
+    long startUs = recorder.nowUs();
+    crash(
+        Step.POWER_CUT,
+        late,
+        nodes::kill,
+        () -> {
+          crash(Step.POWER_CUT, prompt, nodes::kill, this::linger);
+          await(prompt, Loopback::isReady);
+          Thread.sleep(AMBUSH_MS);
+        });
+    awaitReady();
+    recorder.add(new Event.Doubt(startUs, recorder.nowUs(), false));
   }
 
   /** Copies the victims' disks, and returns the action that puts a copy back. */
   private Action backUp(List<Integer> victims) throws Exception {
     Map<Integer, Map<String, byte[]>> copies = new HashMap<>();
-    Crew.Job copy = () -> apply(victims, node -> copies.put(node, Folders.read(data(node))));
+    Crew.Job copy = () -> apply(victims, node -> copies.put(node, Folders.read(nodes.data(node))));
     pause(Step.PAUSE, victims, copy);
     return node -> {
       nodes.kill(node);
-      Disks.restore(data(node), copies.getOrDefault(node, Map.of()));
+      Disks.restore(nodes.data(node), copies.getOrDefault(node, Map.of()));
     };
   }
 
@@ -145,7 +178,7 @@ final class Schedule {
           crash(step, loser, loseDisk, () -> {});
           recorder.add(new Event.Fault(startUs, struckUs, recorder.nowUs(), step.name(), stale));
           apply(stale, nodes::startIfDead);
-          await(all.subList(0, minority + 1), Schedule::isListening);
+          await(all.subList(0, minority + 1), Loopback::isLive);
           Thread.sleep(AMBUSH_MS);
         });
   }
@@ -172,7 +205,7 @@ final class Schedule {
 
   private void damage(int node) throws IOException, InterruptedException {
     nodes.kill(node);
-    System.out.println("    node " + node + ": " + Disks.damage(data(node), random));
+    System.out.println("    node " + node + ": " + Disks.damage(nodes.data(node), random));
   }
 
   private void awaitReady() throws InterruptedException {
@@ -183,22 +216,9 @@ final class Schedule {
     Comeback.await(nodes.cache(), awaited, isBack, nodes::isRunning);
   }
 
-  private static boolean isListening(String hostAndPort) {
-    Address address = Address.parseList(hostAndPort).get(0);
-    try (Socket socket = new Socket(address.host(), address.port())) {
-      return socket.isConnected();
-    } catch (IOException refused) {
-      return false;
-    }
-  }
-
   /** Sometimes shorter than the product's timeouts, and sometimes longer. */
   private void linger() throws InterruptedException {
     Thread.sleep(1_000 + random.nextInt(3_000));
-  }
-
-  private Path data(int node) {
-    return folder.resolve("node-" + node);
   }
 
   private static void apply(List<Integer> victims, Action action)

@@ -31,9 +31,17 @@ public final class Loopback {
 
   /** Whether the server says 200 to {@code GET /ready}. */
   public static boolean isReady(String address) {
+    return says200(address, "/ready");
+  }
+
+  public static boolean isLive(String address) {
+    return says200(address, "/live");
+  }
+
+  private static boolean says200(String address, String path) {
     try {
       var probe =
-          (HttpURLConnection) URI.create("http://" + address + "/ready").toURL().openConnection();
+          (HttpURLConnection) URI.create("http://" + address + path).toURL().openConnection();
       probe.setConnectTimeout(PROBE_TIMEOUT_MS);
       probe.setReadTimeout(PROBE_TIMEOUT_MS);
       int status = probe.getResponseCode();

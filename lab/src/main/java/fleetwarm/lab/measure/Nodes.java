@@ -14,6 +14,18 @@ import java.util.stream.IntStream;
 
 /** A cache of real node processes on this machine, which starts empty and can be made to fail. */
 public final class Nodes {
+  /** How nodes and clients reach each other. */
+  public interface Wiring {
+    /** Each node's address, for clients. */
+    List<String> addresses();
+
+    /** Adds a node's own address and its peers' to its command. */
+    default void connect(int node, ProcessBuilder process) throws IOException {
+      String peers = String.join(",", addresses());
+      process.command().addAll(List.of("--listen", addresses().get(node), "--peers", peers));
+    }
+  }
+
   private static final int READY_TIMEOUT_S = 90;
   private static final int POLL_MS = 50;
 
@@ -22,14 +34,22 @@ public final class Nodes {
   private final Path folder;
   private final List<String> addresses;
   private final Cache cache;
+  private final Wiring wiring;
+  private final Path[] disks;
   private final Process[] processes;
   private final double[] cpuSecondsOfKilled;
 
-  private Nodes(Scratch scratch, int count, Path keyFile, List<String> pin) throws IOException {
+  private Nodes(Scratch scratch, Wiring wiring, Path keyFile, List<String> pin) throws IOException {
     this.scratch = scratch;
     this.pin = pin;
     folder = Files.createTempDirectory(scratch.folder(), "nodes-");
-    addresses = Loopback.freeAddresses(count);
+    this.wiring = wiring;
+    addresses = wiring.addresses();
+    int count = addresses.size();
+    disks =
+        IntStream.range(0, count)
+            .mapToObj(node -> folder.resolve("node-" + node))
+            .toArray(Path[]::new);
     cache = new Cache(String.join(",", addresses), keyFile);
     processes = new Process[count];
     cpuSecondsOfKilled = new double[count];
@@ -51,8 +71,15 @@ public final class Nodes {
   /** Puts {@code pin}, such as {@link Cores#pinToAll}, before each node's command. */
   public static Nodes start(Scratch scratch, int count, Path keyFile, List<String> pin)
       throws IOException, InterruptedException {
+    List<String> addresses = Loopback.freeAddresses(count);
+    return start(scratch, () -> addresses, keyFile, pin);
+  }
+
+  public static Nodes start(Scratch scratch, Wiring wiring, Path keyFile, List<String> pin)
+      throws IOException, InterruptedException {
     FleetKey.readOrCreate(keyFile);
-    Nodes nodes = new Nodes(scratch, count, keyFile, pin);
+    Nodes nodes = new Nodes(scratch, wiring, keyFile, pin);
+    int count = nodes.count();
     for (int node = 0; node < count; node++) {
       nodes.launch(node);
     }
@@ -113,6 +140,14 @@ public final class Nodes {
     Folders.delete(data(node));
   }
 
+  /** Starts the node anew on an empty disk, and returns its old process, which goes on. */
+  public Process reschedule(int node) throws IOException {
+    Process old = processes[node];
+    disks[node] = Files.createTempDirectory(folder, "node-" + node + "-");
+    launch(node);
+    return old;
+  }
+
   /** Sends a signal such as STOP or CONT. */
   public void signal(int node, String name) throws IOException, InterruptedException {
     if (isRunning(node)) {
@@ -124,12 +159,13 @@ public final class Nodes {
   private void launch(int node) throws IOException {
     List<String> command = new ArrayList<>(pin);
     command.addAll(List.of(Launcher.script(), "node"));
-    command.addAll(List.of("--listen", addresses.get(node), "--peers", cache.addresses()));
     command.addAll(List.of("--data", data(node).toString()));
     command.addAll(List.of("--key-file", cache.keyFile().toString()));
+    ProcessBuilder process = new ProcessBuilder(command);
+    wiring.connect(node, process);
     processes[node] =
         scratch.start(
-            new ProcessBuilder(command)
+            process
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile())));
   }
@@ -144,8 +180,8 @@ public final class Nodes {
     }
   }
 
-  private Path data(int node) {
-    return folder.resolve("node-" + node);
+  public Path data(int node) {
+    return disks[node];
   }
 
   private Path log(int node) {

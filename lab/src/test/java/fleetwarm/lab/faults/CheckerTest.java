@@ -62,7 +62,33 @@ class CheckerTest {
   void check_routineLacksOneVariant_breaksPresent() {
     record.add(new Event.Publish(at(55), at(56), SIBLING, true, 0));
     assertBreaks(
-        new Event.Fetch(at(57), at(58), 1, 0, ENTRY, true, List.of(ENTRY), null), Rule.PRESENT);
+        new Event.Fetch(at(57), at(58), 1, 0, ENTRY, true, List.of(ENTRY), false, null),
+        Rule.PRESENT);
+  }
+
+  @Test
+  void check_answerSaysItIsPartial_isExcusedOnlyByAnOldDisk() {
+    record.add(new Event.Publish(at(55), at(56), SIBLING, true, 0));
+    record.add(new Event.Doubt(at(56), at(59), false));
+    assertBreaks(
+        new Event.Fetch(at(57), at(58), 1, 0, ENTRY, true, List.of(ENTRY), true, null),
+        Rule.PRESENT);
+    assertBreaks(new Event.Doubt(at(56), at(59), true));
+    assertBreaks(fetch(57, 58, 1, ENTRY), Rule.PRESENT);
+  }
+
+  @Test
+  void check_nodesInDoubt_mustStillHandOutWhatIsSaved() {
+    record.add(new Event.Doubt(at(3), at(9), false));
+    assertBreaks(fetch(3, 9, ANY_NODE, SIBLING));
+    assertBreaks(fetch(3, 9, ANY_NODE, ENTRY, ENTRY), Rule.FETCH_IN_TIME);
+  }
+
+  @Test
+  void check_slowLinks_excuseAFewRoundTrips() {
+    record.add(new Event.Slow(at(3), at(9), 200));
+    assertBreaks(fetch(4, 7.5, ANY_NODE, ENTRY, ENTRY));
+    assertBreaks(fetch(4, 7.7, ANY_NODE, ENTRY, ENTRY), Rule.FETCH_IN_TIME);
   }
 
   @Test
@@ -153,7 +179,7 @@ class CheckerTest {
   @Test
   void check_fetchBringsOtherBuild_breaksOwnBuild() {
     assertBreaks(
-        new Event.Fetch(at(3), at(4), 1, 0, FOREIGN, false, List.of(FOREIGN), null),
+        new Event.Fetch(at(3), at(4), 1, 0, FOREIGN, false, List.of(FOREIGN), false, null),
         Rule.OWN_BUILD);
   }
 
@@ -237,11 +263,11 @@ class CheckerTest {
 
   private static Event fetch(double from, double to, int node, int entry, Integer... found) {
     return new Event.Fetch(
-        at(from), at(to), node, Entries.build(entry), entry, false, List.of(found), null);
+        at(from), at(to), node, Entries.build(entry), entry, false, List.of(found), false, null);
   }
 
   private static Event unanswered(double from, double to, int node) {
-    return new Event.Fetch(at(from), at(to), node, 0, ENTRY, false, List.of(), "not ready");
+    return new Event.Fetch(at(from), at(to), node, 0, ENTRY, false, List.of(), false, "not ready");
   }
 
   private static Event follow(
