@@ -109,9 +109,9 @@ public final class Node implements AutoCloseable {
 
   private void logChange(Standing now) {
     if (now != Standing.READY) {
-      log.warn(now.words());
+      log.warn("state: {}", now.words());
     } else {
-      log.info(standing == Standing.CUT_OFF ? "in touch again" : now.words());
+      log.info(standing == Standing.CUT_OFF ? "in touch again" : "state: ready");
     }
   }
 

@@ -47,7 +47,7 @@ class BadRequestTest {
   void nodeStillServes() throws Exception {
     try {
       assertThat(TestInstance.seed(cluster, "afterwards", 1)).hasSize(1);
-      assertThat(cluster.log).containsExactly("ready");
+      assertThat(cluster.log).containsExactly("state: ready");
     } finally {
       cluster.close();
     }

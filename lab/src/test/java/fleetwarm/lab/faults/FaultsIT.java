@@ -18,8 +18,23 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultsIT {
   @Test
   void faults_threeNodesFailUnderLoad_keepTheirPromises(@TempDir Path folder) throws Exception {
+    String output = passes("pause,old_disk,kill_all,ambush_empty", folder);
+
+    for (Rule rule : Rule.values()) {
+      assertFalse(!rule.isDeadline() && output.contains("untested " + rule.promise), output);
+    }
+  }
+
+  @Test
+  void faults_twinsUnderOneName_callNoSavedEntryAbsent(@TempDir Path folder) throws Exception {
+    String output = passes("twin", folder);
+
+    assertFalse(output.contains("untested " + Rule.PRESENT.promise), output);
+  }
+
+  private static String passes(String steps, Path folder) throws Exception {
     List<String> command = new ArrayList<>(List.of(Launcher.script(), "lab", "faults"));
-    command.addAll(List.of("--steps", "pause,old_disk,kill_all,ambush_empty", "--rate", "60"));
+    command.addAll(List.of("--steps", steps, "--rate", "60"));
     command.addAll(List.of("--no-deadlines", "--out", "target/faults"));
     command.addAll(List.of("--work", folder.resolve("work").toString()));
     Path log = folder.resolve("output");
@@ -30,8 +45,6 @@ class FaultsIT {
 
     String output = Files.readString(log);
     assertEquals(0, status, output);
-    for (Rule rule : Rule.values()) {
-      assertFalse(!rule.isDeadline() && output.contains("untested " + rule.promise), output);
-    }
+    return output;
   }
 }

@@ -18,9 +18,10 @@ final class Pulse {
     dueMs = host.nowMs();
   }
 
-  /** Call while the node serves. */
-  void tick() {
-    if (host.nowMs() >= dueMs) {
+  void tick(boolean serves) {
+    if (!serves) {
+      failures = 0;
+    } else if (host.nowMs() >= dueMs) {
       dueMs = Long.MAX_VALUE;
       barriers.add(this::onOutcome);
     }

@@ -44,9 +44,7 @@ public final class Replica {
   }
 
   public void tick() {
-    if (self.standing().serves()) {
-      pulse.tick();
-    }
+    pulse.tick(self.standing().serves());
     advance();
     store.flush();
   }

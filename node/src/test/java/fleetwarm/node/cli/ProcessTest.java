@@ -104,7 +104,7 @@ class ProcessTest {
             List.of("bash", "-c", "ulimit -f " + fileLimit + " && exec \"$@\"", "bash"));
     command.addAll(fleetwarm("node", "--listen=127.0.0.1:" + port, "--peers=127.0.0.1:" + port));
     Process node = new ProcessBuilder(command).start();
-    assertThat(node.errorReader(UTF_8).lines().anyMatch(line -> line.endsWith(" - ready")))
+    assertThat(node.errorReader(UTF_8).lines().anyMatch(line -> line.endsWith(" - state: ready")))
         .isTrue();
     return node;
   }
