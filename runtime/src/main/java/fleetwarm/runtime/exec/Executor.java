@@ -193,13 +193,10 @@ final class Executor {
         return mayGoOn(linked, frame);
       }
       case AASTORE -> heap.storeRef(r[b], (int) p[c], r[a]);
-      default -> {
-        // An exit, or a check that has failed in the inner loop.
-        if (!Arithmetic.isArithmetic(opcode) || Arithmetic.isDivision(opcode)) {
-          return false;
-        }
-        p[a] = Arithmetic.apply(opcode, p[b], p[c]);
+      case Op.EXIT, Op.HAND_OVER, Op.CHECK_NULL -> {
+        return false;
       }
+      default -> p[a] = Arithmetic.apply(opcode, p[b], p[c]);
     }
     return true;
   }

@@ -9,7 +9,6 @@ import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestArray;
 import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Literal;
-import java.lang.reflect.Array;
 
 /**
  * The {@link Executor}'s inner loop: the instructions that need no call in the host.
@@ -17,8 +16,8 @@ import java.lang.reflect.Array;
  * <p>One call anywhere in a loop makes the host's compiler keep the loop's variables on the stack,
  * which more than doubles the cost of every instruction. So whatever needs one ends this loop.
  *
- * <p>It stops at a bad index or a zero divisor, and a null makes the host throw. Nothing has
- * changed by then, and the interpreter does that instruction again.
+ * <p>It makes no checks of its own. A null, a bad index or a zero divisor makes the host throw
+ * before anything has changed, and the interpreter then does that instruction again.
  */
 @SuppressWarnings("NullAway") // As above: the host's null checks are the guest's.
 final class RegisterLoop {
@@ -70,45 +69,20 @@ final class RegisterLoop {
         }
         case Op.ARRAY_LENGTH -> p[a] = Heap.lengthOf(r[b]);
         case Op.STRING_LENGTH -> p[a] = ((String) r[b]).length();
-        case Op.STRING_CHAR -> {
-          if ((int) p[c] < 0 || (int) p[c] >= ((String) r[b]).length()) {
-            return;
-          }
-          p[a] = ((String) r[b]).charAt((int) p[c]);
-        }
+        case Op.STRING_CHAR -> p[a] = ((String) r[b]).charAt((int) p[c]);
         case IADD -> p[a] = Arithmetic.iadd(p[b], p[c]);
         case ISUB -> p[a] = Arithmetic.isub(p[b], p[c]);
         case IMUL -> p[a] = Arithmetic.imul(p[b], p[c]);
-        case IDIV -> {
-          if (p[c] == 0) {
-            return;
-          }
-          p[a] = Arithmetic.idiv(p[b], p[c]);
-        }
-        case IREM -> {
-          if (p[c] == 0) {
-            return;
-          }
-          p[a] = Arithmetic.irem(p[b], p[c]);
-        }
+        case IDIV -> p[a] = Arithmetic.idiv(p[b], p[c]);
+        case IREM -> p[a] = Arithmetic.irem(p[b], p[c]);
         case ISHL -> p[a] = Arithmetic.ishl(p[b], p[c]);
         case ISHR -> p[a] = Arithmetic.ishr(p[b], p[c]);
         case IUSHR -> p[a] = Arithmetic.iushr(p[b], p[c]);
         case LADD -> p[a] = Arithmetic.ladd(p[b], p[c]);
         case LSUB -> p[a] = Arithmetic.lsub(p[b], p[c]);
         case LMUL -> p[a] = Arithmetic.lmul(p[b], p[c]);
-        case LDIV -> {
-          if (p[c] == 0) {
-            return;
-          }
-          p[a] = Arithmetic.ldiv(p[b], p[c]);
-        }
-        case LREM -> {
-          if (p[c] == 0) {
-            return;
-          }
-          p[a] = Arithmetic.lrem(p[b], p[c]);
-        }
+        case LDIV -> p[a] = Arithmetic.ldiv(p[b], p[c]);
+        case LREM -> p[a] = Arithmetic.lrem(p[b], p[c]);
         case LSHL -> p[a] = Arithmetic.lshl(p[b], p[c]);
         case LSHR -> p[a] = Arithmetic.lshr(p[b], p[c]);
         case LUSHR -> p[a] = Arithmetic.lushr(p[b], p[c]);
@@ -119,42 +93,14 @@ final class RegisterLoop {
         case DSUB -> p[a] = Arithmetic.dsub(p[b], p[c]);
         case DMUL -> p[a] = Arithmetic.dmul(p[b], p[c]);
         case L2I -> p[a] = Arithmetic.l2i(p[b]);
-        case IALOAD -> {
-          if ((int) p[c] < 0 || (int) p[c] >= ((int[]) r[b]).length) {
-            return;
-          }
-          p[a] = ((int[]) r[b])[(int) p[c]];
-        }
-        case LALOAD -> {
-          if ((int) p[c] < 0 || (int) p[c] >= ((long[]) r[b]).length) {
-            return;
-          }
-          p[a] = ((long[]) r[b])[(int) p[c]];
-        }
-        case AALOAD -> {
-          if ((int) p[c] < 0 || (int) p[c] >= ((GuestArray) r[b]).elements.length) {
-            return;
-          }
-          r[a] = ((GuestArray) r[b]).elements[(int) p[c]];
-        }
-        case FALOAD, DALOAD, BALOAD, CALOAD, SALOAD -> {
-          if ((int) p[c] < 0 || (int) p[c] >= Array.getLength(r[b])) {
-            return;
-          }
-          p[a] = Heap.load(Op.opcode(word), r[b], (int) p[c]);
-        }
-        case IASTORE -> {
-          if ((int) p[c] < 0 || (int) p[c] >= ((int[]) r[b]).length) {
-            return;
-          }
-          ((int[]) r[b])[(int) p[c]] = (int) p[a];
-        }
-        case LASTORE, FASTORE, DASTORE, BASTORE, CASTORE, SASTORE -> {
-          if ((int) p[c] < 0 || (int) p[c] >= Array.getLength(r[b])) {
-            return;
-          }
-          Heap.store(Op.opcode(word), r[b], (int) p[c], p[a]);
-        }
+        case IALOAD -> p[a] = ((int[]) r[b])[(int) p[c]];
+        case LALOAD -> p[a] = ((long[]) r[b])[(int) p[c]];
+        case AALOAD -> r[a] = ((GuestArray) r[b]).elements[(int) p[c]];
+        case FALOAD, DALOAD, BALOAD, CALOAD, SALOAD ->
+            p[a] = Heap.load(Op.opcode(word), r[b], (int) p[c]);
+        case IASTORE -> ((int[]) r[b])[(int) p[c]] = (int) p[a];
+        case LASTORE, FASTORE, DASTORE, BASTORE, CASTORE, SASTORE ->
+            Heap.store(Op.opcode(word), r[b], (int) p[c], p[a]);
         case IF_ICMPEQ -> pc = p[a] == p[b] ? Op.d(word) : pc;
         case IF_ICMPNE -> pc = p[a] != p[b] ? Op.d(word) : pc;
         case IF_ICMPLT -> pc = p[a] < p[b] ? Op.d(word) : pc;
