@@ -17,6 +17,7 @@ final class Algebra {
       return Node.constant(Arithmetic.apply(opcode, left.number, right.number));
     }
     if (mayThrow) {
+      ExplicitChecks.divisor(path, right);
       return graph.guarded(path, new Node(opcode, Kinds.NARROW, left, right));
     }
     return switch (opcode) {

@@ -158,6 +158,7 @@ final class CallParser {
     if (onString && target.name.equals("length")) {
       return graph.guarded(path, new Node(Op.STRING_LENGTH, Kinds.NARROW, receiver));
     } else if (onString && target.name.equals("charAt")) {
+      ExplicitChecks.index(path, Op.STRING_LENGTH, receiver, other);
       return graph.guarded(path, new Node(Op.STRING_CHAR, Kinds.NARROW, receiver, other));
     }
     return graph.guard(path, new Node(Op.ASK, Kinds.NARROW, receiver, other).subject(target));

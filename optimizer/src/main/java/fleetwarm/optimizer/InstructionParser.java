@@ -134,8 +134,9 @@ final class InstructionParser {
 
   private void loadElement(Path path, int opcode) {
     Node index = path.pop(1);
-    Node load =
-        new Node(opcode, opcode == AALOAD ? Kinds.REFERENCE : Kinds.NARROW, path.pop(1), index);
+    Node array = path.pop(1);
+    ExplicitChecks.index(path, Op.ARRAY_LENGTH, array, index);
+    Node load = new Node(opcode, opcode == AALOAD ? Kinds.REFERENCE : Kinds.NARROW, array, index);
     load.memory = path.memory;
     path.push(graph.guarded(path, load), opcode == LALOAD || opcode == DALOAD ? 2 : 1);
   }
@@ -143,7 +144,9 @@ final class InstructionParser {
   private void storeElement(Path path, int opcode) {
     Node value = path.pop(opcode == LASTORE || opcode == DASTORE ? 2 : 1);
     Node index = path.pop(1);
-    graph.effect(path, new Node(opcode, Kinds.VOID, value, path.pop(1), index), path.guardState());
+    Node array = path.pop(1);
+    ExplicitChecks.index(path, Op.ARRAY_LENGTH, array, index);
+    graph.effect(path, new Node(opcode, Kinds.VOID, value, array, index), path.guardState());
   }
 
   private void staticField(Path path, int opcode, Field field) {

@@ -28,7 +28,13 @@ class OptimizerTest {
   private static final String TARIFF = "fleetwarm/optimizer/Tariff";
 
   @ParameterizedTest
-  @CsvSource({"fee, (J)J", "charge, (L" + TARIFF + "$Rule;J)J", "sum, ([I)I", "audited, (I)I"})
+  @CsvSource({
+    "fee, (J)J",
+    "charge, (L" + TARIFF + "$Rule;J)J",
+    "sum, ([I)I",
+    "audited, (I)I",
+    "band, ([II)I"
+  })
   void compile_matchesGoldenText(String name, String descriptor) {
     Modules modules = profiledProcess();
     String text = text(compile(new Optimizer(modules), modules, name, descriptor));

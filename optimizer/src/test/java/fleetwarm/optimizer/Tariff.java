@@ -33,7 +33,8 @@ public final class Tariff {
   public static String handle(String request) {
     long total = 0;
     for (int i = 0; i < 400; i++) {
-      total += fee(i) + charge(new Flat(), i) + sum(new int[3]) + audited(i);
+      total +=
+          fee(i) + charge(new Flat(), i) + sum(new int[3]) + audited(i) + band(new int[3], i % 4);
     }
     return Long.toString(total);
   }
@@ -53,6 +54,14 @@ public final class Tariff {
       sum += i * values[i];
     }
     return sum;
+  }
+
+  static int band(int[] bands, int index) {
+    try {
+      return bands[index];
+    } catch (ArrayIndexOutOfBoundsException e) {
+      return -1;
+    }
   }
 
   static int audited(int amount) {

@@ -36,7 +36,7 @@ final class Deoptimizer {
     long word = linked.code.words()[frame.pc];
     int opcode = Op.opcode(word);
     boolean call = opcode == Op.CALL || opcode == Op.CALL_VIRTUAL;
-    if (opcode == Op.EXIT && linked.valid) {
+    if (linked.valid && guessedWrong(opcode, problem)) {
       machine.tier.exited(linked);
     }
     long prim = frame.prims[Op.a(word)];
@@ -86,6 +86,13 @@ final class Deoptimizer {
         rebuilt.end(0);
       }
     }
+  }
+
+  /** Code leaves an index or a divisor to the host only where its profile saw no bad one. */
+  private static boolean guessedWrong(int opcode, @Nullable RuntimeException problem) {
+    boolean badOperand =
+        problem instanceof IndexOutOfBoundsException || problem instanceof ArithmeticException;
+    return opcode == Op.EXIT || (badOperand && opcode != Op.APPLY && opcode != Op.ASK);
   }
 
   private static boolean returnsReference(LinkedCode linked, long call) {

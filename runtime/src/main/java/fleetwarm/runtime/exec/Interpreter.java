@@ -49,6 +49,7 @@ final class Interpreter {
         }
       } catch (RuntimeException e) {
         Thrown thrown = e instanceof Thrown guests ? guests : fault(routine, frame, e);
+        routine.body().noteThrow(frame.pc);
         if (!enterHandler(routine, frame, thrown)) {
           throw thrown;
         }

@@ -93,17 +93,21 @@ public final class Machine {
 
   /** Runs a routine. A reference result is left for {@link Frame#takeResult}. */
   public long call(Routine routine, Frame frame) {
-    LinkedCode code = routine.code;
     try {
-      return code != null && fits(code, frame)
-          ? executor.run(code, frame)
-          : callSlowly(routine, frame);
+      return callInItsTier(routine, frame);
     } catch (OutOfMemoryError e) {
       exhausted = true;
       throw e;
     } finally {
       frame.end(routine.argumentSlots);
     }
+  }
+
+  private long callInItsTier(Routine routine, Frame frame) {
+    LinkedCode code = routine.code;
+    return code != null && fits(code, frame)
+        ? executor.run(code, frame)
+        : callSlowly(routine, frame);
   }
 
   static boolean fits(LinkedCode code, Frame frame) {
@@ -117,7 +121,7 @@ public final class Machine {
     if (routine.code == null && --routine.callsUntilAttention < 0) {
       tier.called(routine);
       if (routine.code != null) {
-        return call(routine, frame);
+        return callInItsTier(routine, frame);
       }
     }
     return interpreter.enter(routine, frame);

@@ -28,6 +28,7 @@ public final class Body {
 
   private final char[][] caseCounts;
   private @Nullable Object @Nullable [] receivers;
+  private boolean @Nullable [] thrown;
 
   /** Catches, from {@code start} up to {@code end}, the named type, or everything if it is null. */
   public record Handler(int start, int end, int target, @Nullable String type) {
@@ -121,6 +122,18 @@ public final class Body {
 
   public void setCaseCount(int table, int index, char count) {
     caseCounts[table][index] = count;
+  }
+
+  public void noteThrow(int pc) {
+    if (thrown == null) {
+      thrown = new boolean[instructions.length];
+    }
+    thrown[pc] = true;
+  }
+
+  public boolean hasThrown(int pc) {
+    boolean[] seen = thrown;
+    return seen != null && seen[pc];
   }
 
   public void countReceiver(int pc, GuestModule type) {
