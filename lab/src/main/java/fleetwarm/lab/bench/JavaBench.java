@@ -40,6 +40,7 @@ final class JavaBench {
   private final Map<Start, Launch> others;
   private final Table table;
   private @Nullable FullSpeed reference;
+  private boolean plainWasCutShort;
 
   JavaBench(
       Gauge gauge, Patience patience, Path keptFullSpeed, Launch plain, Map<Start, Launch> others) {
@@ -78,6 +79,9 @@ final class JavaBench {
 
   void report() {
     table.print(System.out);
+    if (plainWasCutShort) {
+      System.out.println("Plain java still compiled at --most-seconds, so full speed is too low.");
+    }
     double warm = table.medianLostSeconds(Start.WARM.column);
     double cold = table.medianLostSeconds(Start.PLAIN.column);
     if (Double.isNaN(cold) && reference != null) {
@@ -93,8 +97,9 @@ final class JavaBench {
     Instance cold = plain.start();
     var yardstick = new Yardstick(Start.PLAIN.column, cold, patience, SIDE_BY_SIDE_S);
     FullSpeed full = FullSpeed.of(yardstick.curve(), gauge);
-    boolean wasCutShort = yardstick.curve().lengthSeconds() >= patience.mostSeconds();
-    if (!wasCutShort) {
+    if (yardstick.curve().lengthSeconds() >= patience.mostSeconds()) {
+      plainWasCutShort = true;
+    } else {
       full.write(keptFullSpeed);
     }
     FullSpeed first = reference == null ? full : reference;
