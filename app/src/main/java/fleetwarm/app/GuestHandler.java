@@ -43,6 +43,11 @@ final class GuestHandler implements Handler {
   }
 
   @Override
+  public boolean awaitsPack() {
+    return tiering != null && tiering.awaitsPack();
+  }
+
+  @Override
   public Map<String, ? extends Number> statistics() {
     Map<String, Number> all =
         new LinkedHashMap<>(tiering == null ? Map.of() : tiering.statistics());

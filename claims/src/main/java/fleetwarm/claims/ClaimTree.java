@@ -20,14 +20,14 @@ public final class ClaimTree<W> {
   private static final int MIN_CALL_CLAIMS = 8;
 
   /** A call's claims, with those of the calls inside it, are one range of {@link #claims}. */
-  private record Call(int start, int end, List<Call> inlined) {}
+  private record Inlining(int start, int end, List<Inlining> inlined) {}
 
   private final Set<Claim<W>> seen = new HashSet<>();
   private final List<Claim<W>> claims = new ArrayList<>();
   private final ArrayDeque<Integer> openStarts = new ArrayDeque<>();
 
   /** The ended calls whose caller has not ended, in order. */
-  private final List<Call> ended = new ArrayList<>();
+  private final List<Inlining> ended = new ArrayList<>();
 
   /** Records a claim. Making the same one again changes nothing. */
   public void add(Claim<W> claim) {
@@ -51,8 +51,8 @@ public final class ClaimTree<W> {
     while (first > 0 && ended.get(first - 1).start() >= start) {
       first--;
     }
-    List<Call> inside = ended.subList(first, ended.size());
-    Call call = new Call(start, claims.size(), new ArrayList<>(inside));
+    List<Inlining> inside = ended.subList(first, ended.size());
+    Inlining call = new Inlining(start, claims.size(), new ArrayList<>(inside));
     inside.clear();
     ended.add(call);
   }
@@ -60,15 +60,15 @@ public final class ClaimTree<W> {
   /** Cuts all claims so far into parts. Equal recordings give equal parts in any process. */
   public ClaimSet<W> seal() {
     List<List<Claim<W>>> parts = new ArrayList<>();
-    cut(new Call(0, claims.size(), ended), parts);
+    cut(new Inlining(0, claims.size(), ended), parts);
     return new ClaimSet<>(parts);
   }
 
-  private void cut(Call call, List<List<Claim<W>>> parts) {
+  private void cut(Inlining call, List<List<Claim<W>>> parts) {
     List<Claim<W>> own = new ArrayList<>();
     int next = call.start();
     if (call.end() - call.start() > MAX_PART_CLAIMS) {
-      for (Call inlined : call.inlined()) {
+      for (Inlining inlined : call.inlined()) {
         own.addAll(claims.subList(next, inlined.start()));
         cut(inlined, parts);
         next = inlined.end();

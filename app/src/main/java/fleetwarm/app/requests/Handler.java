@@ -10,6 +10,11 @@ public interface Handler {
   /** Does one short slice of the instance's own work, and says whether more is waiting. */
   boolean work();
 
+  /** Whether a boot pack may still come, without which the first requests would compile. */
+  default boolean awaitsPack() {
+    return false;
+  }
+
   /** The instance's statistics, by name. */
   Map<String, ? extends Number> statistics();
 

@@ -32,6 +32,9 @@ final class Connection {
   /** The request that is arriving. */
   private @Nullable RequestParser parser;
 
+  /** A request that is whole, and that the endpoints hold back. */
+  private @Nullable Request heldBack;
+
   private @Nullable ByteBuffer unsent;
 
   /** Input that came behind the request whose response is unsent. */
@@ -70,7 +73,10 @@ final class Connection {
   /** Writes or reads once. Returns true if more of the same request may be waiting. */
   private boolean transfer(ByteBuffer scratch, boolean keepOpen) throws IOException {
     ByteBuffer input;
-    if (unsent != null) {
+    if (heldBack != null) {
+      answer(heldBack, keepOpen);
+      input = unparsed;
+    } else if (unsent != null) {
       write(unsent);
       input = unparsed;
     } else if (channel.read(scratch.clear()) < 0) {
@@ -81,14 +87,18 @@ final class Connection {
     }
     boolean any = input != null && input.hasRemaining();
     long answeredBefore = answered;
-    while (input != null && input.hasRemaining() && unsent == null && !closing) {
+    while (input != null
+        && input.hasRemaining()
+        && unsent == null
+        && heldBack == null
+        && !closing) {
       consume(input, keepOpen);
     }
     unparsed =
         input == null || !input.hasRemaining() || closing
             ? null
             : ByteBuffer.allocate(input.remaining()).put(input).flip();
-    return any && answered == answeredBefore && unsent == null;
+    return any && answered == answeredBefore && unsent == null && heldBack == null;
   }
 
   private void consume(ByteBuffer input, boolean keepOpen) throws IOException {
@@ -99,14 +109,27 @@ final class Connection {
     try {
       Request request = parser.parse(input);
       if (request != null) {
-        boolean withBody = !request.method().equals("HEAD");
-        respond(endpoints.answer(request), keepOpen && request.keepAlive(), withBody);
+        answer(request, keepOpen);
       } else if (parser.takeExpectation()) {
         write(ByteBuffer.wrap(CONTINUE));
       }
     } catch (BadRequest e) {
       respond(e.response, false, true);
     }
+  }
+
+  private void answer(Request request, boolean keepOpen) throws IOException {
+    heldBack = endpoints.holdsBack(request) ? request : null;
+    if (heldBack != null) {
+      key.interestOps(0);
+    } else {
+      boolean withBody = !request.method().equals("HEAD");
+      respond(endpoints.answer(request), keepOpen && request.keepAlive(), withBody);
+    }
+  }
+
+  boolean isHeldBack() {
+    return heldBack != null;
   }
 
   /** Turns away the request that is arriving, to free its memory. */
@@ -121,6 +144,7 @@ final class Connection {
 
   private void respond(Response response, boolean keepAlive, boolean withBody) throws IOException {
     parser = null;
+    heldBack = null;
     answered++;
     closing = !keepAlive;
     deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;

@@ -14,10 +14,22 @@ final class Endpoints {
   private final Handler handler;
   private final PrintStream log;
   private final Metrics metrics = new Metrics();
+  private boolean ready;
 
   Endpoints(Handler handler, PrintStream log) {
     this.log = log;
     this.handler = handler;
+  }
+
+  void becomeReady() {
+    ready = true;
+  }
+
+  /**
+   * Whether the answer must wait for {@link #becomeReady}. A refusal would cost a probe's period.
+   */
+  boolean holdsBack(Request request) {
+    return !ready && request.path().equals("/ready");
   }
 
   Response answer(Request request) {
@@ -26,7 +38,7 @@ final class Endpoints {
     return switch (request.path()) {
       case "/handle" -> post ? handle(request.body()) : only("POST");
       case "/explain" -> post ? explain(request.body()) : only("POST");
-      // The server runs only once the service is initialized, and the cache plays no part in that.
+      // The server runs only once the service is initialized.
       case "/live", "/ready" -> get ? Response.text(Response.OK, "ok\n") : only("GET, HEAD");
       case "/metrics" ->
           get ? metrics.report(handler.statistics(), handler.buildName()) : only("GET, HEAD");

@@ -15,7 +15,7 @@ final class Metrics {
       Set.of(
           "waiting",
           "publishes_queued",
-          "publishes_held",
+          "entries_held_bytes",
           "crowd",
           "compiles_queued",
           "cache_reachable",

@@ -26,6 +26,9 @@ public final class Server implements RequestLoop {
   /** A connection that holds less is never shed, so that small requests always get through. */
   private static final int SMALL_BYTES = 4 << 10;
 
+  /** How long readiness waits for the boot pack. The promise is 200 ms. */
+  private static final long PACK_WAIT_MS = 180;
+
   private static final int BACKLOG = 4096;
   private static final long SWEEP_MS = 1000;
   private static final long DRAIN_LIMIT_NS = 2_000_000_000L;
@@ -59,6 +62,7 @@ public final class Server implements RequestLoop {
     InetSocketAddress address = address();
     log.println("fleetwarm: serving on " + address.getHostString() + ":" + address.getPort());
     try {
+      serveUntilPackIsIn(endpoints, handler);
       while (!stopping) {
         poll(endpoints, handler.work() ? 0 : SWEEP_MS);
       }
@@ -80,6 +84,26 @@ public final class Server implements RequestLoop {
   public void stop() {
     stopping = true;
     wake();
+  }
+
+  /** Only the probe for readiness waits. A request that comes all the same is answered at once. */
+  private void serveUntilPackIsIn(Endpoints endpoints, Handler handler) throws IOException {
+    long startNs = System.nanoTime();
+    for (long leftMs = PACK_WAIT_MS;
+        leftMs > 0 && !stopping;
+        leftMs = PACK_WAIT_MS - (System.nanoTime() - startNs) / 1_000_000) {
+      boolean more = handler.work();
+      if (!handler.awaitsPack()) {
+        break;
+      }
+      poll(endpoints, more ? 0 : leftMs);
+    }
+    endpoints.becomeReady();
+    for (SelectionKey key : selector.keys()) {
+      if (key.isValid() && key.attachment() instanceof Connection client && client.isHeldBack()) {
+        serve(client);
+      }
+    }
   }
 
   /** Takes no new clients, and answers the requests that have begun to arrive. */
