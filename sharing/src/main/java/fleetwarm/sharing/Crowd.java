@@ -13,11 +13,19 @@ final class Crowd {
   private static final double FIRST = 2;
 
   /** Time enough for a publish to come round by the feed. */
-  private static final double ROUND_NS = 1e9;
+  private static final double ROUND_NS = Integer.getInteger("fleetwarm.publishRound", 1000) * 1e6;
+
+  /** A feed that has news answers at least twice in this time, unless the nodes are behind. */
+  private static final long STALL_NS = Integer.getInteger("fleetwarm.stall", 800) * 1_000_000L;
+
+  /** After so many answers with no entry, a feed may be silent because it is idle. */
+  private static final int QUIET_ANSWERS = 3;
 
   private int size;
   private boolean cacheAway;
   private long sinceNs;
+  private long answeredNs;
+  private int emptyAnswers = QUIET_ANSWERS;
 
   Crowd(int size, long nowNs) {
     this.size = size;
@@ -34,12 +42,26 @@ final class Crowd {
   }
 
   /** Takes the cache's latest count, or 0 if it does not answer. */
-  void hear(int instances, long nowNs) {
+  void hear(int instances, boolean withEntries, long nowNs) {
     if (size == 0) {
       sinceNs = nowNs;
     }
+    emptyAnswers = withEntries || size == 0 ? 0 : Math.min(emptyAnswers + 1, QUIET_ANSWERS);
+    answeredNs = nowNs;
     cacheAway = instances == 0;
     size = instances;
+  }
+
+  /** Whether the feed is late. What others publish would then not come round within a round. */
+  boolean isStalled(long nowNs) {
+    return size > 1 && emptyAnswers < QUIET_ANSWERS && nowNs - answeredNs > STALL_NS;
+  }
+
+  /** Starts the rounds again while the feed is late, or ever more publishes would keep it so. */
+  boolean restartIfStalled(long nowNs) {
+    boolean stalled = isStalled(nowNs);
+    sinceNs = stalled ? nowNs : sinceNs;
+    return stalled;
   }
 
   /** About how many instances have drawn a lower lot. */

@@ -70,10 +70,10 @@ final class Drafts {
     }
   }
 
-  /** Times the drafts anew, unless the crowd is much as it was. */
-  void crowdChanged(long nowNs) {
+  /** Times the drafts anew, unless the rounds go on and the crowd is much as it was. */
+  void crowdChanged(boolean roundsRestarted, long nowNs) {
     int size = crowd.size();
-    if (size <= 2 * timedFor && timedFor <= 2 * size) {
+    if (!roundsRestarted && size <= 2 * timedFor && timedFor <= 2 * size) {
       return;
     }
     timedFor = size;

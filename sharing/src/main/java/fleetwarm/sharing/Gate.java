@@ -192,7 +192,7 @@ final class Gate<W> {
   private void accept(Candidate<W> candidate, boolean keepBytes) {
     candidate.slot.installed = candidate;
     candidate.slot.needed = false;
-    candidate.slot.refines = false;
+    candidate.slot.inTurn = false;
     sharing.refiner.installed(candidate);
     setWaiting(candidate, false);
     if (!keepBytes) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Where a transport leaves news for the machine, in bounded memory. Any thread may call it. */
@@ -16,12 +17,15 @@ public final class Inbox {
     CROWD
   }
 
+  /** In place of a count, after a mere tick. */
+  static final int NO_ANSWER = -1;
+
   private final Transport transport;
   private final Budget budget;
   private final Runnable wake;
   private final Queue<Object> news = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean crowdInLine = new AtomicBoolean();
-  private volatile int crowd;
+  private final AtomicInteger crowd = new AtomicInteger(NO_ANSWER);
 
   Inbox(Transport transport, Budget budget, Runnable wake) {
     this.transport = transport;
@@ -48,9 +52,12 @@ public final class Inbox {
     wake.run();
   }
 
-  /** Says how many instances run this build, this one included; 0 if the cache does not answer. */
+  /**
+   * After each answer of the cache: says how many instances run this build, this one included. It
+   * is 0 if the cache does not answer.
+   */
   public void crowd(int instances) {
-    crowd = instances;
+    crowd.set(instances);
     tick();
   }
 
@@ -73,6 +80,6 @@ public final class Inbox {
 
   int takeCrowd() {
     crowdInLine.set(false);
-    return crowd;
+    return crowd.getAndSet(NO_ANSWER);
   }
 }

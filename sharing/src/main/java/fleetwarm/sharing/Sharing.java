@@ -55,6 +55,7 @@ public final class Sharing<W> {
   private final Gate<W> gate;
   private final Map<String, Slot<W>> slots = new HashMap<>();
   private boolean hasPack;
+  private boolean hasNewOffers;
 
   private Sharing(Ledger<W> ledger, Observer<W> observer, Wiring wiring, long nowNs) {
     this.ledger = ledger;
@@ -131,6 +132,7 @@ public final class Sharing<W> {
       }
       Object news = inbox.poll();
       if (news instanceof Offer offer) {
+        hasNewOffers = true;
         checks += file(offer) ? 1 : 0;
       } else if (news == Inbox.Signal.PACK_ENDS) {
         hasPack = true;
@@ -196,11 +198,16 @@ public final class Sharing<W> {
   }
 
   private void hearCrowd(long nowNs) {
-    crowd.hear(inbox.takeCrowd(), nowNs);
-    drafts.crowdChanged(nowNs);
+    int answer = inbox.takeCrowd();
+    boolean restarted = crowd.restartIfStalled(nowNs);
+    if (answer != Inbox.NO_ANSWER) {
+      crowd.hear(answer, hasNewOffers, nowNs);
+      hasNewOffers = false;
+    }
+    drafts.crowdChanged(restarted, nowNs);
     for (Slot<W> slot : refiner.due(nowNs)) {
       gate.dropEarlyCode(slot);
-      slot.refines = true;
+      slot.inTurn = true;
     }
   }
 

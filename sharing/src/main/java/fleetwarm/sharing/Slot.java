@@ -55,8 +55,8 @@ public final class Slot<W> {
   /** Whether it takes no more {@link Grade#EARLY} code. */
   boolean pastEarly;
 
-  /** Whether its early code was taken out so that this instance compiles it for the others. */
-  boolean refines;
+  /** Whether this instance is to compile it for the others, until it next has code. */
+  boolean inTurn;
 
   private final Sharing<W> sharing;
   private int brokenClaims;

@@ -19,7 +19,12 @@ final class Turns {
   static final double FIRST = Integer.getInteger("fleetwarm.first", 200) / 100.0;
   static final double ROUND_NS = Integer.getInteger("fleetwarm.round", 300) * 1e6;
 
+  static final double RATE = Integer.getInteger("fleetwarm.rate", 6000);
+  static final double BURST_NS = Integer.getInteger("fleetwarm.burst", 500) * 1e6;
+
   private final Crowd crowd;
+  private boolean hasTakenTurns;
+  private long busyUntilNs;
 
   Turns(Crowd crowd) {
     this.crowd = crowd;
@@ -29,14 +34,14 @@ final class Turns {
     return warmth >= WARM
             && !slot.pastEarly
             && slot.grade == Grade.FULL
-            && goesFirst(slot, nowNs)
             && !slot.hasChecked()
+            && goesFirst(slot, nowNs)
         ? new Turn(nowNs, crowd.size(), slot.lot, Grade.EARLY)
         : null;
   }
 
   Turn whenHot(Slot<?> slot, long nowNs) {
-    if (slot.refines || goesFirst(slot, nowNs)) {
+    if (goesFirst(slot, nowNs)) {
       return new Turn(nowNs, crowd.size(), slot.lot, slot.grade);
     }
     long waitNs = crowd.size() >= CROWD_TO_WAIT_FOR ? WAIT_NS : 0;
@@ -48,9 +53,20 @@ final class Turns {
   }
 
   private boolean goesFirst(Slot<?> slot, long nowNs) {
-    return crowd.size() > 1
-        && slot.lot < LAST_EARLY_LOT
-        && crowd.ahead(slot.lot) < MOST
-        && nowNs - crowd.earlyTurnNs(slot.lot, slot.neededNs) >= 0;
+    double ahead = crowd.ahead(slot.lot);
+    if (slot.inTurn || crowd.size() <= 1 || slot.lot >= LAST_EARLY_LOT || ahead >= MOST) {
+      return slot.inTurn;
+    }
+    long backlogNs = hasTakenTurns ? Math.max(0, busyUntilNs - nowNs) : 0;
+    slot.inTurn =
+        ahead < FIRST
+            || (nowNs - crowd.earlyTurnNs(slot.lot, slot.neededNs) >= 0
+                && !crowd.isStalled(nowNs)
+                && backlogNs <= BURST_NS * (1 - ahead / MOST));
+    if (slot.inTurn) {
+      hasTakenTurns = true;
+      busyUntilNs = nowNs + backlogNs + (long) (1e9 * crowd.size() / RATE);
+    }
+    return slot.inTurn;
   }
 }

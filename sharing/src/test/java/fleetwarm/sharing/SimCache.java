@@ -19,6 +19,7 @@ final class SimCache {
   final Map<String, Integer> bestGrades = new HashMap<>();
   int followers;
   boolean away;
+  double slowness = 1;
 
   /** From a publish until followers can have it, if nothing is queued. */
   long saveNs = 60 * Bench.MS;
@@ -33,7 +34,7 @@ final class SimCache {
   }
 
   void publish(SimInstance publisher, HeldParcel parcel, long nowNs) {
-    freeNs = Math.max(freeNs, nowNs) + (long) service.publishNs;
+    freeNs = Math.max(freeNs, nowNs) + (long) (service.publishNs * slowness);
     byte[] payload =
         payloads.computeIfAbsent(
             parcel.draft.grade(),
@@ -41,6 +42,11 @@ final class SimCache {
     Offer entry = new Flags.Entry(parcel.draft.routine(), publishers.size(), payload, new int[0]);
     publishers.add(publisher);
     arriving.add(new Arrival(freeNs + saveNs, entry, parcel));
+  }
+
+  /** Publishes that are queued take the nodes' time from the feed. */
+  long backlogNs(long nowNs) {
+    return Math.max(0, freeNs - nowNs);
   }
 
   void advance(long nowNs) {

@@ -17,6 +17,7 @@ final class SimTransport implements Transport {
   private HeldParcel lastSent;
   private Inbox inbox;
   private long pollNs;
+  private long tickNs;
   private boolean booted;
   private int read;
 
@@ -44,7 +45,11 @@ final class SimTransport implements Transport {
     if (!cache.away && (lastSent == null || lastSent.saved)) {
       send(nowNs);
     }
-    if (nowNs < pollNs) {
+    if (booted && nowNs >= tickNs) {
+      tickNs = nowNs + 500 * Bench.MS;
+      inbox.tick();
+    }
+    if (nowNs < pollNs + (booted ? 3 * cache.backlogNs(nowNs) : 0)) {
       return 0;
     }
     pollNs = nowNs + Math.min(400, 100 + cache.followers / 15) * Bench.MS;
