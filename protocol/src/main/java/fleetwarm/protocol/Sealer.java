@@ -56,6 +56,15 @@ public final class Sealer {
     return keys.length;
   }
 
+  /** How many of the first keys are fleet keys, and not a reader's. */
+  public int fleetKeys() {
+    int count = 0;
+    while (count < keys.length && reader(count) == null) {
+      count++;
+    }
+    return count;
+  }
+
   /** Null for a fleet key. */
   @Nullable ReaderKey reader(int key) {
     return secrets.get(key).reader();

@@ -66,7 +66,8 @@ public final class PeerNetwork implements Network {
 
     @Override
     public byte[] seal(int refusals) {
-      sent = frames.sealRequest(Math.floorMod(refusals, frames.sealer().keys()), request);
+      // Never a reader's key: its holder could then answer as a node.
+      sent = frames.sealRequest(Math.floorMod(refusals, frames.sealer().fleetKeys()), request);
       return sent;
     }
 
