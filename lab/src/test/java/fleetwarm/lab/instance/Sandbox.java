@@ -23,8 +23,8 @@ import java.util.zip.ZipOutputStream;
 import javax.tools.ToolProvider;
 
 /** A folder in which a test compiles guests and starts fleetwarm, as a user would. */
-final class Sandbox implements AutoCloseable {
-  static final String LAUNCHER = System.getProperty("fleetwarm.launcher");
+public final class Sandbox implements AutoCloseable {
+  public static final String LAUNCHER = System.getProperty("fleetwarm.launcher");
   private static final long LIMIT_S = 30;
 
   /** A service with a hot routine that relies on a constant and on a class that loads late. */
@@ -48,27 +48,27 @@ final class Sandbox implements AutoCloseable {
   private final Scratch scratch = new Scratch();
   private final List<Process> processes = new ArrayList<>();
 
-  Sandbox() throws IOException {}
+  public Sandbox() throws IOException {}
 
-  record Result(int status, String out, String err) {}
+  public record Result(int status, String out, String err) {}
 
   /** A process whose output goes to files. */
-  record Running(Process process, Path outFile, Path errFile) {
-    Running send(String input) throws IOException {
+  public record Running(Process process, Path outFile, Path errFile) {
+    public Running send(String input) throws IOException {
       process.getOutputStream().write(input.getBytes(UTF_8));
       process.getOutputStream().flush();
       return this;
     }
 
-    String out() throws IOException {
+    public String out() throws IOException {
       return new String(Files.readAllBytes(outFile), UTF_8);
     }
 
-    String err() throws IOException {
+    public String err() throws IOException {
       return new String(Files.readAllBytes(errFile), UTF_8);
     }
 
-    Running awaitOut(String text) throws Exception {
+    public Running awaitOut(String text) throws Exception {
       await(() -> !process.isAlive() || out().contains(text));
       assertThat(out()).as(err()).contains(text);
       return this;
@@ -82,12 +82,12 @@ final class Sandbox implements AutoCloseable {
       return said.group(1);
     }
 
-    Result endInput() throws Exception {
+    public Result endInput() throws Exception {
       process.getOutputStream().close();
       return result();
     }
 
-    Result terminate() throws Exception {
+    public Result terminate() throws Exception {
       process.toHandle().destroy();
       return result();
     }
@@ -98,7 +98,7 @@ final class Sandbox implements AutoCloseable {
     }
   }
 
-  static void await(Callable<Boolean> condition) throws Exception {
+  public static void await(Callable<Boolean> condition) throws Exception {
     long startNs = System.nanoTime();
     while (!condition.call()) {
       assertThat(System.nanoTime() - startNs).as("waiting").isLessThan(LIMIT_S * 1_000_000_000);
@@ -106,7 +106,7 @@ final class Sandbox implements AutoCloseable {
     }
   }
 
-  static int freePort() {
+  public static int freePort() {
     return Address.parseList(Loopback.freeAddresses(1).get(0)).get(0).port();
   }
 
@@ -131,7 +131,7 @@ final class Sandbox implements AutoCloseable {
     return lines.toString();
   }
 
-  Path path(String name) {
+  public Path path(String name) {
     return scratch.folder().resolve(name);
   }
 
@@ -144,7 +144,7 @@ final class Sandbox implements AutoCloseable {
   }
 
   /** Packs a folder, in place if the jar exists. Odd variants are in reverse order. */
-  void jar(String folder, String jar, int variant) throws IOException {
+  public void jar(String folder, String jar, int variant) throws IOException {
     List<Map.Entry<String, byte[]>> files = new ArrayList<>(Folders.read(path(folder)).entrySet());
     try (var zip = new ZipOutputStream(Files.newOutputStream(path(jar)))) {
       zip.setLevel(variant);
@@ -159,7 +159,7 @@ final class Sandbox implements AutoCloseable {
   }
 
   /** Starts a cache of one node with the default key, and returns its address. */
-  String cache(int port) throws Exception {
+  public String cache(int port) throws Exception {
     start("cluster --nodes 1 --data data --port " + port).awaitOut("ready");
     return "127.0.0.1:" + port;
   }
@@ -190,18 +190,18 @@ final class Sandbox implements AutoCloseable {
         });
   }
 
-  Result run(String words) throws Exception {
+  public Result run(String words) throws Exception {
     return start(words).endInput();
   }
 
   /** Starts fleetwarm with arguments that are split at spaces. */
-  Running start(String words) throws IOException {
+  public Running start(String words) throws IOException {
     List<String> command = new ArrayList<>(List.of(LAUNCHER));
     command.addAll(words.isEmpty() ? List.of() : List.of(words.split(" ")));
     return start(Map.of(), command);
   }
 
-  Running start(Map<String, String> environment, List<String> command) throws IOException {
+  public Running start(Map<String, String> environment, List<String> command) throws IOException {
     Path out = scratch.newFile(".out");
     Path err = scratch.newFile(".err");
     ProcessBuilder builder = new ProcessBuilder(command).directory(scratch.folder().toFile());

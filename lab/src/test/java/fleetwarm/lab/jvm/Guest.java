@@ -1,0 +1,101 @@
+package fleetwarm.lab.jvm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.lab.instance.Sandbox;
+import fleetwarm.lab.instance.Sandbox.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A way to start a program: as plain java, as a seeder or as an instance.
+ *
+ * @param options those of {@code fleetwarm java}, which may name another cache than the stage's
+ * @param arguments those of {@code java}
+ */
+record Guest(
+    Stage stage, List<String> options, List<String> arguments, Map<String, String> environment) {
+  /** Enough calls for a method to have a profile that a seeder trusts. */
+  static final int HOT = 20_000;
+
+  Guest withOptions(String... more) {
+    return new Guest(stage, join(options, List.of(more)), arguments, environment);
+  }
+
+  Guest withFlags(String... flags) {
+    return new Guest(stage, options, join(List.of(flags), arguments), environment);
+  }
+
+  Guest withVariable(String name, String value) {
+    Map<String, String> changed = new HashMap<>(environment);
+    changed.put(name, value);
+    return new Guest(stage, options, arguments, changed);
+  }
+
+  Jvm plain() throws IOException {
+    return start(newFolder(), List.of(environment.get("JAVA_HOME") + "/bin/java"));
+  }
+
+  Jvm instance() throws IOException {
+    Path folder = newFolder();
+    List<String> command = new ArrayList<>(List.of(Sandbox.LAUNCHER, "java"));
+    command.addAll(List.of("--cache", stage.cache, "--stats", "" + folder.resolve(Jvm.STATS)));
+    command.addAll(options);
+    command.add("--");
+    return start(folder, command);
+  }
+
+  /** It compiles and saves all that is hot when its input ends. */
+  Jvm seeder() throws IOException {
+    return withOptions("--seed").instance();
+  }
+
+  /** Makes the methods hot in a seeder, in this order, and returns once it has saved their code. */
+  Jvm seed(String... methods) throws Exception {
+    Jvm seeder = seeder();
+    for (String method : methods) {
+      seeder.call(method, HOT);
+    }
+    Result result = seeder.end();
+    assertThat(result.status()).as(result.err()).isZero();
+    assertThat(seeder.stat("published_saved")).as(result.err()).isPositive();
+    return seeder;
+  }
+
+  /** Expects an instance to run cached code for each method, and to answer as plain java does. */
+  void assertWarmAndRight(String... methods) throws Exception {
+    Jvm instance = instance();
+    for (String method : methods) {
+      instance.awaitCachedCode(method);
+      instance.callCached(method, 1000);
+    }
+    assertSameAsPlain(instance);
+  }
+
+  /** Ends a JVM, and expects plain java to give the same output and status for the same input. */
+  void assertSameAsPlain(Jvm other) throws Exception {
+    Result actual = other.end();
+    Result expected = plain().running().send(other.input()).endInput();
+    assertThat(actual.out()).as(actual.err()).isEqualTo(expected.out());
+    assertThat(actual.status()).as(actual.err()).isEqualTo(expected.status());
+  }
+
+  private Jvm start(Path folder, List<String> launcher) throws IOException {
+    List<String> command = join(join(launcher, Jvm.flags(folder)), arguments);
+    return new Jvm(stage.box.start(environment, command), folder);
+  }
+
+  private Path newFolder() throws IOException {
+    return Files.createTempDirectory(stage.box.path(""), "jvm.");
+  }
+
+  private static List<String> join(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

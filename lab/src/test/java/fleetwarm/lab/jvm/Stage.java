@@ -1,0 +1,87 @@
+package fleetwarm.lab.jvm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import fleetwarm.lab.instance.Sandbox;
+import fleetwarm.lab.instance.Sandbox.Result;
+import fleetwarm.lab.stock.Jdk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A cache of one node and a JDK 25, for tests of {@code fleetwarm java}. Making one skips the test
+ * if there is no such JDK. A seeder is costly, so a test class shares a stage and seeds once.
+ */
+final class Stage implements AutoCloseable {
+  private static final Pattern TYPE =
+      Pattern.compile("(?m)^(?:public )?(?:final )?(?:class|interface|record|enum) (\\w+)");
+
+  final Path jdk = findJdk();
+  final Sandbox box = new Sandbox();
+  final String cache;
+
+  Stage() throws Exception {
+    cache = box.cache(Sandbox.freePort());
+  }
+
+  /** Compiles the sources and the {@code Driver} into a folder, and returns how to run that. */
+  Guest compile(String folder, String... sources) throws Exception {
+    List<String> all = new ArrayList<>(List.of(sources));
+    all.add(source("Driver.java"));
+    javac(List.of("-d", folder), all);
+    return guest("-cp", folder, "Driver");
+  }
+
+  /** Each source is saved under the name of its first type, in a folder of its own. */
+  void javac(List<String> options, List<String> sources) throws Exception {
+    Path folder = Files.createTempDirectory(box.path(""), "sources");
+    List<String> command = new ArrayList<>(List.of(tool("javac"), "-J-XX:TieredStopAtLevel=1"));
+    command.addAll(options);
+    for (String source : sources) {
+      Matcher type = TYPE.matcher(source);
+      String name = type.find() ? type.group(1) : "module-info";
+      command.add(Files.writeString(folder.resolve(name + ".java"), source).toString());
+    }
+    Result result = box.start(Map.of(), command).endInput();
+    assertThat(result.status()).as(result.err()).isZero();
+  }
+
+  /** Any arguments of {@code java}. Paths are relative to the sandbox. */
+  Guest guest(String... arguments) {
+    return new Guest(this, List.of(), List.of(arguments), Map.of("JAVA_HOME", jdk.toString()));
+  }
+
+  String tool(String name) {
+    return jdk.resolve("bin").resolve(name).toString();
+  }
+
+  /** A file of src/test/resources/jvm. */
+  static String source(String name) throws IOException {
+    try (InputStream in = Stage.class.getResourceAsStream("/jvm/" + name)) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+
+  private static Path findJdk() throws IOException {
+    String named = System.getenv("JAVA25_HOME");
+    Path home = named != null ? Path.of(named) : Jdk.find().map(Jdk::home).orElse(null);
+    assumeTrue(
+        home != null && Files.exists(Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/graal")),
+        "Skipped: 'fleetwarm java' needs a JDK 25. Name one in JAVA25_HOME, and build again.");
+    return home;
+  }
+
+  @Override
+  public void close() {
+    box.close();
+  }
+}
