@@ -38,6 +38,25 @@ class OtherTrafficTest {
   }
 
   @Test
+  void index_thatTurnsBadAfterTheCompile_isCompiledAgainOnce() {
+    Trap bands =
+        new Trap(
+            """
+            static final int[] index = {0};
+            static Object next() { return ++index[0]; }
+            static Object hot() {
+              try { return index[index[0]]; } catch (ArrayIndexOutOfBoundsException e) { return -1; }
+            }
+            """);
+
+    Outcome brief = bands.reference("hot*300 next hot*500").check(CALM, List.of());
+    Outcome lengthy = bands.reference("hot*300 next hot*5000").check(CALM, List.of());
+
+    assertThat(brief.count("discarded_for_exits")).isPositive();
+    assertThat(lengthy.count("compiled_locally")).isEqualTo(brief.count("compiled_locally"));
+  }
+
+  @Test
   void traffic_thatKeepsShifting_endsInCodeThatGuessesNothing() {
     Outcome brief = trap.reference("hot*300 next ".repeat(10).trim()).check(CALM, List.of());
     Outcome lengthy = trap.reference("hot*300 next ".repeat(17).trim()).check(CALM, List.of());
