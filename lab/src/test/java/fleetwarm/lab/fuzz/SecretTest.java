@@ -75,8 +75,8 @@ class SecretTest {
         "static final int N = CELLS[0];",
         "static final int N = TEXT.length();",
         "static final int N = written;",
-        "static final int N = cell();",
-        "static final int N = length();",
+        "static final int N = (Integer) cell();",
+        "static final int N = (Integer) length();",
         "static final int[] A = {0}; static final int N = A[Poke.ZERO];"
             + " static class Poke { static int ZERO; static { A[0] = secret().length(); } }",
         "static int N; static { try { Bad.touch(); } catch (Error e) { N = e.getMessage().length(); } }"
@@ -95,23 +95,27 @@ class SecretTest {
               static final int LENGTH = TEXT.length();
             }
             static String secret() { return System.getProperty("secret"); }
-            static int cell() { return CELLS[0]; }
-            static int length() { return Holder.LENGTH; }
+            static Object cell() { return CELLS[0]; }
+            static Object length() { return Holder.LENGTH; }
             static Object fill() {
               TEXT.setLength(0);
               CELLS[0] = written = TEXT.append(secret()).length();
-              return cell() + length() + Holder.TEXT;
+              return Holder.TEXT;
             }
             static class Leak { %s }
             static Object hot() { return ("" + Leak.N).isEmpty(); }
             """
                 .formatted(members));
 
-    String entries = decode(leak.publish("public=open secret=4711 fill*40 hot*20").published());
+    String entries =
+        decode(leak.publish("public=open secret=4711 cell*80 length*80 fill hot*20").published());
 
     assertThat(entries)
         .containsPattern("get_static .*Leak.N")
-        .isEqualTo(decode(leak.publish("public=open secret=90210777 fill*40 hot*20").published()));
+        .isEqualTo(
+            decode(
+                leak.publish("public=open secret=90210777 cell*80 length*80 fill hot*20")
+                    .published()));
   }
 
   @Test
