@@ -58,4 +58,4 @@ A canary without the setting publishes its folded default, and the first instanc
 rest. Treating absent settings as private would end that, and make the slowest row above the usual one.
 
 **Wrong guess.** I took the test of 21 leaks to cover cached code called from an initializer. Removing that check failed
-nothing, because the helper had been inlined before it got code of its own. Two cases now do fail without it.
+nothing, since the routine that the initializer called had no code of its own. Two cases now do fail without it.
