@@ -41,7 +41,7 @@ final class LinkFaults {
    * both sides are a majority.
    */
   void twin(int member, List<Integer> withTheOld) throws Exception {
-    Machine old = board.machine(member);
+    Endpoint old = board.machine(member);
     long startUs = recorder.nowUs();
     old.side = 1;
     board.moveName(member);

@@ -26,10 +26,10 @@ final class Pipe {
   private final BlockingQueue<Packet> underWay = new LinkedBlockingQueue<>(BUFFERS_UNDER_WAY);
   private final Socket source;
   private final Socket sink;
-  private final Machine from;
-  private final Machine to;
+  private final Endpoint from;
+  private final Endpoint to;
 
-  Pipe(Socket source, Machine from, Socket sink, Machine to) {
+  Pipe(Socket source, Endpoint from, Socket sink, Endpoint to) {
     this.source = source;
     this.from = from;
     this.sink = sink;

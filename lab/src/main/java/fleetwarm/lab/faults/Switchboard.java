@@ -25,12 +25,12 @@ import java.util.stream.IntStream;
 final class Switchboard implements Nodes.Wiring, AutoCloseable {
   private static final int BACKLOG = 1_024;
 
-  final Machine clients = new Machine("127.0.0.1", "");
+  final Endpoint clients = new Endpoint("127.0.0.1", "");
 
   private final Path folder;
   private final List<Integer> ports;
-  private final Map<Integer, Machine> named = new ConcurrentHashMap<>();
-  private final Map<Machine, Integer> members = new ConcurrentHashMap<>();
+  private final Map<Integer, Endpoint> named = new ConcurrentHashMap<>();
+  private final Map<Endpoint, Integer> members = new ConcurrentHashMap<>();
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool(Switchboard::daemon);
 
@@ -47,21 +47,21 @@ final class Switchboard implements Nodes.Wiring, AutoCloseable {
     }
   }
 
-  Machine machine(int node) {
+  Endpoint machine(int node) {
     return named.getOrDefault(node, clients);
   }
 
   /** Leads a member's name to a new machine. Connections that are open stay where they are. */
   void moveName(int node) throws IOException {
-    Machine machine =
-        new Machine("127.0.1." + (members.size() + 1), Loopback.freeAddresses(1).get(0));
+    Endpoint machine =
+        new Endpoint("127.0.1." + (members.size() + 1), Loopback.freeAddresses(1).get(0));
     members.put(machine, node);
     plugIn(machine);
     named.put(node, machine);
   }
 
   void mend() {
-    members.keySet().forEach(Machine::mend);
+    members.keySet().forEach(Endpoint::mend);
     clients.mend();
   }
 
@@ -72,7 +72,7 @@ final class Switchboard implements Nodes.Wiring, AutoCloseable {
 
   @Override
   public void connect(int node, ProcessBuilder process) throws IOException {
-    Machine machine = machine(node);
+    Endpoint machine = machine(node);
     List<String> hosts = IntStream.range(0, ports.size()).mapToObj(i -> "member" + i).toList();
     List<String> names =
         IntStream.range(0, ports.size()).mapToObj(i -> hosts.get(i) + ":" + ports.get(i)).toList();
@@ -83,7 +83,7 @@ final class Switchboard implements Nodes.Wiring, AutoCloseable {
     process.command().addAll(List.of("--peers", String.join(",", names)));
   }
 
-  private void plugIn(Machine caller) throws IOException {
+  private void plugIn(Endpoint caller) throws IOException {
     for (int node = 0; node < ports.size(); node++) {
       ServerSocket listener =
           new ServerSocket(ports.get(node), BACKLOG, InetAddress.getByName(caller.gateway));
@@ -93,12 +93,12 @@ final class Switchboard implements Nodes.Wiring, AutoCloseable {
     }
   }
 
-  private void accept(ServerSocket listener, Machine caller, int member) {
+  private void accept(ServerSocket listener, Endpoint caller, int member) {
     try {
       while (true) {
         Socket incoming = listener.accept();
-        Machine stale = caller.stale;
-        Machine callee =
+        Endpoint stale = caller.stale;
+        Endpoint callee =
             stale != null && members.getOrDefault(stale, -1) == member ? stale : machine(member);
         threads.execute(() -> putThrough(incoming, caller, callee));
       }
@@ -107,7 +107,7 @@ final class Switchboard implements Nodes.Wiring, AutoCloseable {
     }
   }
 
-  private void putThrough(Socket incoming, Machine caller, Machine callee) {
+  private void putThrough(Socket incoming, Endpoint caller, Endpoint callee) {
     Address target = Address.parseList(callee.listen).get(0);
     try {
       // The caller's handshake was with the switchboard, and took no round trip.

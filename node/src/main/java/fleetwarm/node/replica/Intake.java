@@ -1,7 +1,7 @@
 package fleetwarm.node.replica;
 
-import fleetwarm.node.store.Build;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -42,7 +42,7 @@ final class Intake {
 
   /** A receipt is made when it is sent, so that it names the incarnations known by then. */
   void publish(Request.Publish publish, LongFunction<Receipt> receipts, Consumer<Answer> reply) {
-    Build build = store.build(publish.fingerprint());
+    Holding build = store.build(publish.fingerprint());
     BuildId id = build.id();
     if (publish.epoch() != id.epoch()) {
       reply.accept(new Answer.Published(receipts.apply(id.epoch()), List.of()));
@@ -74,7 +74,7 @@ final class Intake {
     store.whenDurable(answer);
   }
 
-  private @Nullable Refused refusal(Build build, List<Entry> entries) {
+  private @Nullable Refused refusal(Holding build, List<Entry> entries) {
     if (host.nowMs() >= nextLookMs) {
       freeBytes = store.freeBytes();
       nextLookMs = host.nowMs() + FREE_SPACE_INTERVAL_MS;

@@ -1,6 +1,6 @@
 package fleetwarm.node.replica;
 
-import fleetwarm.node.store.Build;
+import fleetwarm.node.store.Holding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public record Quotas(long buildBytes, long diskBytes) {
   }
 
   /** Why the build takes no more entries, or null if it has room. */
-  public @Nullable String whyBuildIsFull(Build build) {
+  public @Nullable String whyBuildIsFull(Holding build) {
     return build.bytes() < buildBytes
         ? null
         : "the build %.16s has reached its quota of %s bytes"

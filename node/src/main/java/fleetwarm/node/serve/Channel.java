@@ -1,8 +1,8 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.View;
-import fleetwarm.node.store.Build;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -175,7 +175,7 @@ final class Channel {
   /** Returns whether another turn should follow at once. */
   private boolean takeTurn(View view, boolean heartbeat) {
     // Read after the view was taken: if the epoch is still ours, the view has none of the next.
-    Build now = shop.shelf().build(build.fingerprint());
+    Holding now = shop.shelf().build(build.fingerprint());
     if (closed || !now.id().equals(build)) {
       press.close();
       editions.close();
@@ -211,7 +211,7 @@ final class Channel {
   }
 
   /** If all polls turn out idle, the next turns pass them over until the build or they change. */
-  private void serveHeld(Turn turn, Build now, View view) {
+  private void serveHeld(Turn turn, Holding now, View view) {
     held.removeIf(waiting -> turn.serve(waiting.poll(), waiting.needed()));
     restingAt = now.lastSequence();
     boolean mayRest = turn.idle().size() == held.size() && view.end() >= restingAt;

@@ -1,7 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Quotas;
-import fleetwarm.node.store.Build;
+import fleetwarm.node.store.Holding;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 public record Fullness(@Nullable String node, List<String> builds, boolean packs) {
   private static final int MAX_REASONS = 4;
 
-  static Fullness of(Collection<Build> all, Storeroom room) {
+  static Fullness of(Collection<Holding> all, Storeroom room) {
     Quotas quotas = room.quotas;
-    long storedBytes = all.stream().mapToLong(Build::bytes).sum();
+    long storedBytes = all.stream().mapToLong(Holding::bytes).sum();
     return new Fullness(
         quotas.whyNodeIsFull(storedBytes, room.spool.freeBytes()),
         all.stream().map(quotas::whyBuildIsFull).filter(Objects::nonNull).sorted().toList(),

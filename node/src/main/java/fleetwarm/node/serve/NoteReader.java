@@ -2,8 +2,8 @@ package fleetwarm.node.serve;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.node.store.Build;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.BuildNotes;
@@ -24,7 +24,7 @@ import java.util.Set;
  * has changed. It belongs to one thread.
  */
 final class NoteReader {
-  private record Reading(Build build, long noteEntries, BuildNotes notes) {}
+  private record Reading(Holding build, long noteEntries, BuildNotes notes) {}
 
   private final Shelf shelf;
   private final Map<Hash, Reading> readings = new HashMap<>();
@@ -33,7 +33,7 @@ final class NoteReader {
     this.shelf = shelf;
   }
 
-  NodeStatus.Build status(Build build, long lastUsedMs) {
+  NodeStatus.Build status(Holding build, long lastUsedMs) {
     BuildId id = build.id();
     Reading reading =
         readings.compute(
@@ -44,7 +44,7 @@ final class NoteReader {
         id.fingerprint(), id.epoch(), entries, build.bytes(), lastUsedMs, reading.notes());
   }
 
-  private Reading read(Build build) {
+  private Reading read(Holding build) {
     List<Note> notes = new ArrayList<>();
     long count = 0;
     for (Note.Kind kind : Note.Kind.values()) {

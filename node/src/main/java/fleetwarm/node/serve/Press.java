@@ -2,7 +2,7 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
-import fleetwarm.node.store.Build;
+import fleetwarm.node.store.Holding;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,7 @@ final class Press {
   }
 
   /** Builds a pack in advance if that is worth it. */
-  void keepFresh(Build build, View view, long bootedAtMs) {
+  void keepFresh(Holding build, View view, long bootedAtMs) {
     if (build.entries() != entriesSeen) {
       entriesSeen = build.entries();
       grewAtMs = shop.nowMs();
@@ -109,7 +109,7 @@ final class Press {
   }
 
   /** Does nothing while a pack is being built, or too many others are. */
-  void start(Build build, View view) {
+  void start(Holding build, View view) {
     boolean isLarge = build.bytes() > shop.room().budgets.sliceBytes();
     if (running != null || (isLarge && !shop.room().pressPermits.tryAcquire())) {
       return;

@@ -4,7 +4,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
-import fleetwarm.node.store.Build;
+import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
@@ -198,7 +198,7 @@ public final class Service {
         builds);
   }
 
-  private NodeStatus.Build status(Build build) {
+  private NodeStatus.Build status(Holding build) {
     return notes.status(build, build.bytes() == 0 ? 0 : usage.lastUsedMs(build));
   }
 

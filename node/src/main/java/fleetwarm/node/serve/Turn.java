@@ -2,7 +2,7 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
-import fleetwarm.node.store.Build;
+import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ final class Turn {
   private final Workshop shop;
   private final Editions editions;
   private final Press press;
-  private final Build build;
+  private final Holding build;
   private final View view;
   private final Poll.Crowd crowd;
   private final Map<Edition, Progress> written = new HashMap<>();
@@ -32,7 +32,7 @@ final class Turn {
   private boolean hasMore;
 
   /** The build must have been read after the view was taken. */
-  Turn(Workshop shop, Editions editions, Press press, Build build, View view, Poll.Crowd crowd) {
+  Turn(Workshop shop, Editions editions, Press press, Holding build, View view, Poll.Crowd crowd) {
     this.shop = shop;
     this.editions = editions;
     this.press = press;

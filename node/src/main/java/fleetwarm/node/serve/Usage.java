@@ -2,7 +2,7 @@ package fleetwarm.node.serve;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.node.store.Build;
+import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Lists;
 import fleetwarm.protocol.Hash;
 import java.time.InstantSource;
@@ -45,25 +45,25 @@ final class Usage {
   }
 
   /** A build that this node has only pulled counts as used when it was first noticed. */
-  synchronized long lastUsedMs(Build build) {
+  synchronized long lastUsedMs(Holding build) {
     return of(build).atMs;
   }
 
-  synchronized List<String> cohorts(Build build) {
+  synchronized List<String> cohorts(Holding build) {
     return List.copyOf(of(build).cohorts);
   }
 
   /** Writes down what changed, and forgets the builds that are empty. */
   synchronized void save() {
     uses.keySet().removeIf(fingerprint -> shop.shelf().build(fingerprint).bytes() == 0);
-    for (Build build : shop.shelf().builds()) {
+    for (Holding build : shop.shelf().builds()) {
       if (build.bytes() > 0) {
         save(build, of(build));
       }
     }
   }
 
-  private void save(Build build, Use use) {
+  private void save(Holding build, Use use) {
     if (Math.abs(use.atMs - use.savedAtMs) >= SAVE_INTERVAL_MS) {
       use.savedAtMs = use.atMs;
       ByteWriter out = new ByteWriter().unsigned(use.atMs);
@@ -72,11 +72,11 @@ final class Usage {
     }
   }
 
-  private Use of(Build build) {
+  private Use of(Holding build) {
     return uses.computeIfAbsent(build.id().fingerprint(), fingerprint -> load(build));
   }
 
-  private Use load(Build build) {
+  private Use load(Holding build) {
     Use use = new Use();
     use.atMs = wallClock.millis();
     byte[] saved = shop.shelf().note(build.id(), NOTE);

@@ -1,6 +1,6 @@
 package fleetwarm.node.serve;
 
-import fleetwarm.node.store.Build;
+import fleetwarm.node.store.Holding;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,8 +38,8 @@ final class WarmUp {
     this.shop = shop;
     this.usage = usage;
     this.channels = channels;
-    List<Build> latest = latest(usage::lastUsedMs);
-    for (Build build : latest) {
+    List<Holding> latest = latest(usage::lastUsedMs);
+    for (Holding build : latest) {
       if (usage.lastUsedMs(latest.get(0)) - usage.lastUsedMs(build) < STALE_MS) {
         usage.cohorts(build).forEach(cohort -> warm(build, cohort));
       }
@@ -48,7 +48,7 @@ final class WarmUp {
     listed = knewItsBuilds;
   }
 
-  private List<Build> latest(ToLongFunction<Build> age) {
+  private List<Holding> latest(ToLongFunction<Holding> age) {
     return shop.shelf().builds().stream()
         .filter(build -> build.entries() > 0)
         .sorted(Comparator.comparingLong(age).reversed())
@@ -56,7 +56,7 @@ final class WarmUp {
         .toList();
   }
 
-  private void warm(Build build, String cohort) {
+  private void warm(Holding build, String cohort) {
     Channel channel = channels.of(build.id().fingerprint(), cohort);
     channel.warm();
     cold.add(channel);
@@ -64,7 +64,7 @@ final class WarmUp {
 
   /** A node on a new disk knows nothing of use, so it goes by the log and by who published. */
   private void warmWhatWasPulled() {
-    for (Build build : latest(Build::lastSequence)) {
+    for (Holding build : latest(Holding::lastSequence)) {
       Set<String> cohorts = new LinkedHashSet<>(usage.cohorts(build));
       shop.shelf()
           .forEachRoutine(

@@ -25,7 +25,7 @@ public final class Shelf {
   private static final int MAX_LISTINGS = 16_384;
 
   private final Disk disk;
-  private final Map<Hash, Build> builds = new ConcurrentHashMap<>();
+  private final Map<Hash, Holding> builds = new ConcurrentHashMap<>();
 
   Shelf(Disk disk) {
     this.disk = disk;
@@ -33,22 +33,22 @@ public final class Shelf {
         Keys.builds(),
         Keys.builds(),
         (key, value) -> {
-          show(Build.read(new ByteReader(value)));
+          show(Holding.read(new ByteReader(value)));
           return true;
         });
   }
 
-  void show(Build build) {
+  void show(Holding build) {
     builds.put(build.id().fingerprint(), build);
   }
 
   /** A build that nobody has published or retired is empty, in epoch 0. */
-  public Build build(Hash fingerprint) {
-    Build build = builds.get(fingerprint);
-    return build != null ? build : Build.empty(new BuildId(fingerprint, 0));
+  public Holding build(Hash fingerprint) {
+    Holding build = builds.get(fingerprint);
+    return build != null ? build : Holding.empty(new BuildId(fingerprint, 0));
   }
 
-  public Collection<Build> builds() {
+  public Collection<Holding> builds() {
     return List.copyOf(builds.values());
   }
 

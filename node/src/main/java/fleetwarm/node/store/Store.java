@@ -26,7 +26,7 @@ public final class Store {
 
   private final Disk disk;
   private final Shelf shelf;
-  private final Map<Hash, Build> builds = new HashMap<>();
+  private final Map<Hash, Holding> builds = new HashMap<>();
   private final RecentItems recent = new RecentItems();
   private Commit open = new Commit();
   private @Nullable Commit syncing;
@@ -39,7 +39,7 @@ public final class Store {
     this.disk = disk;
     checkFormat();
     shelf = new Shelf(disk);
-    for (Build build : shelf.builds()) {
+    for (Holding build : shelf.builds()) {
       builds.put(build.id().fingerprint(), build);
       lastSequence = Math.max(lastSequence, build.lastSequence());
       bytes += build.bytes();
@@ -84,9 +84,9 @@ public final class Store {
     return disk.freeBytes();
   }
 
-  public Build build(Hash fingerprint) {
-    Build build = builds.get(fingerprint);
-    return build != null ? build : Build.empty(new BuildId(fingerprint, 0));
+  public Holding build(Hash fingerprint) {
+    Holding build = builds.get(fingerprint);
+    return build != null ? build : Holding.empty(new BuildId(fingerprint, 0));
   }
 
   public boolean isCurrent(BuildId build) {
@@ -159,7 +159,7 @@ public final class Store {
 
   /** Drops all that the build has in a lower epoch. */
   public void raiseEpoch(BuildId next) {
-    Build old = build(next.fingerprint());
+    Holding old = build(next.fingerprint());
     if (next.epoch() <= old.id().epoch()) {
       return;
     }
@@ -176,7 +176,7 @@ public final class Store {
     open.batch.deleteRange(Keys.startOf(old.id()), Keys.startOf(next));
     open.names.remove(old.id());
     open.namesOf(next);
-    builds.put(next.fingerprint(), Build.empty(next));
+    builds.put(next.fingerprint(), Holding.empty(next));
     bytes -= old.bytes();
   }
 
@@ -230,13 +230,13 @@ public final class Store {
     Commit commit = open;
     open = new Commit();
     syncing = commit;
-    List<Build> changed = new ArrayList<>();
+    List<Holding> changed = new ArrayList<>();
     commit.names.forEach((build, names) -> changed.add(log(commit, build, names)));
     disk.commit(commit.batch, () -> onDurable(commit, changed));
   }
 
   /** Logs what a commit adds to a build: at least one record, which carries the epoch. */
-  private Build log(Commit commit, BuildId id, List<Hash> names) {
+  private Holding log(Commit commit, BuildId id, List<Hash> names) {
     int from = 0;
     do {
       int to = Math.min(names.size(), from + NAMES_PER_RECORD);
@@ -247,7 +247,7 @@ public final class Store {
       commit.records.put(lastSequence, id);
       from = to;
     } while (from < names.size());
-    Build build = build(id.fingerprint()).loggedAt(lastSequence);
+    Holding build = build(id.fingerprint()).loggedAt(lastSequence);
     builds.put(id.fingerprint(), build);
     ByteWriter summary = new ByteWriter();
     build.write(summary);
@@ -255,7 +255,7 @@ public final class Store {
     return build;
   }
 
-  private void onDurable(Commit commit, List<Build> changed) {
+  private void onDurable(Commit commit, List<Holding> changed) {
     logEnd = lastSequence;
     changed.forEach(shelf::show);
     commit.items.forEach(recent::add);

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One end of the {@link Switchboard}'s connections, and the state of its link. Thread-safe. */
-final class Machine {
+final class Endpoint {
   /** The loopback address at which it finds every member's name. */
   final String gateway;
 
@@ -18,17 +18,17 @@ final class Machine {
   volatile int delayMs;
 
   /** An earlier machine of some member, to which that member's name still leads from here. */
-  volatile @Nullable Machine stale;
+  volatile @Nullable Endpoint stale;
 
   private long nsPerByte;
   private long freeAtNs = System.nanoTime();
 
-  Machine(String gateway, String listen) {
+  Endpoint(String gateway, String listen) {
     this.gateway = gateway;
     this.listen = listen;
   }
 
-  boolean reaches(Machine other) {
+  boolean reaches(Endpoint other) {
     return side == other.side || listen.isEmpty() || other.listen.isEmpty();
   }
 
