@@ -161,19 +161,22 @@ final class Help {
 
   private static final String INSPECT =
       """
-      Usage: fleetwarm inspect [OPTIONS] (-cp PATH | --build FINGERPRINT) (ROUTINE | ENTRY)
+      Usage: fleetwarm inspect [OPTIONS] (ROUTINE | ENTRY)
 
       Prints the code and the claims of a routine's cached entries, or of the entry with that hash.
-      ROUTINE is a whole name, as 'fleetwarm explain' prints it.
+      ROUTINE is any part of a name; if many match, they are listed. For a build that runs under
+      'fleetwarm java', give --name or --build, and set JAVA_HOME to a JDK 25.
 
       Options:
-        -cp PATH               The build, by its classes, as run on this JDK.
+        -cp PATH               The build, by its classes, as 'run', 'replay' or 'serve' on this JDK.
+        --name LABEL           The build, by the name that its instances gave it.
         --build FINGERPRINT    The build, as 'fleetwarm status --json' or --stats gives it.
         --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE.
         --cohort NAME          List this traffic mix's entries first.
       %s
-      Example:
+      Examples:
         fleetwarm inspect --cache 127.0.0.1:7400 -cp pay.jar 'com.example.Fees.of(J)J'
+        fleetwarm inspect --cache 127.0.0.1:7400 --name shop-1.4.2 Cart.add
       """;
 
   private static final String PREPARE =

@@ -2,17 +2,26 @@ package fleetwarm.app;
 
 import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.explain.EntryListing;
+import fleetwarm.app.explain.PackIndex;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code fleetwarm inspect}. */
 final class InspectCommand {
+  /** A stock JVM's entry takes some hundred lines. */
+  private static final int MAX_ROUTINES_SHOWN = 3;
+
   private final CacheOptions cache = new CacheOptions();
   private @Nullable String classPath;
   private @Nullable Hash build;
@@ -42,6 +51,8 @@ final class InspectCommand {
       if (build == null) {
         throw new UsageException("--build needs a fingerprint of 64 hex digits");
       }
+    } else if (option.equals("--name")) {
+      cache.setName(arguments.value());
     } else if (!cache.read(option, arguments)) {
       throw arguments.unknownOption();
     }
@@ -51,33 +62,75 @@ final class InspectCommand {
     if (wanted == null) {
       throw new UsageException("name a routine or an entry");
     }
-    Hash fingerprint = fingerprint();
+    if (Stream.of(build != null, classPath != null, !cache.name().isEmpty())
+            .filter(given -> given)
+            .count()
+        != 1) {
+      throw new UsageException(
+          "name the build, with one of -cp PATH, --name LABEL and --build FINGERPRINT");
+    }
     Hash name = hashOrNull(wanted);
     try (CacheAdmin admin = cache.admin()) {
+      Hash fingerprint = fingerprint(admin);
       Answer.Found found =
           name == null
               ? admin.fetch(fingerprint, wanted, cache.cohort())
               : admin.fetch(fingerprint, name);
-      if (found.entries().isEmpty()) {
-        throw new IOException(
-            "the cache has no entry for "
-                + wanted
-                + " in build "
-                + fingerprint
-                + ". Write a routine's name as 'fleetwarm explain' does.");
-      }
-      return EntryListing.of(found, fingerprint);
+      return found.entries().isEmpty()
+          ? search(admin, fingerprint, wanted)
+          : EntryListing.of(found, fingerprint);
     }
   }
 
-  private Hash fingerprint() throws UsageException, IOException {
-    if (build != null && classPath == null) {
-      return build;
+  private String search(CacheAdmin admin, Hash fingerprint, String part)
+      throws IOException, InterruptedException {
+    List<String> routines =
+        PackIndex.routines(cache, fingerprint).stream()
+            .filter(routine -> routine.contains(part))
+            .toList();
+    if (routines.isEmpty()) {
+      throw new IOException(
+          "the cache has no entry for "
+              + part
+              + " in build "
+              + fingerprint
+              + ". Give part of a routine's name, as 'fleetwarm explain' writes it.");
     }
-    if (classPath != null && build == null) {
+    StringBuilder text = new StringBuilder();
+    if (routines.size() > MAX_ROUTINES_SHOWN) {
+      text.append(routines.size() + " routines match. Name one to see its entries:\n");
+      routines.forEach(routine -> text.append("  " + routine + "\n"));
+      return text.toString();
+    }
+    for (String routine : routines) {
+      text.append(EntryListing.of(admin.fetch(fingerprint, routine, cache.cohort()), fingerprint));
+    }
+    return text.toString();
+  }
+
+  private Hash fingerprint(CacheAdmin admin)
+      throws UsageException, IOException, InterruptedException {
+    if (classPath != null) {
       return Hash.wrap(BuildClasses.read(classPath).fingerprint());
     }
-    throw new UsageException("name the build, with either -cp PATH or --build FINGERPRINT");
+    return build != null ? build : lastNamed(admin.status(), cache.name());
+  }
+
+  /** Of several builds with one name, the last to get it counts, as for {@code await}. */
+  private static Hash lastNamed(List<CacheAdmin.NodeAnswer> answers, String name)
+      throws IOException {
+    List<NodeStatus> statuses =
+        answers.stream().map(CacheAdmin.NodeAnswer::status).filter(Objects::nonNull).toList();
+    if (statuses.isEmpty()) {
+      throw new IOException("no node could answer (" + answers.get(0).problem() + ")");
+    }
+    return statuses.stream()
+        .flatMap(status -> status.builds().stream())
+        .filter(each -> each.notes().namedAtS(name) > 0)
+        .max(Comparator.comparingLong(each -> each.notes().namedAtS(name)))
+        .orElseThrow(
+            () -> new IOException("no build is named '" + name + "'; see 'fleetwarm status'"))
+        .fingerprint();
   }
 
   private static @Nullable Hash hashOrNull(String text) {

@@ -47,8 +47,14 @@ public final class EntryListing {
       return;
     }
     try {
-      addCode(entry);
-      addClaims(entry);
+      List<byte[]> claims =
+          entry.parts().stream().flatMap(part -> PartChunk.decode(chunk(part)).stream()).toList();
+      if (JvmListing.isFor(label.routine())) {
+        text.append(JvmListing.of(chunk(entry.code()), claims));
+      } else {
+        addCode(entry);
+        addClaims(claims);
+      }
     } catch (MalformedException e) {
       text.append("This version of fleetwarm cannot read it: " + e.getMessage() + "\n");
     }
@@ -61,11 +67,10 @@ public final class EntryListing {
     text.append(CodePrinter.print(payload.code()).indent(2)).append('\n');
   }
 
-  private void addClaims(Entry entry) {
+  private void addClaims(List<byte[]> encoded) {
     ClaimKinds kinds = new ClaimKinds();
     List<String> claims =
-        entry.parts().stream()
-            .flatMap(part -> PartChunk.decode(chunk(part)).stream())
+        encoded.stream()
             .map(claim -> kinds.read(new ByteReader(claim)).describe())
             .sorted()
             .toList();

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.code;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.util.List;
 
 /** A bet on the class hierarchy, by the symbols of its context and subject. HotSpot watches it. */
 public record Assumption(Kind kind, int context, int subject) {
@@ -17,10 +18,15 @@ public record Assumption(Kind kind, int context, int subject) {
     out.u8(kind.ordinal()).unsigned(context).unsigned(subject);
   }
 
-  static String describe(ByteReader in, String[] names) {
-    Kind kind = Kind.values()[in.below(Kind.values().length)];
-    String context = names[in.below(names.length)];
-    String subject = names[in.below(names.length)];
+  static Assumption read(ByteReader in, int symbols) {
+    return new Assumption(
+        Kind.values()[in.below(Kind.values().length)], in.below(symbols), in.below(symbols));
+  }
+
+  /** In words, given those for each symbol. */
+  public String describe(List<String> symbols) {
+    String context = symbols.get(this.context);
+    String subject = symbols.get(this.subject);
     return switch (kind) {
       case NO_FINALIZER -> "no subclass of " + context + " has a finalizer";
       case SOLE_SUBTYPE -> subject + " is the only kind of " + context;

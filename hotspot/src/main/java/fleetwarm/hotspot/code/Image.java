@@ -6,8 +6,8 @@ import fleetwarm.hotspot.vm.CallTarget;
 import fleetwarm.hotspot.vm.CodeCache;
 import fleetwarm.hotspot.vm.VmClass;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +27,8 @@ public record Image(
     Template code,
     Template data,
     Template description) {
+  private static final int MAX_SPECULATION_BYTES = 1 << 24;
+
   /** What the ids of names stand for in this process. */
   public interface Symbols {
     /** Throws {@link MalformedException} for an id that it does not know. */
@@ -69,7 +71,7 @@ public record Image(
     for (int i = 0; i < objects.length; i++) {
       objects[i] = values[in.below(values.length)];
     }
-    int speculationBytes = in.below(1 << 24);
+    int speculationBytes = in.below(MAX_SPECULATION_BYTES);
     CodeCache.Linked linked =
         new CodeCache.Linked(
             Template.fill(in, addresses),
@@ -80,17 +82,27 @@ public record Image(
     return new Ready(linked, speculationBytes, values.length == 0 ? null : values[0]);
   }
 
-  /** Reads only the assumptions, and puts them in words. */
-  public static List<String> describeAssumptions(ByteReader in, LongFunction<String> nameOfId) {
-    String[] names = new String[in.count()];
-    for (int i = 0; i < names.length; i++) {
-      names[i] = nameOfId.apply(in.unsigned());
-    }
-    List<String> described = new ArrayList<>();
+  /** Reads what {@link #encode} gave, for a tool. An instance uses {@link #link}. */
+  public static Image decode(ByteReader in) {
+    long[] symbols = new long[in.count()];
+    Arrays.setAll(symbols, i -> in.unsigned());
+    List<Assumption> assumptions = new ArrayList<>();
     for (ByteReader listed = new ByteReader(in.bytes()); listed.remaining() > 0; ) {
-      described.add(Assumption.describe(listed, names));
+      assumptions.add(Assumption.read(listed, symbols.length));
     }
-    return described;
+    int[] objects = new int[in.count()];
+    Arrays.setAll(objects, i -> in.below(symbols.length));
+    Image image =
+        new Image(
+            symbols,
+            assumptions,
+            objects,
+            in.below(MAX_SPECULATION_BYTES),
+            Template.read(in, symbols.length),
+            Template.read(in, symbols.length),
+            Template.read(in, symbols.length));
+    in.expectEnd();
+    return image;
   }
 
   private static long addressOf(Object value) {

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.code;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Bytes with a hole wherever an address belongs. */
@@ -25,14 +26,32 @@ public record Template(byte[] bytes, List<Hole> holes) {
     out.raw(bytes, at, bytes.length - at);
   }
 
+  static Template read(ByteReader in, int symbols) {
+    byte[] bytes = new byte[in.below(MAX_BYTES)];
+    List<Hole> holes = new ArrayList<>();
+    int at = 0;
+    for (int left = in.count(); left > 0; left--) {
+      int offset = copyToHole(in, bytes, at);
+      holes.add(new Hole(offset, in.below(symbols), in.signed()));
+      at = offset + Long.BYTES;
+    }
+    in.copyTo(bytes, at, bytes.length - at);
+    return new Template(bytes, holes);
+  }
+
+  /** Copies the bytes before the next hole, and returns its offset. */
+  private static int copyToHole(ByteReader in, byte[] bytes, int at) {
+    int run = in.below(bytes.length - at - Long.BYTES + 1);
+    in.copyTo(bytes, at, run);
+    return at + run;
+  }
+
   /** Reads what {@link #write} wrote, and fills the holes. */
   static byte[] fill(ByteReader in, long[] addresses) {
     byte[] filled = new byte[in.below(MAX_BYTES)];
     int at = 0;
     for (int left = in.count(); left > 0; left--) {
-      int run = in.below(filled.length - at - Long.BYTES + 1);
-      in.copyTo(filled, at, run);
-      at += run;
+      at = copyToHole(in, filled, at);
       long address = addresses[in.below(addresses.length)] + in.signed();
       for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
         filled[at++] = (byte) (address >>> shift);

@@ -90,6 +90,13 @@ public final class CacheOptions {
     };
   }
 
+  /** For a tool that fetches a pack, and must not count as one of the build's instances. */
+  public CacheClient.Config onlookerConfig(Hash fingerprint) throws IOException {
+    FleetKey key = key();
+    return new CacheClient.Config(
+        addresses, key.mayPublish() ? key.forReaders() : key, fingerprint, cohort);
+  }
+
   /** For a tool, which cannot do without the cache. */
   public CacheAdmin admin() throws UsageException, IOException {
     if (addresses.isEmpty()) {

@@ -1,0 +1,55 @@
+package fleetwarm.hotspot.inspect;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.codec.ByteReader;
+import fleetwarm.hotspot.claims.JvmClaims;
+import fleetwarm.hotspot.claims.NameClaim;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.sharing.Grade;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** Given an entry's payload and claims, says what its code refers to and what it bets on. */
+public final class Listing implements BiFunction<byte[], List<byte[]>, String> {
+  public Listing() {}
+
+  @Override
+  public String apply(byte[] payload, List<byte[]> claims) {
+    Map<Long, String> names = new HashMap<>();
+    List<String> ofProgram = new ArrayList<>();
+    List<String> ofMachine = new ArrayList<>();
+    JvmClaims kinds = new JvmClaims();
+    for (byte[] encoded : claims) {
+      Claim<World> claim = kinds.read(new ByteReader(encoded));
+      if (claim instanceof NameClaim about) {
+        names.put(about.subject().id(), about.subject().toString());
+      }
+      (claim instanceof NameClaim ? ofProgram : ofMachine).add(claim.describe());
+    }
+    ByteReader in = new ByteReader(payload);
+    int grade = Grade.read(in);
+    Image image = Image.decode(in);
+    List<String> symbols =
+        Arrays.stream(image.symbols())
+            .mapToObj(id -> names.getOrDefault(id, "something that no claim names"))
+            .toList();
+    return "code, grade %d: %d bytes for x86-64\n".formatted(grade, image.code().bytes().length)
+        + section("it refers to", symbols)
+        + section(
+            "assumptions, which HotSpot watches",
+            image.assumptions().stream().map(each -> each.describe(symbols)).toList())
+        + section("claims about the program", ofProgram)
+        + section("claims about the machine", ofMachine);
+  }
+
+  private static String section(String title, List<String> lines) {
+    StringBuilder text = new StringBuilder("\n" + title + " (" + lines.size() + "):\n");
+    lines.stream().sorted().forEach(line -> text.append("  " + line + "\n"));
+    return text.toString();
+  }
+}
