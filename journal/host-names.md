@@ -16,8 +16,8 @@ A wrong answer can only keep the cache away, as everything that a node says is a
 VPN's resolver) still go to the JVM, with both of its faults. A hosts "file" that is a pipe counts as empty, so the lab's old way to hang a
 lookup no longer hangs one; a silent name server was added in its place, and the old case kept.
 
-The same wait explained why exits were late with no lookup at all: a long poll is read on the follower's own thread, and `close` did not reach
-its socket. Now it closes every one.
+The same wait made exits late with no lookup at all: a long poll is read on the follower's own thread, and `close` did not reach
+its socket. Now it closes every one. With the node paused just before the exit, seven runs took 291 to 391 ms, and now take 171 to 179.
 
 The flush gives a silent cache 160 ms, and none at all if every node has been silent since the start. `replay`, from the end of its input to its
 exit, median and worst of seven on one core of a loaded machine, in ms:

@@ -48,10 +48,10 @@ final class Announcer {
   synchronized void learnEpoch(long now) {
     if (firstEpoch == UNKNOWN) {
       firstEpoch = now;
-    } else if (now > epoch) {
+    } else if (now != epoch) {
       nameStored = false;
     }
-    epoch = Math.max(epoch, now);
+    epoch = now;
   }
 
   synchronized boolean lacksEpoch() {

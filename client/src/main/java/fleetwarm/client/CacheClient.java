@@ -183,7 +183,12 @@ public final class CacheClient implements AutoCloseable {
     String lacking = lacking();
     while (!lacking.isEmpty() && Clock.msUntil(deadlineNs) > 0) {
       Thread.sleep(SAVE_CHECK_MS);
+      desk.outbox.release();
       lacking = lacking();
+    }
+    int dropped = desk.outbox.overflowed();
+    if (lacking.isEmpty() && dropped > 0) {
+      lacking = dropped + " publishes were dropped while the outbox was full";
     }
     saveFailed = !lacking.isEmpty();
     String problem = counters().problem();

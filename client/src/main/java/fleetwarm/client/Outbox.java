@@ -26,6 +26,7 @@ final class Outbox {
   private final IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
   private long added;
   private long bytes;
+  private int overflowed;
   private boolean woken;
   private @Nullable State shutAs;
 
@@ -38,6 +39,7 @@ final class Outbox {
   /** Queues a publish, or refuses it if there is no room. */
   synchronized void add(Publication publication) {
     if (shutAs != null || queue.size() == MAX_PUBLISHES || bytes > budgetBytes) {
+      overflowed += shutAs == null ? 1 : 0;
       end(publication, shutAs != null ? shutAs : State.REFUSED, 0);
       return;
     }
@@ -70,6 +72,11 @@ final class Outbox {
 
   synchronized int size() {
     return queue.size();
+  }
+
+  /** How many it has refused for lack of room. */
+  synchronized int overflowed() {
+    return overflowed;
   }
 
   /** How long until the first is due. */

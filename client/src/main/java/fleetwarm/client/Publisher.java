@@ -176,7 +176,7 @@ final class Publisher extends Thread {
   private Publication.@Nullable Encoded encode(Publication publication) {
     try {
       return publication.encode(config);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       if (!(e instanceof MalformedException)) {
         inbox.failed("encoding a publish", e);
       }

@@ -226,6 +226,9 @@ class PublishTest extends Fixture {
     }
     assertThat(client.counters().queued()).isBetween(1L, 65L);
     assertThat(client.counters().refused()).isEqualTo(100 - client.counters().queued());
+
+    nodes.get(0).fault = Fault.NONE;
+    assertThat(client.save(PATIENCE_MS)).contains("dropped while the outbox was full");
   }
 
   @Test
