@@ -123,6 +123,9 @@
             <fleetwarm.launcher>${fleetwarm.home}/fleetwarm</fleetwarm.launcher>
             <fleetwarm.distribution>${fleetwarm.distribution}</fleetwarm.distribution>
             <fleetwarm.root>${fleetwarm.root}</fleetwarm.root>
+            <!-- Only for tests that ask for it, with four cores each. -->
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>0.25</junit.jupiter.execution.parallel.config.dynamic.factor>
           </systemPropertyVariables>
         </configuration>
         <executions>

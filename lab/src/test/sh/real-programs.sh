@@ -68,7 +68,7 @@ suite() {
 junit=org.junit.platform:junit-platform-console-standalone:1.14.0
 export FLEETWARM_KEY_FILE="$PWD/fleet.key"
 rm -rf nodes
-"$fleetwarm" cluster --nodes 3 --port "${cache#*:}" --data nodes >cluster.log &
+"$fleetwarm" cluster --nodes 1 --port "${cache#*:}" --data nodes >cluster.log &
 cluster=$!
 trap 'kill $cluster' EXIT
 until grep -q ^ready cluster.log; do

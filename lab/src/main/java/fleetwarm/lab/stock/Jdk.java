@@ -18,9 +18,11 @@ public record Jdk(Path home) {
     home = home.toAbsolutePath();
   }
 
-  /** The one that runs the lab, or else one that is installed in the usual place. */
+  /** The one in {@code JAVA25_HOME}, the one that runs the lab, or one in the usual place. */
   public static Optional<Jdk> find() throws IOException {
-    List<Path> homes = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"))));
+    List<Path> homes = new ArrayList<>();
+    Optional.ofNullable(System.getenv("JAVA25_HOME")).map(Path::of).ifPresent(homes::add);
+    homes.add(Path.of(System.getProperty("java.home")));
     if (Files.isDirectory(INSTALLED)) {
       try (Stream<Path> installed = Files.list(INSTALLED)) {
         homes.addAll(installed.sorted().toList());
