@@ -96,7 +96,7 @@ final class Press {
     boolean isQuiet = shop.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
     boolean isDue =
         editions.current() == null ? isQuiet : (isQuiet || bootedAtMs > lastAtMs) && isStale();
-    if (isDue && running == null && shop.room().spool.hasRoom(/* forPack= */ true)) {
+    if (isDue && running == null && shop.room().hasRoomForUnasked(build)) {
       start(build, view);
     }
   }
@@ -110,7 +110,7 @@ final class Press {
 
   /** Does nothing while a pack is being built, or too many others are. */
   void start(Holding build, View view) {
-    boolean isLarge = build.bytes() > shop.room().budgets.sliceBytes();
+    boolean isLarge = shop.room().isLarge(build);
     if (running != null || (isLarge && !shop.room().pressPermits.tryAcquire())) {
       return;
     }

@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Quotas;
+import fleetwarm.node.store.Holding;
 import java.util.concurrent.Semaphore;
 
 /** The memory and the disk that all channels share. Any thread may use it. */
@@ -20,5 +21,15 @@ public final class Storeroom {
     this.budgets = budgets;
     this.spool = spool;
     tables = new Tables(budgets);
+  }
+
+  boolean isLarge(Holding build) {
+    return build.bytes() > budgets.sliceBytes();
+  }
+
+  /** Half of the permits are kept for packs that somebody is waiting for. */
+  boolean hasRoomForUnasked(Holding build) {
+    return (!isLarge(build) || pressPermits.availablePermits() > LARGE_PRESSES / 2)
+        && spool.hasRoom(/* forPack= */ true);
   }
 }
