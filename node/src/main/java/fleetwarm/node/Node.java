@@ -88,7 +88,7 @@ public final class Node implements AutoCloseable {
             log);
     Service service = new Service(shop, this::standing, InstantSource.system());
     new Server(service, shop, this::onBug).listen(settings.listen(), threads.serverLoops);
-    threads.every(Replica.TICK_MS, () -> replicaThread.withReplica(this::tick));
+    threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
     threads.every(Service.BEAT_MS, service::beat);
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 
@@ -31,12 +32,11 @@ final class Threads {
   /** Apart from the server's, so that a herd does not delay pulling. */
   final EventLoopGroup peerLoop = loops("peers", 1);
 
-  private final ExecutorService replicaPool = pool("replica", 1);
+  private final ScheduledExecutorService replicaPool = scheduler("replica");
   private final ExecutorService workerPool = pool("worker", Math.max(2, Math.min(CORES, 4)));
   private final ExecutorService pressPool = pool("press", 2);
   private final ExecutorService lookupPool = pool("lookup", Members.MAX_COUNT);
-  private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("timer", true));
+  private final ScheduledExecutorService timer = scheduler("timer");
   private volatile boolean stopped;
 
   final Executor replica = guarded(replicaPool);
@@ -58,6 +58,12 @@ final class Threads {
         new LinkedBlockingQueue<>(),
         new DefaultThreadFactory(name, true),
         new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /** Tasks without a delay run in the order in which they were handed over. */
+  private static ScheduledExecutorService scheduler(String name) {
+    return new ScheduledThreadPoolExecutor(
+        1, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
   }
 
   private Executor guarded(ExecutorService pool) {
@@ -83,6 +89,10 @@ final class Threads {
 
   void every(long periodMs, Runnable task) {
     var unused = timer.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
+  }
+
+  void onReplicaEvery(long periodMs, Runnable task) {
+    var unused = replicaPool.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
   }
 
   /** Returns whether all threads that could touch the disk have ended. */
