@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -46,7 +47,7 @@ public final class Sandbox implements AutoCloseable {
   static final String HANDLE = "Prices.handle(Ljava/lang/String;)Ljava/lang/String;";
 
   private final Scratch scratch = new Scratch();
-  private final List<Process> processes = new ArrayList<>();
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
 
   public Sandbox() throws IOException {}
 
@@ -136,7 +137,7 @@ public final class Sandbox implements AutoCloseable {
   }
 
   /** Compiles a source file with one public class into the folder {@code name}. */
-  void compile(String name, String source) throws IOException {
+  public void compile(String name, String source) throws IOException {
     String className = source.split("public class ")[1].split(" ")[0];
     Path file = Files.writeString(path(className + ".java"), source);
     String[] options = {"--release", "17", "-encoding", "UTF-8", "-d", "" + path(name), "" + file};

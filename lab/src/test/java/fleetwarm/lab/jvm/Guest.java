@@ -68,6 +68,36 @@ record Guest(
     return seeder;
   }
 
+  String fingerprint() throws Exception {
+    Jvm instance = instance();
+    instance.end();
+    return instance.fingerprint();
+  }
+
+  /**
+   * Files entries of another build under this one's fingerprint, so that only their claims are left
+   * to keep them out. Each order is the start of a routine's name, and after "=" any kind of claim,
+   * assumption or relocation to leave out.
+   */
+  void copyFrom(String otherFingerprint, List<String> orders) throws Exception {
+    String classPath =
+        Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/hotspot.jar")
+            + ":"
+            + Path.of(System.getProperty("fleetwarm.root"), "hotspot/target/test-classes");
+    List<String> forger =
+        List.of(
+            stage.tool("java"),
+            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+            "-cp",
+            classPath,
+            "fleetwarm.hotspot.forge.Forger",
+            stage.cache,
+            otherFingerprint,
+            fingerprint());
+    Result result = stage.box.start(Map.of(), join(forger, orders)).endInput();
+    assertThat(result.status()).as(result.err()).isZero();
+  }
+
   /** Expects an instance to run cached code for each method, and to answer as plain java does. */
   void assertWarmAndRight(String... methods) throws Exception {
     Jvm instance = instance();

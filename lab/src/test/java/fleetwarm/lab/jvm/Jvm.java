@@ -27,7 +27,7 @@ final class Jvm {
   private static final String LOG = "compiles.log";
 
   /** Enough for an instance to want a method's code, and too few for C1 to compile it. */
-  private static final int IN_USE = 20;
+  static final int IN_USE = 20;
 
   /** A seeder's last round, on a machine with two busy cores. */
   private static final long EXIT_LIMIT_S = 600;
