@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Instances that start together on an empty cache, on a simulated clock. A seed repeats a run. As a
- * program it takes INSTANCES FLOWS SEEDS SLOWNESS, and prints a line for each seed.
+ * program it takes INSTANCES FLOWS SEEDS SLOWNESS SECONDS, and prints a line for each seed.
  */
 final class SimCrowd {
   static final long BUDGET_BYTES_A_ROUTINE = 4 * SimService.CODE_BYTES;
@@ -41,7 +41,7 @@ final class SimCrowd {
       SimCrowd crowd = new SimCrowd(Integer.parseInt(words[0]), Integer.parseInt(words[1]), seed);
       crowd.cache.slowness = Double.parseDouble(words[3]);
       crowd.cache.saveNs = (long) (crowd.cache.saveNs * crowd.cache.slowness);
-      System.out.println(crowd.run(40));
+      System.out.println(crowd.run(Double.parseDouble(words[4])));
     }
   }
 

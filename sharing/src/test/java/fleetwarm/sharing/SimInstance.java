@@ -18,6 +18,11 @@ final class SimInstance {
 
   private static final Compiled<Flags> CODE = Flags.Code.of(new byte[0]);
 
+  /** The host warms up the optimizer. This is what that adds whenever the work so far grows e-fold. */
+  private static final double COLD_NS = 250e6;
+
+  private static final double FIRST_WORK_NS = 5e6;
+
   final long startNs;
   double lostNs;
   int flowCompiles;
@@ -37,6 +42,7 @@ final class SimInstance {
   private Routine compiling;
   private Turn compilingTurn;
   private double compileLeftNs;
+  private double compiledNs;
   private double debtNs;
   private double interpretedShare = 1;
   private int helpersWithCode;
@@ -135,7 +141,9 @@ final class SimInstance {
     }
     queue.remove(compiling);
     compilingTurn = compiling.turn;
-    compileLeftNs = compiling.isFlow ? service.flowCompileNs : service.helperCompileNs;
+    double warmNs = compiling.isFlow ? service.flowCompileNs : service.helperCompileNs;
+    compileLeftNs = warmNs + COLD_NS * Math.log1p(warmNs / (compiledNs + FIRST_WORK_NS));
+    compiledNs += warmNs;
     return true;
   }
 
