@@ -2,8 +2,8 @@ package fleetwarm.sharing;
 
 /**
  * The instances that run this build now, and this one's place among them. Each draws a lot for
- * every routine. The lowest lots have their turn at once, and the number who have had it doubles
- * with every round, so some instance always steps in and none needs a lease.
+ * every routine. The lowest lots have their turn to publish at once, and the number who have had it
+ * doubles with every round, so some instance always steps in and none needs a lease.
  */
 final class Crowd {
   /** Lots are drawn evenly from zero up to this. */
@@ -13,10 +13,10 @@ final class Crowd {
   private static final double FIRST = 2;
 
   /** Time enough for a publish to come round by the feed. */
-  private static final double ROUND_NS = Integer.getInteger("fleetwarm.publishRound", 1000) * 1e6;
+  private static final double ROUND_NS = 2e9;
 
   /** A feed that has news answers at least twice in this time, unless the nodes are behind. */
-  private static final long STALL_NS = Integer.getInteger("fleetwarm.stall", 800) * 1_000_000L;
+  private static final long STALL_NS = 800_000_000;
 
   /** After so many answers with no entry, a feed may be silent because it is idle. */
   private static final int QUIET_ANSWERS = 3;
@@ -72,12 +72,6 @@ final class Crowd {
   /** When a lot has its turn. Rounds count from when the cache was last found, at the earliest. */
   long turnNs(int lot, long fromNs) {
     return afterRounds(Math.max(1, ahead(lot) / FIRST), fromNs);
-  }
-
-  long earlyTurnNs(int lot, long fromNs) {
-    long startNs = fromNs - sinceNs > 0 ? fromNs : sinceNs;
-    double growth = Math.max(1, ahead(lot) / Turns.FIRST);
-    return startNs + (long) (Turns.ROUND_NS * Math.log(growth) / Math.log(2));
   }
 
   /** The same with nobody sharing the first turn, which divides work among as few as two. */

@@ -66,7 +66,7 @@ public final class Sharing<W> {
     crowd = new Crowd(connected ? 0 : 1, nowNs);
     budget = new Budget(wiring.budgetBytes());
     inbox = new Inbox(transport, budget, wiring.wake());
-    turns = new Turns(crowd);
+    turns = new Turns(crowd, nowNs);
     drafts = new Drafts(wiring.transport(), crowd, counts);
     stock = new Stock<>(budget);
     refiner = new Refiner<>(crowd);

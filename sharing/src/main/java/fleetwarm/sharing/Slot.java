@@ -100,14 +100,11 @@ public final class Slot<W> {
 
   /**
    * For a routine that runs without code and is not hot yet. Returns a turn only if this instance
-   * is to compile it now, on behalf of a crowd. Ask from its first call on, and again as it warms.
+   * is to compile it now, on behalf of a crowd. Ask again as it gets warmer.
    *
    * @param warmth its heat as a share of what makes it hot
    */
   public @Nullable Turn turnWhenWarm(double warmth, long nowNs) {
-    if (Turns.FROM_FIRST || warmth >= Turns.WARM) {
-      need(nowNs);
-    }
     return sharing.turns.whenWarm(this, warmth, nowNs);
   }
 
@@ -132,6 +129,7 @@ public final class Slot<W> {
    * It is not published if it is discarded first, or if the cache brings code that is as good.
    */
   public void submit(Compiled<W> code, Turn turn, long hotness, long nowNs) {
+    need(nowNs);
     if (gate.admit(this, code, turn.grade()) && !gate.hasCached(this, turn.grade(), true)) {
       Draft next = new Draft(routine, hotness, turn.grade(), code);
       sharing.drafts.add(this, next, turn.instances() > 1, nowNs);

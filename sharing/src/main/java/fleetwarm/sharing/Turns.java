@@ -2,7 +2,14 @@ package fleetwarm.sharing;
 
 import org.jspecify.annotations.Nullable;
 
-/** Decides who compiles a routine, and when. A lone instance compiles as a cache-free one. */
+/**
+ * Decides who compiles a routine, and when. A lone instance compiles as a cache-free one.
+ *
+ * <p>What a new fleet waits for is calls of its rare routines, so of a routine's lowest lots
+ * whoever first has two calls compiles it for all. Common routines reach all of those at once, and
+ * their duplicates would swamp the nodes. So only the very lowest lot always has the turn. The
+ * others take it while they are within their share of a rate for the whole crowd.
+ */
 final class Turns {
   /** How long a hot routine waits for a crowd's code. The promise is 200 ms. */
   private static final long WAIT_NS = 180_000_000;
@@ -10,39 +17,40 @@ final class Turns {
   /** In a smaller crowd, waiting for the others saves less than it costs. */
   private static final int CROWD_TO_WAIT_FOR = 16;
 
-  /** Higher lots never compile for the others, however long it takes. */
-  private static final int LAST_EARLY_LOT = Crowd.LOTS / Integer.getInteger("fleetwarm.cap", 4);
+  /** The share of a hot routine's heat from which it may be compiled for the others. */
+  private static final double WARM = Integer.getInteger("fleetwarm.warm", 2) / 32.0;
 
-  static final int MOST = Integer.getInteger("fleetwarm.most", 16);
-  static final double WARM = Integer.getInteger("fleetwarm.warm", 4) / 32.0;
-  static final boolean FROM_FIRST = !Boolean.getBoolean("fleetwarm.fromWarm");
-  static final double FIRST = Integer.getInteger("fleetwarm.first", 200) / 100.0;
-  static final double ROUND_NS = Integer.getInteger("fleetwarm.round", 300) * 1e6;
+  /** About so many instances may compile a routine for the others, and a quarter at most. */
+  private static final int MOST = 16;
 
-  static final double RATE = Integer.getInteger("fleetwarm.rate", 6000);
-  static final double BURST_NS = Integer.getInteger("fleetwarm.burst", 500) * 1e6;
+  private static final int LAST_LOT = Crowd.LOTS / 4;
+
+  /** Turns a second in the whole crowd. Five nodes of four cores keep up with this. */
+  private static final double RATE = Integer.getInteger("fleetwarm.rate", 6_000);
+
+  /** How far ahead of its share of the rate an instance may be. A higher lot gets less of this. */
+  private static final double BURST_NS = 500e6;
 
   private final Crowd crowd;
-  private boolean hasTakenTurns;
-  private long busyUntilNs;
 
-  Turns(Crowd crowd) {
+  /** When the turns so far are paid for. */
+  private long paidNs;
+
+  Turns(Crowd crowd, long nowNs) {
     this.crowd = crowd;
+    this.paidNs = nowNs;
   }
 
   @Nullable Turn whenWarm(Slot<?> slot, double warmth, long nowNs) {
-    return warmth >= WARM
-            && !slot.pastEarly
-            && slot.grade == Grade.FULL
-            && !slot.hasChecked()
-            && goesFirst(slot, nowNs)
+    boolean isFirstCode = !slot.pastEarly && slot.grade == Grade.FULL && !slot.hasChecked();
+    return warmth >= WARM && isFirstCode && takeTurn(slot, nowNs)
         ? new Turn(nowNs, crowd.size(), slot.lot, Grade.EARLY)
         : null;
   }
 
   Turn whenHot(Slot<?> slot, long nowNs) {
-    if (goesFirst(slot, nowNs)) {
-      return new Turn(nowNs, crowd.size(), slot.lot, slot.grade);
+    if (takeTurn(slot, nowNs)) {
+      return new Turn(nowNs, Math.max(1, crowd.size()), slot.lot, slot.grade);
     }
     long waitNs = crowd.size() >= CROWD_TO_WAIT_FOR ? WAIT_NS : 0;
     return new Turn(nowNs + waitNs, 1, slot.lot, slot.grade);
@@ -52,20 +60,16 @@ final class Turns {
     return new Turn(crowd.soleTurnNs(slot.lot, slot.neededNs), 1, slot.lot, slot.grade);
   }
 
-  private boolean goesFirst(Slot<?> slot, long nowNs) {
+  /** Tells whether this instance is to compile a routine for the others. */
+  private boolean takeTurn(Slot<?> slot, long nowNs) {
     double ahead = crowd.ahead(slot.lot);
-    if (slot.inTurn || crowd.size() <= 1 || slot.lot >= LAST_EARLY_LOT || ahead >= MOST) {
+    if (slot.inTurn || crowd.size() <= 1 || slot.lot >= LAST_LOT || ahead >= MOST) {
       return slot.inTurn;
     }
-    long backlogNs = hasTakenTurns ? Math.max(0, busyUntilNs - nowNs) : 0;
-    slot.inTurn =
-        ahead < FIRST
-            || (nowNs - crowd.earlyTurnNs(slot.lot, slot.neededNs) >= 0
-                && !crowd.isStalled(nowNs)
-                && backlogNs <= BURST_NS * (1 - ahead / MOST));
+    long owedNs = Math.max(0, paidNs - nowNs);
+    slot.inTurn = ahead < 1 || (owedNs <= BURST_NS * (1 - ahead / MOST) && !crowd.isStalled(nowNs));
     if (slot.inTurn) {
-      hasTakenTurns = true;
-      busyUntilNs = nowNs + backlogNs + (long) (1e9 * crowd.size() / RATE);
+      paidNs = nowNs + owedNs + (long) (1e9 * crowd.size() / RATE);
     }
     return slot.inTurn;
   }

@@ -68,6 +68,11 @@ final class Bench implements Transport, Observer<Flags> {
     return this;
   }
 
+  void tick() {
+    inbox.tick();
+    work();
+  }
+
   void work() {
     for (boolean more = true; more; ) {
       more = sharing.work(nowNs);

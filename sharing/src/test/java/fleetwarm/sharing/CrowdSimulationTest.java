@@ -32,6 +32,18 @@ class CrowdSimulationTest {
     assertThat(crowd.publishesOfARoutine()).isLessThan(12);
   }
 
+  /** Publishes that delay the feed lead to more publishes, unless the instances hold back. */
+  @Test
+  void herd_onNodesThatSaveTooFewASecond_doesNotCollapse() {
+    SimCrowd crowd = new SimCrowd(100, 3_000, SEED);
+    crowd.cache.slowness = 3;
+    crowd.run(15);
+
+    assertPromises(crowd);
+    assertThat(crowd.publishesOfARoutine()).isLessThan(5);
+    assertThat(crowd.compilesOfAFlow()).isLessThan(10);
+  }
+
   @Test
   void herd_whoseCacheIsAwayAtFirst_carriesOnAndDoesNotFloodItAfterwards() {
     SimCrowd crowd = new SimCrowd(800, 100, SEED);

@@ -32,7 +32,7 @@ class DraftsTest {
   void draft_inACrowd_waitsForItsTurnAndLessOnceTheCrowdHasGone() {
     bench.boot(800);
     HeldParcel parcel = routine.compile();
-    assertThat(msUntil(parcel)).isBetween(3_000L, 10_000L);
+    assertThat(msUntil(parcel)).isBetween(5_000L, 20_000L);
 
     bench.hear(1);
 
@@ -51,6 +51,22 @@ class DraftsTest {
 
     bench.hear(800);
     assertThat(msUntil(parcel)).isEqualTo(waitMs);
+  }
+
+  @Test
+  void draft_whileABusyFeedIsLate_comesNoCloserToItsTurn() {
+    bench.boot(800);
+    HeldParcel parcel = routine.compile();
+    long waitMs = msUntil(parcel);
+
+    bench.nowNs += 3_000 * MS;
+    bench.tick();
+    assertThat(msUntil(parcel)).isEqualTo(waitMs);
+
+    bench.hear(800).hear(800).hear(800);
+    bench.nowNs += 3_000 * MS;
+    bench.tick();
+    assertThat(msUntil(parcel)).as("an idle feed is not late").isEqualTo(waitMs - 3_000);
   }
 
   @Test

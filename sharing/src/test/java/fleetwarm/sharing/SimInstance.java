@@ -18,7 +18,9 @@ final class SimInstance {
 
   private static final Compiled<Flags> CODE = Flags.Code.of(new byte[0]);
 
-  /** The host warms up the optimizer. This is what that adds whenever the work so far grows e-fold. */
+  /**
+   * The host warms up the optimizer. This is what that adds whenever the work so far grows e-fold.
+   */
   private static final double COLD_NS = 250e6;
 
   private static final double FIRST_WORK_NS = 5e6;
@@ -62,7 +64,7 @@ final class SimInstance {
     this.random = random;
     speed = 0.7 + 0.6 * random.nextDouble();
     long firstAnswerNs = startNs + (long) (random.nextDouble() * 400 * Bench.MS);
-    transport = new SimTransport(this, cache, service, firstAnswerNs);
+    transport = new SimTransport(this, cache, firstAnswerNs);
   }
 
   void advance(long fromNs, long tickNs) {

@@ -2,8 +2,8 @@ package fleetwarm.sharing;
 
 /**
  * A service in the shape of Lanternpay. Each request takes one flow, by a Zipf law, and an
- * interpreted flow calls some of the helpers. A smaller service has its times scaled up, so that it
- * takes as long to warm as 3,000 flows do.
+ * interpreted flow calls some of the helpers. A smaller service has its instances' times scaled up,
+ * so that it takes as long to warm as 3,000 flows do.
  */
 final class SimService {
   /** The share of the interpreted requests that call any one helper. */
@@ -38,7 +38,7 @@ final class SimService {
     flowCompileNs = 5_000_000 * scale;
     helperCompileNs = 150_000 * scale;
     entryNs = 25_000 * scale;
-    publishNs = 80_000 * scale;
+    publishNs = 100_000;
     shares = new double[flows];
     double sum = 0;
     for (int i = 0; i < flows; i++) {

@@ -13,7 +13,6 @@ final class SimTransport implements Transport {
   private final SimInstance instance;
   private final SimCache cache;
   private final List<HeldParcel> outbox = new ArrayList<>();
-  private final int batch;
   private HeldParcel lastSent;
   private Inbox inbox;
   private long pollNs;
@@ -21,11 +20,10 @@ final class SimTransport implements Transport {
   private boolean booted;
   private int read;
 
-  SimTransport(SimInstance instance, SimCache cache, SimService service, long firstAnswerNs) {
+  SimTransport(SimInstance instance, SimCache cache, long firstAnswerNs) {
     this.instance = instance;
     this.cache = cache;
     this.pollNs = firstAnswerNs;
-    this.batch = Math.max(1, BATCH * service.flows / 3_000);
   }
 
   @Override
@@ -76,7 +74,7 @@ final class SimTransport implements Transport {
     int[] sent = {0};
     outbox.removeIf(
         parcel -> {
-          boolean due = parcel.isPending() && parcel.notBeforeNs <= nowNs && sent[0]++ < batch;
+          boolean due = parcel.isPending() && parcel.notBeforeNs <= nowNs && sent[0]++ < BATCH;
           if (due) {
             cache.publish(instance, parcel, nowNs);
             lastSent = parcel;

@@ -45,12 +45,16 @@ class TurnsTest {
   }
 
   @Test
-  void warmRoutine_ofAHigherLot_stepsInIfNobodyHasSuppliedIt() {
+  void warmRoutines_ofALowLot_getTurnsOnlyAtTheCrowdsRate() {
     Bench bench = new Bench(0.01).boot(800);
-    Slot<Flags> slot = bench.want("a").slot;
+    int turns = 0;
+    for (int i = 0; i < 100; i++) {
+      turns += bench.want("r" + i).slot.turnWhenWarm(WARM, bench.nowNs) == null ? 0 : 1;
+    }
+    assertThat(turns).isBetween(1, 5);
 
-    assertThat(slot.turnWhenWarm(WARM, bench.nowNs)).isNull();
-    assertThat(slot.turnWhenWarm(WARM, bench.nowNs + 10_000 * MS)).isNotNull();
+    bench.nowNs += 500 * MS;
+    assertThat(bench.want("later").slot.turnWhenWarm(WARM, bench.nowNs)).isNotNull();
   }
 
   @Test
