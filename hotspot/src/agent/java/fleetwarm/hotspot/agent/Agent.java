@@ -52,8 +52,12 @@ public final class Agent {
     Configuration graal =
         boot.configuration()
             .resolve(ModuleFinder.of(folder.toPath()), ModuleFinder.of(), Set.of(GRAAL));
-    return boot.defineModulesWithOneLoader(graal, ClassLoader.getPlatformClassLoader())
-        .findLoader(GRAAL);
+    ClassLoader loader =
+        boot.defineModulesWithOneLoader(graal, ClassLoader.getPlatformClassLoader())
+            .findLoader(GRAAL);
+    // Under the service's -ea, Graal would read its annotations, which can run its initializers.
+    loader.clearAssertionStatus();
+    return loader;
   }
 
   private static void giveUp(String why) {

@@ -66,7 +66,9 @@ final class Answers extends HotSpotConstantReflectionProvider {
     Naming.Known owner = object == null ? null : naming.known(object);
     if (!Folding.isConstant(field)
         || !naming.canName(holder)
-        || (field.isStatic() ? !initialization.mayClaim(holder) : owner == null)) {
+        || (field.isStatic()
+            ? !initialization.mayClaim(holder) || Reassigned.includes(field)
+            : owner == null)) {
       return null;
     }
     JavaConstant value = super.readFieldValue(field, receiver);

@@ -32,7 +32,8 @@ import org.graalvm.word.LocationIdentity;
 /**
  * How code deals with a class's initializer. A class that a young process will have initialized by
  * the time it needs the code is claimed. For any other the code checks, and leaves for the
- * interpreter until the initializer has returned, without being discarded.
+ * interpreter until the initializer has returned. Leaving is slow, so HotSpot discards code that
+ * has done it a hundred times, as when the initializer itself calls it in a loop.
  */
 final class Initialization implements ClassInitializationPlugin {
   private static final LocationIdentity STATE =
@@ -97,9 +98,12 @@ final class Initialization implements ClassInitializationPlugin {
             new IntegerEqualsNode(
                 read,
                 ConstantNode.forIntegerBits(Byte.SIZE, VmClass.INITIALIZED, parser.getGraph())));
+    // Any reason would do that little else uses: VmMethod takes this one for no wrong guess.
     parser.add(
         new FixedGuardNode(
-            ready, DeoptimizationReason.RuntimeConstraint, DeoptimizationAction.None));
+            ready,
+            DeoptimizationReason.JavaSubroutineMismatch,
+            DeoptimizationAction.RecompileIfTooManyDeopts));
     return true;
   }
 

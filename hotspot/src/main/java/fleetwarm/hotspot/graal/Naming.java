@@ -6,7 +6,9 @@ import fleetwarm.hotspot.claims.ExactClass;
 import fleetwarm.hotspot.claims.Identity;
 import fleetwarm.hotspot.claims.Visible;
 import fleetwarm.hotspot.names.ArrayOf;
+import fleetwarm.hotspot.names.AtSite;
 import fleetwarm.hotspot.names.ClassOf;
+import fleetwarm.hotspot.names.LambdaAt;
 import fleetwarm.hotspot.names.MethodName;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.vm.CallTarget;
@@ -16,7 +18,9 @@ import fleetwarm.hotspot.vm.VmMethod;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import jdk.vm.ci.meta.ResolvedJavaMethod;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,7 @@ final class Naming {
   private final @Nullable Naming shared;
   private final Map<Object, Known> objects = Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<Class<?>, Name> hidden = new ConcurrentHashMap<>();
+  private final Map<Long, Set<Name>> hiddenByShape = new ConcurrentHashMap<>();
   private final Map<Long, Name> adapters = new ConcurrentHashMap<>();
 
   /** {@code shared} has named what is in the snippets, which serve all compiles. */
@@ -78,7 +83,23 @@ final class Naming {
     if (!type.isPrimitive()) {
       recording.claim(new ClassShape(name, vm.classOf(type).shape()));
     }
+    // The guest never sees the classes behind method handles, and many of those are alike.
+    if (type.isHidden() && !type.getPackageName().equals("java.lang.invoke")) {
+      tellApart(name, vm.classOf(type).shape());
+    }
     return name;
+  }
+
+  /** Graal takes two classes for different, but paths to like hidden classes can meet elsewhere. */
+  private void tellApart(Name hiddenClass, long shape) {
+    Set<Name> alike = hiddenByShape.computeIfAbsent(shape, key -> new CopyOnWriteArraySet<>());
+    alike.add(hiddenClass);
+    for (Name other : alike) {
+      if (!other.equals(hiddenClass)
+          && !(other instanceof LambdaAt && hiddenClass instanceof LambdaAt)) {
+        recording.claim(new Identity(hiddenClass, other, false));
+      }
+    }
   }
 
   Name method(ResolvedJavaMethod method) {
@@ -98,8 +119,11 @@ final class Naming {
   boolean reach(Name path, ResolvedJavaMethod method) {
     CallTarget target = vm.callTargetOf(method);
     if (target instanceof CallTarget.Address adapter) {
-      adapters.put(adapter.address(), path);
-      return true;
+      // Only at a call site does the adapter follow from bytecode that is claimed.
+      if (path instanceof AtSite) {
+        adapters.put(adapter.address(), path);
+      }
+      return path instanceof AtSite;
     }
     if (!(target instanceof VmMethod declared)
         || isTooLong(path)
@@ -120,8 +144,11 @@ final class Naming {
     }
     Known before = known(object);
     Name name = before == null ? path : before.name;
-    if (before == null || before.openness.compareTo(openness) < 0) {
-      objects.put(object, new Known(openness == Openness.LITERAL ? path : name, openness));
+    if (before == null) {
+      objects.put(object, new Known(name, openness));
+    } else if (before.openness == Openness.PRIVATE && openness != Openness.PRIVATE) {
+      // It keeps its name: the claim that ties it to this path may go with the method being read.
+      objects.put(object, new Known(name, Openness.PUBLIC));
     }
     if (!name.equals(path)) {
       recording.claim(new Identity(path, name, true));

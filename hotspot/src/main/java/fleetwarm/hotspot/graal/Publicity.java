@@ -82,6 +82,9 @@ final class Publicity {
       return false;
     }
     Set<Integer> joins = joinsOf(initializer);
+    Map<Integer, Integer> heights = new HashMap<>();
+    Arrays.stream(initializer.getExceptionHandlers())
+        .forEach(handler -> heights.put(handler.getHandlerBCI(), 1));
     Map<Integer, Boolean> locals = new HashMap<>();
     boolean stored = false;
     boolean open = true;
@@ -92,11 +95,14 @@ final class Publicity {
         code.next()) {
       int opcode = code.currentBC();
       if (joins.contains(code.currentBCI())) {
-        open = true;
-        height = 0;
+        height = heights.getOrDefault(code.currentBCI(), height);
+        open = height == 0;
         locals.clear();
       }
       height += stackEffect(initializer, code);
+      for (int target : targetsOf(code)) {
+        heights.put(target, height);
+      }
       if (opcode == Bytecodes.PUTSTATIC && field.equals(fieldAt(initializer, code))) {
         if (!open || height != 0) {
           return false;
@@ -137,7 +143,8 @@ final class Publicity {
       case Bytecodes.LDC, Bytecodes.LDC_W, Bytecodes.LDC2_W ->
           method.getConstantPool().lookupBootstrapMethodInvocation(code.readCPI(), -1) == null;
       case Bytecodes.GETFIELD, Bytecodes.INVOKEINTERFACE, Bytecodes.INVOKEDYNAMIC -> false;
-      default -> true;
+      // Any other statement may have filled an array.
+      default -> opcode < Bytecodes.IALOAD || opcode > Bytecodes.SALOAD;
     };
   }
 
@@ -170,19 +177,24 @@ final class Publicity {
     for (BytecodeStream code = new BytecodeStream(method.getCode());
         code.currentBC() != Bytecodes.END;
         code.next()) {
-      if (Bytecodes.isBranch(code.currentBC())) {
-        joins.add(code.readBranchDest());
-      }
-      if (code.currentBC() == Bytecodes.TABLESWITCH || code.currentBC() == Bytecodes.LOOKUPSWITCH) {
-        BytecodeSwitch cases =
-            code.currentBC() == Bytecodes.TABLESWITCH
-                ? new BytecodeTableSwitch(code, code.currentBCI())
-                : new BytecodeLookupSwitch(code, code.currentBCI());
-        joins.add(cases.defaultTarget());
-        IntStream.range(0, cases.numberOfCases()).forEach(i -> joins.add(cases.targetAt(i)));
-      }
+      joins.addAll(targetsOf(code));
     }
     return joins;
+  }
+
+  /** Where an instruction may jump to. */
+  private static List<Integer> targetsOf(BytecodeStream code) {
+    int opcode = code.currentBC();
+    if (opcode != Bytecodes.TABLESWITCH && opcode != Bytecodes.LOOKUPSWITCH) {
+      return Bytecodes.isBranch(opcode) ? List.of(code.readBranchDest()) : List.of();
+    }
+    BytecodeSwitch cases =
+        opcode == Bytecodes.TABLESWITCH
+            ? new BytecodeTableSwitch(code, code.currentBCI())
+            : new BytecodeLookupSwitch(code, code.currentBCI());
+    return IntStream.rangeClosed(0, cases.numberOfCases())
+        .mapToObj(i -> i < cases.numberOfCases() ? cases.targetAt(i) : cases.defaultTarget())
+        .toList();
   }
 
   private static int stackEffect(ResolvedJavaMethod method, BytecodeStream code) {
@@ -200,6 +212,9 @@ final class Publicity {
     return switch (opcode) {
       case Bytecodes.GETSTATIC -> fieldAt(method, code).getJavaKind().getSlotCount();
       case Bytecodes.PUTSTATIC -> -fieldAt(method, code).getJavaKind().getSlotCount();
+      case Bytecodes.GETFIELD -> fieldAt(method, code).getJavaKind().getSlotCount() - 1;
+      case Bytecodes.PUTFIELD -> -fieldAt(method, code).getJavaKind().getSlotCount() - 1;
+      case Bytecodes.MULTIANEWARRAY -> 1 - code.readUByte(code.currentBCI() + 3);
       default -> Bytecodes.stackEffectOf(opcode);
     };
   }
@@ -212,7 +227,7 @@ final class Publicity {
     return code.currentBC() < numbered ? code.readLocalIndex() : (code.currentBC() - numbered) % 4;
   }
 
-  private static JavaField fieldAt(ResolvedJavaMethod method, BytecodeStream code) {
+  static JavaField fieldAt(ResolvedJavaMethod method, BytecodeStream code) {
     return method.getConstantPool().lookupField(code.readCPI(), method, code.currentBC());
   }
 

@@ -20,7 +20,7 @@ final class Layout {
 
   private Layout() {}
 
-  /** The offset of a field such as {@code Klass::_name}. */
+  /** The offset of a field such as {@code Klass::_name}; for a static, its address. */
   static long offset(String field) {
     Long known = OFFSETS.get(field);
     return known != null ? known : Natives.CONFIG.getFieldOffset(field, Long.class, null);
@@ -50,9 +50,13 @@ final class Layout {
     long type = exported("gHotSpotVMStructEntryTypeNameOffset");
     long field = exported("gHotSpotVMStructEntryFieldNameOffset");
     long offset = exported("gHotSpotVMStructEntryOffsetOffset");
+    long isStatic = exported("gHotSpotVMStructEntryIsStaticOffset");
+    long address = exported("gHotSpotVMStructEntryAddressOffset");
     Map<String, Long> offsets = new HashMap<>(1024);
     for (long row = exported("gHotSpotVMStructs"); MEMORY.getLong(row + type) != 0; row += stride) {
-      offsets.put(cString(row + type) + "::" + cString(row + field), MEMORY.getLong(row + offset));
+      offsets.put(
+          cString(row + type) + "::" + cString(row + field),
+          MEMORY.getLong(row + (MEMORY.getInt(row + isStatic) == 0 ? offset : address)));
     }
     return offsets;
   }

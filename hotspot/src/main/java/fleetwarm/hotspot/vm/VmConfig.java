@@ -22,7 +22,7 @@ public final class VmConfig {
   /** The options that let modules at each other, and so decide which classes link. */
   public static String moduleOptions() {
     StringBuilder options = new StringBuilder();
-    for (String kind : List.of("addexports", "addreads")) {
+    for (String kind : List.of("addexports", "addopens", "addreads")) {
       String value;
       for (int i = 0;
           (value = jdk.internal.misc.VM.getSavedProperty("jdk.module." + kind + "." + i)) != null;
@@ -82,6 +82,9 @@ public final class VmConfig {
 
   /** Why this JVM can take no shared code, or null if it can. */
   public static @Nullable String obstacle() {
+    if (Layout.MEMORY.getByte(Layout.offset("JvmtiExport::_can_access_local_variables")) != 0) {
+      return "a debugger or agent may read local variables, which shared code does not keep";
+    }
     for (String collector : List.of("UseSerialGC", "UseParallelGC", "UseG1GC")) {
       if (setting(collector).equals("true")) {
         return setting("UseCompiler").equals("true") && setting("TieredStopAtLevel").equals("4")

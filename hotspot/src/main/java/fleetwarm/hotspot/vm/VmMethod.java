@@ -24,6 +24,10 @@ public final class VmMethod implements CallTarget {
       Layout.offset("MethodData::_compiler_counters._trap_hist._array[0]");
   private static final int TRAP_KINDS =
       Layout.constant("Deoptimization::Reason_TRAP_HISTORY_LENGTH");
+
+  /** The kind of trap by which our code waits for an initializer. */
+  private static final int NOT_INITIALIZED = Layout.constant("Deoptimization::Reason_jsr_mismatch");
+
   private static final int HAS_HANDLERS =
       Layout.constant("ConstMethodFlags::_misc_has_exception_table");
 
@@ -144,7 +148,7 @@ public final class VmMethod implements CallTarget {
     long profile = Layout.MEMORY.getLongVolatile(null, address + PROFILE);
     int traps = 0;
     for (int kind = 0; profile != 0 && kind < TRAP_KINDS; kind++) {
-      traps += Layout.MEMORY.getByte(profile + TRAPS + kind) & 0xFF;
+      traps += kind == NOT_INITIALIZED ? 0 : Layout.MEMORY.getByte(profile + TRAPS + kind) & 0xFF;
     }
     return traps;
   }
