@@ -3,22 +3,21 @@ package fleetwarm.lab.bench;
 import static fleetwarm.lab.measure.Figures.format;
 
 import fleetwarm.lab.measure.Cores;
+import fleetwarm.lab.measure.Gauge;
 import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
 import fleetwarm.lab.measure.Patience;
-import fleetwarm.lab.services.Mix;
-import fleetwarm.lab.services.Sample;
-import fleetwarm.lab.services.Service;
 import fleetwarm.lab.services.Size;
-import fleetwarm.lab.services.Traffic;
-import fleetwarm.lab.services.Workload;
 import fleetwarm.lab.services.Workspace;
+import fleetwarm.lab.stock.Jdk;
+import fleetwarm.lab.stock.SampleJars;
 import fleetwarm.lab.support.Commands;
 import fleetwarm.lab.support.Scratch;
 import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,9 +31,12 @@ import picocli.CommandLine.Option;
             + " node, and compares a cache-free start with a warm one.",
     footer = "%nExample: fleetwarm demo")
 public final class DemoCommand implements Callable<Integer> {
-  private static final int LEAST_SECONDS = 8;
+  @Option(names = "--small", description = "Show the small runtime, even where there is a JDK 25.")
+  boolean small;
 
-  @Option(names = "--size", description = "The service's size: ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--size",
+      description = "The size of the service or its traffic: ${COMPLETION-CANDIDATES}.")
   Size size = Size.MEDIUM;
 
   @Option(names = "--key-file", description = "The fleet key, which is created if it is missing.")
@@ -47,60 +49,76 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Scratch scratch = new Scratch()) {
-      System.out.println("1/6 Building Lanternpay, and asking the stock JVM for the right answers");
-      var sample = new Sample(Service.LANTERNPAY, size, new Workspace(scratch.folder(), scratch));
-      Workload training = sample.workload(sample.ordinary(), new Traffic(Mix.RETAIL, 1, false));
-      Workload workload = sample.workload(sample.ordinary(), new Traffic(Mix.RETAIL, 2, false));
+      Launcher launcher = new Launcher(scratch, Cores.divide(null, 1));
+      Exhibit exhibit = prepare(launcher);
 
       System.out.println("2/6 Starting three cache nodes");
-      Launcher launcher = new Launcher(scratch, Cores.divide(null, 1));
       launcher.cores().stepAside();
       Nodes nodes = Nodes.start(scratch, 3, FleetKey.locate(keyFile));
 
       System.out.println("3/6 Seeding them from one instance");
-      int most = size.choose(30, 36, 300);
-      Outcome canary = launcher.seed(nodes.cache(), training, new Patience(0, most, System.out));
+      Outcome canary = exhibit.seed(nodes.cache());
       System.out.printf("  it saved %s entries%n", format(canary.statistic("published_saved"), 0));
 
       System.out.println("4/6 Killing a node");
       nodes.kill(0);
 
+      Gauge gauge = new Gauge(scratch, launcher.cores());
       System.out.println("5/6 Starting an instance without the cache, on one core");
-      Patience patience = new Patience(LEAST_SECONDS, most, System.out);
-      var cacheFree = new Yardstick("cache-free", launcher.cacheFree(0, workload), patience);
+      int least = exhibit.leastSeconds();
+      int most = exhibit.mostSeconds();
+      var cacheFree =
+          new Yardstick("cache-free", exhibit.cacheFree(), new Patience(least, most, System.out));
 
       System.out.println("6/6 Starting an instance with the cache, on the same core");
-      Instance fresh = launcher.cached(0, workload, nodes.cache());
-      Timed warm =
-          cacheFree.time("warm", fresh, new Patience(LEAST_SECONDS, most / 3.0, System.out));
-      report(cacheFree.finish(), warm);
+      Instance fresh = exhibit.warm(nodes.cache());
+      Timed warm = cacheFree.time("warm", fresh, new Patience(least, most / 3.0, System.out));
+      FullSpeed full = FullSpeed.of(cacheFree.curve(), gauge);
+      report(exhibit, cacheFree.finish().corrected(gauge, full), warm.corrected(gauge, full));
       return 0;
     }
   }
 
-  private static void report(Timed cacheFree, Timed warm) {
+  private Exhibit prepare(Launcher launcher) throws IOException, InterruptedException {
+    var workspace = new Workspace(launcher.scratch().folder(), launcher.scratch());
+    Optional<Jdk> jdk = small || !SampleJars.areAtHand() ? Optional.empty() : Jdk.find();
+    if (jdk.isPresent()) {
+      System.out.println(
+          "A payments service on Jackson, Hibernate Validator, Jdbi and H2, on the JVM in "
+              + jdk.get().home());
+      System.out.println("1/6 Building it, and asking plain java for the right answers");
+      return StockExhibit.prepare(launcher, workspace, size, jdk.get());
+    }
+    if (!small) {
+      System.out.println(
+          "This is the small runtime. With a JDK 25 and fleetwarm's sources, the demo shows the stock JVM.");
+    }
+    System.out.println("1/6 Building Lanternpay, and asking the stock JVM for the right answers");
+    return SmallExhibit.prepare(launcher, workspace, size);
+  }
+
+  private static void report(Exhibit exhibit, Timed cacheFree, Timed warm) {
     double seconds = cacheFree.outcome().curve().lengthSeconds();
     System.out.printf("%nFull speed is %s requests a second.%n", format(cacheFree.fullSpeed(), 0));
-    describe("Without the cache", cacheFree, seconds);
-    describe("With the cache", warm, seconds);
+    describe("Without the cache: " + exhibit.describeCode(cacheFree.outcome()), cacheFree, seconds);
+    describe("With the cache: " + exhibit.describeCode(warm.outcome()), warm, seconds);
     System.out.printf(
-        "%nThe warm instance checked %s claims in %s ms.%n"
-            + "All %s answers of both instances match the stock JVM's.%n",
+        "%nThe warm instance installed %s entries, and checked %s claims in %s ms.%n"
+            + "All %s answers of both instances match plain java's.%n",
+        format(warm.outcome().statistic("installed_from_cache"), 0),
         format(warm.outcome().statistic("claims_covered"), 0),
         format(warm.outcome().statistic("validation_cpu_ms"), 0),
         format(
             (double) (cacheFree.outcome().answersChecked() + warm.outcome().answersChecked()), 0));
   }
 
-  private static void describe(String name, Timed run, double seconds) {
-    System.out.printf(
-        "%n%s: compiled %s routines, installed %s from the cache%n",
-        name,
-        format(run.outcome().statistic("compiled_locally"), 0),
-        format(run.outcome().statistic("installed_from_cache"), 0));
+  private static void describe(String heading, Timed run, double seconds) {
+    System.out.printf("%n%s%n", heading);
     TextPlot.print(System.out, run, seconds);
     if (Double.isInfinite(run.start().lostSeconds())) {
-      System.out.println("       It never came near full speed. Is the machine busy?");
+      System.out.printf(
+          "       It stayed at %s%% of full speed. By its own speed it lost %s s.%n",
+          format(100 * run.shareOfFullSpeed(), 0), format(run.lostByOwnSpeed(), 2));
       return;
     }
     System.out.printf(
