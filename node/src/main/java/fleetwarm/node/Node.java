@@ -15,6 +15,7 @@ import fleetwarm.node.serve.Storeroom;
 import fleetwarm.node.serve.Workshop;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Sealer;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -32,6 +33,7 @@ public final class Node implements AutoCloseable {
   private final Logger log;
   private @Nullable RocksDisk disk;
   private @Nullable Spool spool;
+  private @Nullable Channel listener;
   private volatile Standing standing = Standing.FORMING;
   private long complainAtMs = nowMs() + PATIENCE_MS;
 
@@ -87,7 +89,8 @@ public final class Node implements AutoCloseable {
             Node::nowMs,
             log);
     Service service = new Service(shop, this::standing, InstantSource.system());
-    new Server(service, shop, this::onBug).listen(settings.listen(), threads.serverLoops);
+    listener =
+        new Server(service, shop, this::onBug).listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
     threads.every(Service.BEAT_MS, service::beat);
   }
@@ -141,6 +144,9 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
+      if (listener != null && listener.isOpen()) {
+        listener.close().await(1, TimeUnit.SECONDS);
+      }
       if (threads.stop() && disk != null) {
         disk.close();
         disk = null;

@@ -3,6 +3,7 @@ package fleetwarm.node.http;
 import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Workshop;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -35,7 +36,8 @@ public final class Server extends ChannelInitializer<SocketChannel> {
     routes = new Routes(service, shop, metrics);
   }
 
-  public void listen(InetSocketAddress address, EventLoopGroup loops) throws IOException {
+  /** Close the result before the loops, or they complain of connections that come meanwhile. */
+  public Channel listen(InetSocketAddress address, EventLoopGroup loops) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -50,6 +52,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
       String why = address.isUnresolved() ? "unknown host" : bound.cause().getMessage();
       throw new IOException("cannot listen on " + where + ": " + why, bound.cause());
     }
+    return bound.channel();
   }
 
   @Override
