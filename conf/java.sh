@@ -36,17 +36,23 @@ shift
 # Behind a shim there is no such file, and the agent looks for itself.
 release=$(readlink -f "$(command -v "$java")")
 release=${release%/bin/java}/release
+version='' modules=''
 if [ -r "$release" ]; then
-  while read -r line; do
-    case $line in
-    JAVA_VERSION=\"25[\".]* | MODULES=*java.instrument*jdk.internal.vm.ci*) ;;
-    JAVA_VERSION=*) plain "shared code needs JDK 25, and this is ${line#*=}" "$@" ;;
-    MODULES=*) plain "this JDK lacks the module java.instrument or jdk.internal.vm.ci" "$@" ;;
+  while IFS='="' read -r key _ value _; do
+    case $key in
+    JAVA_VERSION) version=$value ;;
+    MODULES) modules=$value ;;
     esac
   done <"$release"
 fi
-case "$* ${JAVA_TOOL_OPTIONS-} ${JDK_JAVA_OPTIONS-} ${_JAVA_OPTIONS-}" in
-*-XX:+UseShenandoahGC*) plain "only G1 and the serial and parallel collectors are supported" "$@" ;;
+case $version in '' | 25 | 25.*) ;; *) plain "shared code needs JDK 25, and this is $version" "$@" ;; esac
+for module in java.instrument jdk.internal.vm.ci ${seeding:+java.logging jdk.management jdk.unsupported}; do
+  case " ${modules:-$module} " in *" $module "*) ;; *) plain "this JDK lacks the module $module" "$@" ;; esac
+done
+# With these, the JVM may warn of JVMCI on the service's standard output.
+case " $* ${JAVA_TOOL_OPTIONS-} ${JDK_JAVA_OPTIONS-} ${_JAVA_OPTIONS-} " in
+*" -XX:+UseShenandoahGC "*) plain "only G1 and the serial and parallel collectors are supported" "$@" ;;
+*" -Xint "*) plain "its optimizing compiler is turned off" "$@" ;;
 esac
 agent=$home/lib/hotspot/agent.jar
 [ -f "$agent" ] || plain "fleetwarm was built without a JDK 25" "$@"

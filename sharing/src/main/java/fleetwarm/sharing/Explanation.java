@@ -19,6 +19,32 @@ public final class Explanation<W> {
 
     /** What the routine does while it has no code, such as "is interpreted: it is not hot yet". */
     String describe(Slot<W> slot);
+
+    /** The first lines, from the counts of routines that are wanted, and of those with code. */
+    default String sumUp(long wanted, long cached, long local) {
+      return """
+          Of %d routines and loops that have run, %d are on cached code, %d on code compiled here,
+          and %d interpreted. The hottest of those come first."""
+          .formatted(wanted, cached, local, wanted - cached - local);
+    }
+
+    /** For when none is to be listed, of all the routines that are wanted or have arrived. */
+    default String describeNone(String filter, int routines) {
+      return filter.isEmpty()
+          ? "Every routine that has run has optimized code."
+          : "No routine whose name contains \"%s\" has run here or arrived from the cache."
+              .formatted(filter);
+    }
+
+    /** For a routine that has entries, and is not wanted yet. */
+    default String describeUnwanted(int entries) {
+      return "has not been called; its " + entries + " entries are checked at the first call";
+    }
+
+    /** For an entry whose claims hold, and which the installer has put off. */
+    default String describePutOff() {
+      return "an entry waits until all that it names is loaded";
+    }
   }
 
   private final W world;
@@ -52,12 +78,7 @@ public final class Explanation<W> {
     }
     chosen.stream().limit(MAX_ROUTINES).forEach(this::describe);
     if (chosen.isEmpty()) {
-      line(
-          filter.isEmpty()
-              ? "Every routine that has run has optimized code."
-              : "No routine whose name contains \""
-                  + filter
-                  + "\" has run here or arrived from the cache.");
+      line(heat.describeNone(filter, slots.size()));
     } else if (chosen.size() > MAX_ROUTINES) {
       line("... and " + (chosen.size() - MAX_ROUTINES) + " more.");
     }
@@ -69,10 +90,7 @@ public final class Explanation<W> {
     long run = slots.stream().filter(slot -> slot.wanted).count();
     long optimized = slots.stream().filter(slot -> slot.installed != null).count();
     long cached = slots.stream().filter(Explanation::runsCachedCode).count();
-    line(
-        "Of %d routines and loops that have run, %d are on cached code, %d on code compiled here,"
-            .formatted(run, cached, optimized - cached));
-    line("and " + (run - optimized) + " interpreted. The hottest of those come first.\n");
+    line(heat.sumUp(run, cached, optimized - cached) + "\n");
   }
 
   private void describe(Slot<W> slot) {
@@ -82,8 +100,7 @@ public final class Explanation<W> {
       String origin = installed.isFromCache() ? "from the cache" : "compiled here";
       line("  runs code " + origin + ", under " + installed.ticket().claimCount() + " claims");
     } else if (!slot.wanted) {
-      int entries = slot.candidates.size();
-      line("  has not been called; its " + entries + " entries are checked at the first call");
+      line("  " + heat.describeUnwanted(slot.candidates.size()));
     } else {
       line("  " + heat.describe(slot));
       if (slot.candidates.isEmpty() && slot.lastFailure == null) {
@@ -104,7 +121,7 @@ public final class Explanation<W> {
     if (claim != null) {
       blame("an entry waits until", claim);
     } else if (candidate.waiting) {
-      line("  an entry waits until all that it names is loaded");
+      line("  " + heat.describePutOff());
     }
   }
 

@@ -22,7 +22,7 @@ public final class ArrayLength extends NameClaim {
 
   @Override
   String objection(World world, Object found) {
-    return "it has another length here";
+    return "it has another length";
   }
 
   @Override

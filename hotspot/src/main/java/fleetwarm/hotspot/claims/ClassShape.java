@@ -23,7 +23,7 @@ public final class ClassShape extends NameClaim {
 
   @Override
   String objection(World world, Object found) {
-    return "it or a supertype has other members here, or another loader";
+    return "it or a supertype has other members, or another loader";
   }
 
   @Override

@@ -23,7 +23,7 @@ public final class ConstantValue extends NameClaim {
   /** The value itself may be this instance's secret. */
   @Override
   String objection(World world, Object found) {
-    return "it has another value here";
+    return "it has another value";
   }
 
   @Override

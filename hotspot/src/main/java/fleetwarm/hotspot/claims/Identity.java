@@ -35,7 +35,7 @@ public final class Identity extends NameClaim {
     if (world.resolve(other) == null) {
       return other + " is not there yet";
     }
-    return same ? "they differ here" : "they are the same here";
+    return same ? "they differ" : "they are the same";
   }
 
   @Override

@@ -19,7 +19,7 @@ public final class IsNull extends NameClaim {
 
   @Override
   String objection(World world, Object found) {
-    return "it is not null here";
+    return "it is not null";
   }
 
   @Override

@@ -36,7 +36,12 @@ public abstract class NameClaim extends Claim<World> {
   @Override
   public final String observed(World world) {
     Object found = world.resolve(subject);
-    return found == null ? subject + " is not there yet" : objection(world, found);
+    if (found == null) {
+      return subject + " is not there yet";
+    }
+    return judge(world, found) == Verdict.HOLDS
+        ? "that has just come true"
+        : objection(world, found);
   }
 
   static Verdict settled(boolean holds) {

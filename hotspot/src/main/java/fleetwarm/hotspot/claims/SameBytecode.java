@@ -25,7 +25,7 @@ public final class SameBytecode extends NameClaim {
   String objection(World world, Object found) {
     return world.linkedMethod(subject) == null
         ? "its class is not linked yet"
-        : "it has other bytecode here";
+        : "it has other bytecode";
   }
 
   @Override

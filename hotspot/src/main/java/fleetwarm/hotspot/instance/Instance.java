@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
-import jdk.vm.ci.common.JVMCIError;
+import org.jspecify.annotations.Nullable;
 
 /** Wires an instance together, on a thread of its own. Whatever fails, the service runs on. */
 public final class Instance implements Runnable {
@@ -61,24 +61,30 @@ public final class Instance implements Runnable {
   @Override
   public void run() {
     try {
-      Vm.open(instrumentation);
-      String obstacle = VmConfig.obstacle();
+      String obstacle = openVm();
       if (obstacle != null) {
         log.println("fleetwarm: running as plain java: " + obstacle);
         return;
       }
       usable = true;
+      options.seedOnlyIfAble(log);
       Callable<CacheClient.Config> config = options.cache.config(fingerprint);
       if (config != null) {
         share(new ClientTransport(config, log));
       }
-    } catch (RuntimeException
-        | InterruptedException
-        | LinkageError
-        | VirtualMachineError
-        | JVMCIError e) {
+    } catch (RuntimeException | InterruptedException | Error e) {
       log.println("fleetwarm: taking no more shared code: " + e);
     }
+  }
+
+  /** Returns why this JVM can take no shared code, or null if it can. */
+  private @Nullable String openVm() {
+    Module jvmci = ModuleLayer.boot().findModule("jdk.internal.vm.ci").orElse(null);
+    if (jvmci == null) {
+      return "JVMCI is off: it needs the options in conf/java.options, and no -Xint";
+    }
+    Vm.open(instrumentation, jvmci);
+    return VmConfig.obstacle();
   }
 
   private void share(Transport transport) throws InterruptedException {

@@ -5,6 +5,8 @@ import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
+import java.io.IOException;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Options {
   final CacheOptions cache = new CacheOptions();
   final List<String> publicPatterns = new ArrayList<>();
-  boolean seed;
+  volatile boolean seed;
   @Nullable File statsFile;
 
   Options(List<String> words) throws UsageException {
@@ -35,5 +37,20 @@ final class Options {
     }
     arguments.expectEnd();
     cache.check();
+  }
+
+  /** A seeder that could save nothing would compile in vain, and say so only at its exit. */
+  void seedOnlyIfAble(PrintStream log) {
+    try {
+      if (seed && !cache.namesACache()) {
+        seed = false;
+        log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
+      } else if (seed && !cache.key().mayPublish()) {
+        seed = false;
+        log.println("fleetwarm: not seeding: --seed needs the fleet key, and this is a reader's");
+      }
+    } catch (IOException noKey) {
+      seed = false; // The client says so.
+    }
   }
 }

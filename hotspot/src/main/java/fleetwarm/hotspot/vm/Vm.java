@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,19 +29,14 @@ public final class Vm {
   }
 
   /** Lets this module at the JDK's internals, and nobody else. Call it before all else here. */
-  public static void open(Instrumentation instrumentation) {
+  public static void open(Instrumentation instrumentation, Module jvmci) {
     Module own = Vm.class.getModule();
     open(
         instrumentation,
         Object.class.getModule(),
         Set.of("java.lang", "java.lang.invoke", "jdk.internal.misc", "jdk.internal.loader"),
         own);
-    Optional<Module> jvmci = ModuleLayer.boot().findModule("jdk.internal.vm.ci");
-    if (jvmci.isEmpty()) {
-      throw new IllegalStateException(
-          "JVMCI is off: this JVM needs -XX:+EnableJVMCI and a collector that allows it");
-    }
-    open(instrumentation, jvmci.get(), jvmci.get().getPackages(), own);
+    open(instrumentation, jvmci, jvmci.getPackages(), own);
   }
 
   /** Lets Graal at JVMCI, and this module at Graal. */

@@ -43,8 +43,12 @@ record Guest(
   }
 
   Jvm instance() throws IOException {
+    return instance(Sandbox.LAUNCHER);
+  }
+
+  Jvm instance(String launcher) throws IOException {
     Path folder = newFolder();
-    List<String> command = new ArrayList<>(List.of(Sandbox.LAUNCHER, "java"));
+    List<String> command = new ArrayList<>(List.of(launcher, "java"));
     command.addAll(List.of("--cache", stage.cache, "--stats", "" + folder.resolve(Jvm.STATS)));
     command.addAll(options);
     command.add("--");

@@ -31,14 +31,14 @@ class SafeguardsIT {
       new TreeMap<>(
           Map.of(
               "ClassShape", "Box has the shape",
-              "SameBytecode", "it has other bytecode here",
+              "SameBytecode", "it has other bytecode",
               "Visible", "that loader has another class of this name",
               "Initialized", "Late is initialized",
               "ExactClass", "it is a Probes$ExactClass$Multiply",
               "ConstantValue", "FLAG is 0",
-              "IsNull", "it is not null here",
+              "IsNull", "it is not null",
               "ArrayLength", "TABLE has the length 4",
-              "Identity", "they differ here"));
+              "Identity", "they differ"));
 
   static final List<String> CLAIMS = List.copyOf(OBJECTIONS.keySet());
   static final List<String> ASSUMPTIONS =
@@ -65,7 +65,7 @@ class SafeguardsIT {
     String[] runs = kinds.stream().map(SafeguardsIT::run).toArray(String[]::new);
     String fingerprint = seeded.seed(runs).fingerprint();
 
-    String other = source.replaceAll("/\\*or (\\w+)\\*/\\s*\\w+", "$1");
+    String other = Stage.otherForm(source);
     honest = stage.compile("other", other).withVariable("OTHER", "true");
     honest.copyFrom(fingerprint, kinds.stream().map(kind -> cached(kind) + "(").toList());
     stage.box.compile("extra", "public class Extra {}");

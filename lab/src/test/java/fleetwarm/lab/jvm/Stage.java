@@ -71,6 +71,11 @@ final class Stage implements AutoCloseable {
     }
   }
 
+  /** Wherever a comment with "or" gives a word, puts that in place of the next. */
+  static String otherForm(String source) {
+    return source.replaceAll("/\\*or (\\w+)\\*/\\s*\\w+", "$1");
+  }
+
   private static Path findJdk() throws IOException {
     String named = System.getenv("JAVA25_HOME");
     Path home = named != null ? Path.of(named) : Jdk.find().map(Jdk::home).orElse(null);
