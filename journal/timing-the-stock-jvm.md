@@ -43,3 +43,9 @@ costs more as the index grows.
 Each connection has its own store, and no answer shows a generated key, so each connection's answers form a script of their
 own while all share tables, pools and caches. Lucene merges by document count on the calling thread, because scores depend on
 deleted documents that are not yet merged away.
+
+## Idle compilers are not always the end
+
+Full Lanternpay with the AOT cache had idle compilers while it ran at 60% of the plain run's speed, which had taken 739 s
+to settle. Its loss still came out finite, at 163 s against 364: near the end of a run, "the rest" is one noisy second. So
+the AOT run now lasts as long as the plain one, and a run that is below 90% side by side counts as infinite.

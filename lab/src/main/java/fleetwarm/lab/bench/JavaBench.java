@@ -106,7 +106,14 @@ final class JavaBench {
     reference = first;
     for (Map.Entry<Start, Launch> other : launches.entrySet()) {
       Instance instance = other.getValue().start();
-      Timed run = yardstick.time(other.getKey().column, instance, patience);
+      // On a large service C2 can idle while methods creep up to their thresholds.
+      double least =
+          other.getKey() == Start.AOT ? yardstick.curve().lengthSeconds() : patience.leastSeconds();
+      Timed run =
+          yardstick.time(
+              other.getKey().column,
+              instance,
+              new Patience(least, patience.mostSeconds(), patience.progress()));
       add(other.getKey(), run.corrected(gauge, first), instance);
     }
     add(Start.PLAIN, yardstick.finish().corrected(gauge, first), cold);

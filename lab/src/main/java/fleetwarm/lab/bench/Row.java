@@ -61,7 +61,11 @@ record Row(String name, int decimals, ToDoubleFunction<Timed> figure) {
             STEADY_SPEED,
             new Row("  % of full speed", 1, run -> 100 * run.shareOfFullSpeed()),
             new Row("C2's CPU (s)", 2, run -> run.outcome().cpuSeconds("C2 ")),
-            new Row("C1's CPU (s)", 2, run -> run.outcome().cpuSeconds("C1 "))),
+            new Row("C1's CPU (s)", 2, run -> run.outcome().cpuSeconds("C1 ")),
+            new Row(
+                "cores that it had, on average",
+                2,
+                run -> run.outcome().cpuSeconds("") / run.uncorrected().lengthSeconds())),
         List.of(RESIDENT, CHECKED));
   }
 

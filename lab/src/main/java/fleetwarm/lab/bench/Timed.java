@@ -22,7 +22,7 @@ record Timed(Outcome outcome, double shareOfFullSpeed, double earlierFullSpeed, 
   }
 
   Curve.Start start() {
-    return outcome.curve().start(fullSpeed());
+    return startOf(outcome.curve());
   }
 
   double lostByOwnSpeed() {
@@ -30,7 +30,14 @@ record Timed(Outcome outcome, double shareOfFullSpeed, double earlierFullSpeed, 
   }
 
   double lostUncorrected() {
-    return uncorrected.start(uncorrected.steadySpeed() / shareOfFullSpeed).lostSeconds();
+    return startOf(uncorrected).lostSeconds();
+  }
+
+  /** One lucky last second must not pass a slow run off as having reached full speed. */
+  private Curve.Start startOf(Curve curve) {
+    return shareOfFullSpeed < Curve.ENOUGH
+        ? Curve.Start.NEVER
+        : curve.start(curve.steadySpeed() / shareOfFullSpeed);
   }
 
   double servedIn(double seconds) {

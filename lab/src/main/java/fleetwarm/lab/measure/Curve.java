@@ -10,7 +10,7 @@ public final class Curve {
   static final long TICK_NS = 1_000_000_000L / TICKS_A_SECOND;
 
   /** An instance is at full speed from this share of it. */
-  private static final double ENOUGH = 0.9;
+  public static final double ENOUGH = 0.9;
 
   /** Steady speed is the mean over a run's last seconds: this many, or half of a short run. */
   private static final double STEADY_SECONDS = 15;
@@ -32,7 +32,9 @@ public final class Curve {
    * @param lostSeconds the time to full speed, less the time that the requests served until then
    *     take at full speed
    */
-  public record Start(double secondsToFullSpeed, double lostSeconds) {}
+  public record Start(double secondsToFullSpeed, double lostSeconds) {
+    public static final Start NEVER = new Start(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+  }
 
   /**
    * Finds the first moment from which both the next second and the rest of the run, each as a mean,
@@ -45,7 +47,7 @@ public final class Curve {
         return new Start(seconds(tick), seconds(tick) - servedBefore[tick] / fullSpeed);
       }
     }
-    return new Start(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+    return Start.NEVER;
   }
 
   /** Requests a second from {@link #steadyFromSeconds} on. */
