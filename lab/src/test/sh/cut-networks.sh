@@ -101,7 +101,7 @@ ip link add switch up type bridge
 for machine in $all $load; do connect "$machine"; done
 for node in $all; do
   mkdir "/run/disk$node"
-  mount -t tmpfs -o size=512m none "/run/disk$node"
+  mount -t tmpfs -o size=896m none "/run/disk$node"
   start_if_dead "$node"
 done
 for node in $all; do
