@@ -1,5 +1,7 @@
 # A leaderless store
 
+The wait at start and the treatment of old disks have since been [replaced](incarnations.md).
+
 ## The problem
 
 A saved publish must survive any minority and be readable within 2 s, while nodes crash in the middle

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * {@code -Dschedules=1000000} runs more schedules. {@code -Dseed=N -Dschedules=1} replays one and
+ * {@code -Dschedules=250000} runs more schedules. {@code -Dseed=N -Dschedules=1} replays one and
  * prints what happens in it.
  */
 class SimulationTest {
