@@ -8,7 +8,6 @@ import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class Store {
   private static final byte[] FORMAT_VERSION = {1};
   private static final int NAMES_PER_RECORD = 1_024;
-  private static final int MAX_ABSENT = 4_096;
   private static final long BACKLOG_BYTES = 32 << 20;
 
   private final Disk disk;
   private final Shelf shelf;
   private final Map<Hash, Holding> builds = new HashMap<>();
   private final RecentItems recent = new RecentItems();
-  private final Set<Item> absent = new HashSet<>();
   private Commit open = new Commit();
   private @Nullable Commit syncing;
   private long lastSequence;
@@ -123,17 +120,9 @@ public final class Store {
         || (syncing != null && syncing.items.contains(item))) {
       return true;
     }
-    if (absent.contains(item)) {
-      return false;
-    }
     boolean onDisk = disk.contains(item.key());
     if (onDisk) {
       recent.add(item);
-    } else {
-      if (absent.size() == MAX_ABSENT) {
-        absent.clear();
-      }
-      absent.add(item);
     }
     return onDisk;
   }
@@ -162,7 +151,6 @@ public final class Store {
   private void put(Item item, byte[] value) {
     open.batch.put(item.key(), value);
     open.items.add(item);
-    absent.remove(item);
     open.namesOf(item.build());
     Hash fingerprint = item.build().fingerprint();
     builds.put(fingerprint, build(fingerprint).plus(item.isEntry() ? 1 : 0, value.length));
