@@ -73,6 +73,15 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <jvm>${jdk25.home}/bin/java</jvm>
+          <argLine>-XX:+UnlockExperimentalVMOptions -XX:+EnableJVMCI
+            --add-modules=jdk.internal.vm.ci
+            --add-exports=java.base/jdk.internal.loader=ALL-UNNAMED
+            --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
+            --add-opens=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED
+            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.runtime=ALL-UNNAMED
+            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.code=ALL-UNNAMED
+            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED
+            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.meta=ALL-UNNAMED</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.graal;
 
 import fleetwarm.hotspot.code.Image;
-import fleetwarm.hotspot.code.Template;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,11 +8,11 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Looks through a finished image for anything that points into this process. It knows nothing of
@@ -28,15 +27,30 @@ final class AddressCheck {
   /** {@code pointers} are the addresses that the compile is known to have had, low ones too. */
   static void require(Image image, Set<Long> pointers) {
     NavigableMap<Long, Long> mapped = mappedRanges();
-    for (Template template : List.of(image.code(), image.data(), image.description())) {
-      ByteBuffer words = ByteBuffer.wrap(template.bytes()).order(ByteOrder.LITTLE_ENDIAN);
-      for (int at = 0; at + Long.BYTES <= words.limit(); at++) {
-        long word = words.getLong(at);
-        if (word > 0
-            && word < 1L << 47
-            && (pointers.contains(word) || (word >= HIGH_MEMORY && isIn(mapped, word)))) {
-          throw new Unnameable("address", "one that points into the seeder");
-        }
+    byte[] code = image.code().bytes();
+    search(code, at -> at > 0 && holds64Bits(code[at - 1] & 0xFF), pointers, mapped);
+    search(image.data().bytes(), at -> at % Long.BYTES == 0, pointers, mapped);
+    search(image.description().bytes(), at -> true, pointers, mapped);
+  }
+
+  /**
+   * Of x86's instructions, only these moves do. Other bytes just look like an address: the code of
+   * {@code pow} has some 40 runs that do, and now and then a seeder has memory there.
+   */
+  private static boolean holds64Bits(int opcode) {
+    return (opcode >= 0xB8 && opcode <= 0xBF) || (opcode >= 0xA0 && opcode <= 0xA3);
+  }
+
+  private static void search(
+      byte[] bytes, IntPredicate startsValue, Set<Long> pointers, NavigableMap<Long, Long> mapped) {
+    ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    for (int at = 0; at + Long.BYTES <= words.limit(); at++) {
+      long word = words.getLong(at);
+      if (word > 0
+          && word < 1L << 47
+          && (pointers.contains(word)
+              || (word >= HIGH_MEMORY && startsValue.test(at) && isIn(mapped, word)))) {
+        throw new Unnameable("address", "one that points into the seeder");
       }
     }
   }
