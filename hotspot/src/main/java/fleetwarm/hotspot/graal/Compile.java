@@ -172,12 +172,14 @@ final class Compile {
         new GraphBuilderConfiguration.Plugins(stock.getGraphBuilderPlugins());
     plugins.setClassInitializationPlugin(initialization);
     plugins.prependNodePlugin(new HandleCalls());
+    plugins.prependNodePlugin(new MathCalls());
     GraphBuilderConfiguration config = GraphBuilderConfiguration.getDefault(plugins);
     PhaseSuite<HighTierContext> suite = new PhaseSuite<>();
     suite.appendPhase(
         new RecordingParser.Phase(
             stock.getConfig().alwaysSafeConstructors ? config.withAlwaysSafeConstructors() : config,
             this));
+    suite.appendPhase(new LateFields(naming));
     return suite;
   }
 
@@ -187,6 +189,7 @@ final class Compile {
             .getSuites()
             .getDefaultSuites(graal.options, stock.getLowerer().getTarget().arch)
             .copy();
+    Boxes.keepIdentity(suites.getHighTier());
     suites
         .getHighTier()
         .findPhase(InliningPhase.class)

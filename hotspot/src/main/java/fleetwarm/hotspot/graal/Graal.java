@@ -54,13 +54,15 @@ public final class Graal {
     sharedNaming = new Naming(vm, origins, shared, null);
     HotSpotJVMCIRuntime jvmci = HotSpotJVMCIRuntime.runtime();
     CompilerHooks.replaceConfig(machine);
-    CompilerHooks.replaceProviders(
-        new StubCatcher(jvmci.getHostJVMCIBackend().getCodeCache(), machine),
+    Answers answers =
         new Answers(
             sharedNaming,
             shared,
             publicity,
-            new Initialization(sharedNaming, shared, Graal::isInSnippets)));
+            new Initialization(sharedNaming, shared, Graal::isInSnippets));
+    CompilerHooks.replaceProviders(
+        new StubCatcher(jvmci.getHostJVMCIBackend().getCodeCache(), machine), answers);
+    Boxes.claimCacheSize(jvmci.getHostJVMCIBackend().getMetaAccess(), answers);
     options =
         new OptionValues(
             HotSpotGraalOptionValues.defaultOptions(),

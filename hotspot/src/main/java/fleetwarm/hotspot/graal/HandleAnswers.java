@@ -26,7 +26,10 @@ record HandleAnswers(MethodHandleAccessProvider real, Naming naming, Initializat
     Object object = Answers.objectOf(member);
     Naming.Known known = object == null ? null : naming.known(object);
     ResolvedJavaMethod target = object == null || known == null ? null : Vm.mirrorOfTarget(object);
-    if (known == null || target == null || !naming.reach(new TargetOf(known.name()), target)) {
+    if (known == null
+        || target == null
+        || MathCalls.stubOf(target) != null
+        || !naming.reach(new TargetOf(known.name()), target)) {
       return null;
     }
     // Inlining it would skip the check that a call makes.

@@ -85,6 +85,9 @@ public final class VmConfig {
     if (Layout.MEMORY.getByte(Layout.offset("JvmtiExport::_can_access_local_variables")) != 0) {
       return "a debugger or agent may read local variables, which shared code does not keep";
     }
+    if (!hasMathStubs()) {
+      return "a flag has turned Math's intrinsics off, and shared code would round otherwise";
+    }
     for (String collector : List.of("UseSerialGC", "UseParallelGC", "UseG1GC")) {
       if (setting(collector).equals("true")) {
         return setting("UseCompiler").equals("true") && setting("TieredStopAtLevel").equals("4")
@@ -93,5 +96,19 @@ public final class VmConfig {
       }
     }
     return "only G1 and the serial and parallel collectors are supported";
+  }
+
+  /** Without a stub of its own, the VM has a function in C there, or none. */
+  private static boolean hasMathStubs() {
+    long start = Objects.requireNonNull(address("CodeCache::_low_bound"));
+    long end = Objects.requireNonNull(address("CodeCache::_high_bound"));
+    for (String function :
+        List.of("sin", "cos", "tan", "tanh", "exp", "log", "log10", "pow", "cbrt")) {
+      Long stub = address(DATA + "d" + function);
+      if (stub == null || stub < start || stub >= end) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -11,7 +11,16 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /** Where the language leaves room, or Graal takes some, cached code does as plain java does. */
 class SemanticsIT {
-  private static final String[] METHODS = {"Semantics.functions", "Semantics.reassigned"};
+  private static final String[] METHODS = {
+    "Semantics.reciprocals",
+    "Semantics.rootOfZero",
+    "Semantics.functions",
+    "Semantics.boxes",
+    "Semantics.heldBoxes",
+    "Semantics.sentinel",
+    "Semantics.annotated",
+    "Semantics.reassigned"
+  };
 
   @AutoClose private static Stage stage;
   private static Guest guest;
@@ -30,12 +39,27 @@ class SemanticsIT {
     seeder.call("Semantics.tableSize", 1);
     seeder.call("Semantics.tableSize", Guest.HOT);
     assertThat(seeder.end().status()).isZero();
+    assertThat(seeder.stats().keySet()).doesNotContain("not_shared_failed", "not_shared_address");
   }
 
   @ParameterizedTest
   @FieldSource("METHODS")
   void java_cachedCode_answersAsPlainJava(String method) throws Exception {
     guest.assertWarmAndRight(method);
+  }
+
+  @Test
+  void java_withoutTheIntrinsicsOfMath_runsAsPlainJava() throws Exception {
+    Jvm instance =
+        guest.withFlags("-XX:+UnlockDiagnosticVMOptions", "-XX:-InlineMathNatives").instance();
+    instance.call("Semantics.functions", 20);
+    Sandbox.await(() -> instance.running().err().contains("running as plain java: a flag"));
+    assertThat(instance.end().status()).isZero();
+  }
+
+  @Test
+  void seed_annotatedMethod_initializesNoneOfItsValues() throws Exception {
+    assertThat(seeder.running().out()).doesNotContain("an initializer ran");
   }
 
   /** Each call would leave the code for the interpreter, at a thousand times its cost. */

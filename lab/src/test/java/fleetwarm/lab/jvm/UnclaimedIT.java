@@ -56,7 +56,7 @@ class UnclaimedIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Unclaimed.mode", "Unclaimed.twins"})
+  @ValueSource(strings = {"Unclaimed.mode", "Unclaimed.twins", "Unclaimed.throughUnsafe"})
   void java_unlikeTheSeeder_answersAsPlainJava(String method) throws Exception {
     assertRightOnceJudged(other, method);
   }
@@ -78,7 +78,8 @@ class UnclaimedIT {
         "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,quiet=y,address=127.0.0.1:0";
     Jvm instance = guest.withFlags(agent).instance();
     instance.call("Unclaimed.mode", 20);
-    assertThat(instance.end().err()).contains("running as plain java: a debugger");
+    Sandbox.await(() -> instance.running().err().contains("running as plain java: a debugger"));
+    assertThat(instance.end().status()).isZero();
   }
 
   /** That option also decides which classes link. */
