@@ -235,7 +235,7 @@ final class FakeNode implements AutoCloseable {
     } else if (request instanceof Request.FetchName fetch) {
       return found(entries.stream().filter(entry -> entry.name().equals(fetch.name())));
     } else if (request instanceof Request.Status) {
-      return new NodeStatus(member, true, "ready", 0, 0, List.of(), List.of());
+      return new NodeStatus(member, true, true, "ready", 0, 0, List.of(), List.of());
     } else if (request instanceof Request.Retire retire) {
       epoch = Math.max(epoch, retire.epoch());
       return receipt();

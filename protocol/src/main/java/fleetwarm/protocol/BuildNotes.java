@@ -58,6 +58,11 @@ public record BuildNotes(List<Note> notes) {
         .orElse(0);
   }
 
+  /** When the build got its latest name; 0 if it has none. */
+  public long lastNamedAtS() {
+    return names().isEmpty() ? 0 : namedAtS(names().get(0));
+  }
+
   public long seededPercent() {
     return highest(Note.Kind.SEEDED);
   }

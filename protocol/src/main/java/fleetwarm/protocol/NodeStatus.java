@@ -8,11 +8,13 @@ import java.util.List;
 /**
  * How a node is doing.
  *
+ * @param confirmed whether it is ready and has ruled out that its disk is an old one
  * @param state in words, such as what the node is waiting for
  */
 public record NodeStatus(
     Member member,
     boolean ready,
+    boolean confirmed,
     String state,
     long diskBytes,
     int followers,
@@ -35,6 +37,8 @@ public record NodeStatus(
    * What this node holds of one build.
    *
    * @param entries those with code, and not its notes
+   * @param lastUsedEpochMs if the node has only pulled the build, when it did
+   * @param lastSeenInUseEpochMs the same, but 0 if it has only pulled the build
    */
   public record Build(
       Hash fingerprint,
@@ -42,12 +46,14 @@ public record NodeStatus(
       long entries,
       long bytes,
       long lastUsedEpochMs,
+      long lastSeenInUseEpochMs,
       BuildNotes notes) {}
 
   static NodeStatus read(ByteReader in) {
     NodeStatus status =
         new NodeStatus(
             Member.read(in),
+            Fields.readFlag(in),
             Fields.readFlag(in),
             in.string(),
             in.unsigned(),
@@ -65,6 +71,7 @@ public record NodeStatus(
               in.unsigned(),
               in.unsigned(),
               in.unsigned(),
+              in.unsigned(),
               BuildNotes.read(in)));
     }
     return status;
@@ -74,6 +81,7 @@ public record NodeStatus(
   public void write(ByteWriter out) {
     member.write(out.u8(KIND));
     Fields.writeFlag(out, ready);
+    Fields.writeFlag(out, confirmed);
     out.string(state).unsigned(diskBytes).unsigned(followers).unsigned(peers.size());
     for (Peer peer : peers) {
       Fields.writeFlag(out.string(peer.name()), peer.reachable());
@@ -83,7 +91,8 @@ public record NodeStatus(
     for (Build build : builds) {
       build.fingerprint().write(out);
       out.unsigned(build.epoch()).unsigned(build.entries()).unsigned(build.bytes());
-      build.notes().write(out.unsigned(build.lastUsedEpochMs()));
+      out.unsigned(build.lastUsedEpochMs()).unsigned(build.lastSeenInUseEpochMs());
+      build.notes().write(out);
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What the nodes said of themselves, taken together. */
@@ -29,9 +30,13 @@ record Survey(List<NodeAnswer> answers) {
   /** A survey that has seen everything that is saved, pins among it. */
   static Survey ofMajority(CacheAdmin admin) throws IOException, InterruptedException {
     Survey survey = new Survey(admin.status());
-    if (!survey.hasMajority()) {
+    if (!survey.hasMajority(NodeStatus::ready)) {
       throw new IOException(
           "no majority of the cluster answered as ready; name all nodes, and see 'fleetwarm status'");
+    } else if (!survey.hasMajority(NodeStatus::confirmed)) {
+      throw new IOException(
+          "the nodes that answered cannot rule out an old disk, and so may not know of a pin; "
+              + "start or replace the missing members");
     }
     return survey;
   }
@@ -56,10 +61,10 @@ record Survey(List<NodeAnswer> answers) {
                     >= node.member().majority());
   }
 
-  /** Whether distinct ready members of one cluster, a majority of it, have answered. */
-  private boolean hasMajority() {
+  /** Whether distinct members of one cluster, a majority of it, have answered so. */
+  private boolean hasMajority(Predicate<NodeStatus> counts) {
     return statuses().stream()
-        .filter(NodeStatus::ready)
+        .filter(counts)
         .map(NodeStatus::member)
         .distinct()
         .collect(Collectors.groupingBy(member -> member.cluster()))
@@ -68,7 +73,10 @@ record Survey(List<NodeAnswer> answers) {
         .anyMatch(members -> members.size() >= members.get(0).majority());
   }
 
-  /** Each build as the node with the most of it has it, the last used first. */
+  /**
+   * Each build as the node with the most of it has it, the last used first. A replaced node has no
+   * say in that order. Builds that no node has seen in use come last, the latest named first.
+   */
   List<Build> builds() {
     Map<Hash, Build> builds = new HashMap<>();
     for (NodeStatus status : statuses()) {
@@ -76,7 +84,8 @@ record Survey(List<NodeAnswer> answers) {
     }
     return builds.values().stream()
         .sorted(
-            Comparator.comparingLong(Build::lastUsedEpochMs)
+            Comparator.comparingLong(Build::lastSeenInUseEpochMs)
+                .thenComparingLong(build -> build.notes().lastNamedAtS())
                 .reversed()
                 .thenComparing(Build::fingerprint))
         .toList();
@@ -107,7 +116,7 @@ record Survey(List<NodeAnswer> answers) {
     } else if (!matches.isEmpty()) {
       return matches.get(0);
     } else if (isHex && digits.length() == 2 * Hash.BYTES) {
-      return new Build(Hash.parse(digits), 0, 0, 0, 0, BuildNotes.NONE);
+      return new Build(Hash.parse(digits), 0, 0, 0, 0, 0, BuildNotes.NONE);
     }
     throw new IllegalArgumentException(
         "no build is named '"
@@ -162,6 +171,7 @@ record Survey(List<NodeAnswer> answers) {
         Math.max(one.entries(), other.entries()),
         Math.max(one.bytes(), other.bytes()),
         Math.max(one.lastUsedEpochMs(), other.lastUsedEpochMs()),
+        Math.max(one.lastSeenInUseEpochMs(), other.lastSeenInUseEpochMs()),
         one.notes().and(other.notes()));
   }
 }

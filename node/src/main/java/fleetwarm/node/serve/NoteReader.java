@@ -33,7 +33,7 @@ final class NoteReader {
     this.shelf = shelf;
   }
 
-  NodeStatus.Build status(Holding build, long lastUsedMs) {
+  NodeStatus.Build status(Holding build, long lastUsedMs, long lastSeenInUseMs) {
     BuildId id = build.id();
     Reading reading =
         readings.compute(
@@ -41,7 +41,13 @@ final class NoteReader {
             (fingerprint, last) -> last != null && last.build().equals(build) ? last : read(build));
     long entries = Math.max(0, build.entries() - reading.noteEntries());
     return new NodeStatus.Build(
-        id.fingerprint(), id.epoch(), entries, build.bytes(), lastUsedMs, reading.notes());
+        id.fingerprint(),
+        id.epoch(),
+        entries,
+        build.bytes(),
+        lastUsedMs,
+        lastSeenInUseMs,
+        reading.notes());
   }
 
   private Reading read(Holding build) {

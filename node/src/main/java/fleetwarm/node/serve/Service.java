@@ -191,6 +191,7 @@ public final class Service {
     return new NodeStatus(
         replica.member(),
         replica.standing().isReady(),
+        replica.standing() == Standing.READY,
         replica.standing().words() + (full.isEmpty() ? "" : NodeStatus.FULL + full),
         builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
         channels.followers(),
@@ -199,7 +200,9 @@ public final class Service {
   }
 
   private NodeStatus.Build status(Holding build) {
-    return notes.status(build, build.bytes() == 0 ? 0 : usage.lastUsedMs(build));
+    return build.bytes() == 0
+        ? notes.status(build, 0, 0)
+        : notes.status(build, usage.lastUsedMs(build), usage.lastSeenInUseMs(build));
   }
 
   public Gauges gauges() {

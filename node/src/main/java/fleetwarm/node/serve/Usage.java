@@ -49,6 +49,12 @@ final class Usage {
     return of(build).atMs;
   }
 
+  /** 0 for a build that this node has only pulled. */
+  synchronized long lastSeenInUseMs(Holding build) {
+    Use use = of(build);
+    return use.cohorts.isEmpty() ? 0 : use.atMs;
+  }
+
   synchronized List<String> cohorts(Holding build) {
     return List.copyOf(of(build).cohorts);
   }

@@ -6,11 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.node.LocalCluster;
 import fleetwarm.node.TestInstance;
 import fleetwarm.node.cli.CommandsTest.Result;
 import fleetwarm.node.replica.Quotas;
+import fleetwarm.node.replica.Standing;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import java.io.InputStream;
 import java.net.URI;
@@ -123,6 +126,47 @@ class PipelineTest {
     assertThat(run("retire", "--keep-last=2").out()).containsOnlyOnce("retired");
     assertThat(run("status").out()).contains("v1", "v3", "v4").doesNotContain("v2");
     assertThat(run("retire", "v2").err()).contains("no build is named 'v2'");
+  }
+
+  @Test
+  void retire_keepLastAfterNodesWereReplaced_stillSparesTheLatest() throws Exception {
+    cluster.startAll();
+    for (int i = 1; i <= 4; i++) {
+      seed(Hash.of(new byte[] {(byte) i}), "v" + i, 1);
+      Thread.sleep(1_000); // Names bear their second.
+    }
+    for (int member = 0; member < 3; member++) {
+      cluster.wipe(member);
+      cluster.start(member);
+      cluster.awaitReady(member);
+
+      assertThat(run("retire", "--keep-last=1", "--dry-run").out())
+          .containsSubsequence("(v3)", "(v2)", "(v1)")
+          .doesNotContain("(v4)");
+    }
+  }
+
+  @Test
+  void retire_pinKnownOnlyToAnOldDiskAndAnAbsentNode_dropsNothing() throws Exception {
+    cluster.startAll();
+    seed(BUILD, "v1", 1);
+    cluster.stop(0, 2);
+    LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
+    cluster.start(0);
+    cluster.awaitStanding(0, Standing.UNCONFIRMED);
+    try (CacheAdmin admin = cluster.admin()) {
+      admin.save(BUILD, BuildNotes.NONE.pin(true));
+    }
+    cluster.stop(0, 1);
+    cluster.restoreInPlace(0, folder.resolve("backup"));
+    cluster.start(0, 2);
+    cluster.awaitStanding(0, Standing.UNCONFIRMED);
+    cluster.awaitStanding(2, Standing.UNCONFIRMED);
+
+    assertThat(run("retire", BUILD.toString()).err()).contains("may not know of a pin");
+    cluster.start(1);
+    cluster.awaitReady(0, 1, 2);
+    assertThat(run("status").out()).containsPattern(BUILD + " +0 +1 .* yes +v1");
   }
 
   @Test
