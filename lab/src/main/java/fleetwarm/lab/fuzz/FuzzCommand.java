@@ -1,8 +1,13 @@
 package fleetwarm.lab.fuzz;
 
+import fleetwarm.lab.fuzz.jvm.Batch;
 import fleetwarm.lab.fuzz.process.Outcome;
+import fleetwarm.lab.fuzz.program.Findings;
 import fleetwarm.lab.fuzz.program.Scenario;
+import fleetwarm.lab.stock.Jdk;
 import fleetwarm.lab.support.Commands;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,40 +37,52 @@ public final class FuzzCommand implements Callable<Integer> {
   @Option(names = "--first", description = "The first program's seed.")
   long first;
 
-  @Option(names = "--threads", description = "How many programs to check at once.")
+  @Option(names = "--threads", description = "How many programs, or batches, to check at once.")
   int threads = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--print", description = "Print each program and its histories.")
   boolean print;
+
+  @Option(
+      names = "--java",
+      description =
+          "Check 'fleetwarm java' instead: a seeder and instances against plain java, with forced"
+              + " deoptimization and verified collections.")
+  boolean stock;
+
+  @Option(names = "--batch", description = "With --java: how many programs share their JVMs.")
+  int batch = 100;
+
+  @Option(names = "--jdk25", description = "With --java: the JDK, if not an installed one.")
+  @Nullable Path jdk25;
 
   public static void main(String[] arguments) {
     Commands.runAndExit(new FuzzCommand(), arguments);
   }
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws InterruptedException, IOException {
     long startNanos = System.nanoTime();
-    Map<String, Long> totals = new TreeMap<>();
+    Jdk jdk = stock ? Jdk.choose(jdk25) : null;
+    int size = stock ? Math.max(1, batch) : 1;
     ExecutorService workers = Executors.newFixedThreadPool(Math.max(1, threads));
-    List<Future<?>> results = new ArrayList<>();
-    for (int i = 0; i < programs; i++) {
+    List<Future<Findings>> results = new ArrayList<>();
+    for (int i = 0; i < programs; i += size) {
       long seed = first + i;
-      results.add(workers.submit(() -> check(seed, totals)));
+      int seeds = Math.min(size, programs - i);
+      results.add(workers.submit(() -> check(jdk, seed, seeds)));
     }
     workers.shutdown();
+    Map<String, Long> totals = new TreeMap<>();
     int faults = 0;
-    for (int i = 0; i < programs; i++) {
-      try {
-        results.get(i).get();
-      } catch (ExecutionException e) {
-        faults++;
-        System.out.println("seed " + (first + i) + ": " + e.getCause());
-        if (print) {
-          e.printStackTrace();
-        }
-      }
-      if ((i + 1) % Math.max(100, programs / PROGRESS_LINES) == 0) {
-        System.err.printf("%,d of %,d programs, %d faults%n", i + 1, programs, faults);
+    for (int i = 0; i < programs; i += size) {
+      Findings findings = await(results.get(i / size), first + i);
+      findings.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
+      findings.faults().forEach(System.out::println);
+      faults += findings.faults().size();
+      int done = Math.min(i + size, programs);
+      if (stock || done % Math.max(100, programs / PROGRESS_LINES) == 0) {
+        System.err.printf("%,d of %,d programs, %d faults%n", done, programs, faults);
       }
     }
     totals.forEach(FuzzCommand::printTotal);
@@ -74,15 +92,28 @@ public final class FuzzCommand implements Callable<Integer> {
     return faults == 0 ? 0 : 1;
   }
 
-  private void check(long seed, Map<String, Long> totals) {
-    for (Scenario scenario : print ? Differential.scenarios(seed) : List.<Scenario>of()) {
-      System.out.printf(
-          "%s// publisher: %s%n// consumer: %s%n",
-          scenario.source(), scenario.publisher(), scenario.consumer());
+  private Findings check(@Nullable Jdk jdk, long seed, int seeds)
+      throws IOException, InterruptedException {
+    for (int i = 0; print && i < seeds; i++) {
+      for (Scenario scenario : Differential.scenarios(seed + i)) {
+        System.out.printf(
+            "%s// publisher: %s%n// consumer: %s%n",
+            scenario.source(), scenario.publisher(), scenario.consumer());
+      }
     }
-    Map<String, Long> counts = Differential.check(seed);
-    synchronized (totals) {
-      counts.forEach((name, count) -> totals.merge(name, count, Long::sum));
+    return jdk == null
+        ? new Findings(Differential.check(seed), List.of())
+        : Batch.check(jdk, seed / Math.max(1, batch), seed, seeds);
+  }
+
+  private Findings await(Future<Findings> result, long seed) throws InterruptedException {
+    try {
+      return result.get();
+    } catch (ExecutionException e) {
+      if (print) {
+        e.printStackTrace();
+      }
+      return new Findings(Map.of(), List.of("seed " + seed + ": " + e.getCause()));
     }
   }
 

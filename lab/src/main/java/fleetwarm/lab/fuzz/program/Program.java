@@ -54,14 +54,23 @@ public final class Program {
     return new ClassSource() {
       @Override
       public byte @Nullable [] buildClass(String name) {
-        return editions.getOrDefault(BUILD, Map.of()).get(name);
+        return build().get(name);
       }
 
       @Override
       public byte @Nullable [] pluginClass(String name) {
-        return editions.getOrDefault(edition, Map.of()).get(name);
+        return plugins(edition).get(name);
       }
     };
+  }
+
+  /** The build's class files, by internal name. */
+  public Map<String, byte[]> build() {
+    return plugins(BUILD);
+  }
+
+  public Map<String, byte[]> plugins(String edition) {
+    return editions.getOrDefault(edition, Map.of());
   }
 
   static byte[] remap(byte[] classFile, Remapper remapper) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class StockSystem {
   public static final ByteArrayOutputStream printed = new ByteArrayOutputStream();
   public static final PrintStream out = new PrintStream(printed, false, StandardCharsets.UTF_8);
-  public static final PrintStream err = new PrintStream(OutputStream.nullOutputStream());
+  public static PrintStream err = new PrintStream(OutputStream.nullOutputStream());
   public static Map<String, String> settings = Map.of();
 
   private StockSystem() {}

@@ -1,0 +1,185 @@
+package fleetwarm.lab.fuzz.jvm;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import fleetwarm.lab.fuzz.jvm.host.Host;
+import fleetwarm.lab.fuzz.jvm.host.Jolts;
+import fleetwarm.lab.fuzz.program.Findings;
+import fleetwarm.lab.measure.Cache;
+import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.measure.Nodes;
+import fleetwarm.lab.stock.Jdk;
+import fleetwarm.lab.support.Folders;
+import fleetwarm.lab.support.Scratch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Checks the programs of consecutive seeds, all in the same few JVMs, on a cache of their own. */
+public final class Batch {
+  private static final long LIMIT_MINUTES = 30;
+  private static final String STATISTICS = "statistics.json";
+  private static final String LOG = "messages.txt";
+  private static final List<String> COUNTED =
+      List.of("published_saved", "installed_from_cache", "invalidated", "not_shared_failed");
+
+  /** C1's code may call a receiver that no longer has the interface, as under plain java. */
+  private static final String MISSED_BY_C1 = "java.lang.IncompatibleClassChangeError use";
+
+  private final Jdk jdk;
+  private final Setup setup;
+  private final Path folder;
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final List<String> faults = new ArrayList<>();
+
+  private Batch(Jdk jdk, Setup setup, Path folder) {
+    this.jdk = jdk;
+    this.setup = setup;
+    this.folder = folder;
+  }
+
+  /** The batch's number chooses its collector and the like. Its files are kept if it fails. */
+  public static Findings check(Jdk jdk, long number, long first, int seeds)
+      throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory("fleetwarm-fuzz-" + first + "-");
+    Batch batch = new Batch(jdk, Setup.ofBatch(number), folder);
+    List<Tenant> tenants = new ArrayList<>();
+    LongStream.range(first, first + seeds).forEach(seed -> tenants.addAll(Tenant.of(seed)));
+    new Inputs(folder, tenants).write();
+    try (Scratch scratch = new Scratch()) {
+      Cache cache = Nodes.start(scratch, 1).cache();
+      for (Role role : Role.values()) {
+        if (batch.run(role, scratch, cache) && !role.isPlain()) {
+          batch.compare(role);
+          batch.count(role);
+        }
+      }
+    }
+    if (batch.faults.isEmpty()) {
+      Folders.delete(folder);
+    }
+    return new Findings(batch.counts, batch.faults);
+  }
+
+  private boolean run(Role role, Scratch scratch, Cache cache)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(jdk.java()));
+    if (!role.isPlain()) {
+      command = new ArrayList<>(List.of(Launcher.script(), "java"));
+      command.addAll(cache.arguments());
+      command.addAll(setup.options());
+      command.addAll(role == Role.SEEDER ? List.of("--seed") : List.of());
+      command.addAll(List.of("--stats", role + "/" + STATISTICS, "--"));
+    }
+    command.addAll(setup.arguments(role));
+    Files.createDirectory(file(role, ""));
+    Files.write(file(role, "command.txt"), command);
+    ProcessBuilder builder =
+        Launcher.process(command)
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(file(role, LOG).toFile());
+    builder.environment().put("JAVA_HOME", jdk.home().toString());
+    Process process = scratch.start(builder);
+    if (!process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES)) {
+      return fault(role, "it does not end");
+    }
+    for (String line : Files.readAllLines(file(role, LOG), ISO_8859_1)) {
+      if (line.startsWith("fleetwarm:")) {
+        fault(role, line);
+      }
+    }
+    return process.exitValue() == 0 || fault(role, "exit status " + process.exitValue());
+  }
+
+  private void compare(Role role) throws IOException {
+    Map<String, List<String>> actual = transcripts(role);
+    transcripts(role.oracle())
+        .forEach(
+            (name, expected) ->
+                compare(role, name, expected, actual.getOrDefault(name, List.of())));
+  }
+
+  private void compare(Role role, String program, List<String> expected, List<String> got) {
+    int line = 0;
+    while (line < got.size() && got.get(line).equals(lineOf(expected, line))) {
+      line++;
+    }
+    add("lines_compared", line);
+    if (line == got.size() && (line == expected.size() || role == Role.SEEDER)) {
+      return;
+    }
+    if (!role.compilesNoProgram() && lineOf(expected, line).startsWith(MISSED_BY_C1)) {
+      add("cut_short_by_c1", 1);
+    } else {
+      fault(
+          role,
+          "line %d of %s is '%s', not '%s'"
+              .formatted(line + 1, program, lineOf(got, line), lineOf(expected, line)));
+    }
+  }
+
+  private void count(Role role) throws IOException {
+    JsonObject statistics =
+        JsonParser.parseString(Files.readString(file(role, STATISTICS))).getAsJsonObject();
+    COUNTED.stream()
+        .filter(statistics::has)
+        .forEach(key -> add(key, statistics.get(key).getAsLong()));
+    if (role == Role.SEEDER) {
+      return;
+    }
+    String kind = role.compilesNoProgram() ? "cached_only_" : "mixed_";
+    for (String line : Files.readAllLines(file(role, Jolts.COUNTS))) {
+      add(kind + line.split(" ")[0], Long.parseLong(line.split(" ")[1]));
+    }
+    if (role.compilesNoProgram()) {
+      List<String> seen = Files.readAllLines(file(role, Jolts.SEEN));
+      String name = role == Role.TWIN ? "twin_" : "consumer_";
+      add(name + "methods_met_in_cached_code", seen.size());
+      add(
+          name + "services_met_in_cached_code",
+          seen.stream().map(method -> method.split("\\.")[0]).distinct().count());
+      if (seen.isEmpty()) {
+        fault(role, "no program ran cached code");
+      }
+    }
+  }
+
+  private Map<String, List<String>> transcripts(Role role) throws IOException {
+    try (Stream<String> lines = Files.lines(file(role, Host.TRANSCRIPT))) {
+      return lines.collect(
+          Collectors.groupingBy(
+              line -> line.substring(0, line.indexOf(' ')),
+              TreeMap::new,
+              Collectors.mapping(
+                  line -> line.substring(line.indexOf(' ') + 1), Collectors.toList())));
+    }
+  }
+
+  private static String lineOf(List<String> lines, int index) {
+    return index < lines.size() ? lines.get(index) : "(the end)";
+  }
+
+  private void add(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  private boolean fault(Role role, String what) {
+    faults.add(file(role, "") + ": " + what);
+    return false;
+  }
+
+  private Path file(Role role, String name) {
+    return folder.resolve(role.name()).resolve(name);
+  }
+}

@@ -1,0 +1,129 @@
+package fleetwarm.lab.fuzz.jvm;
+
+import static java.util.Objects.requireNonNull;
+
+import fleetwarm.lab.fuzz.jvm.host.Host;
+import fleetwarm.lab.fuzz.jvm.host.Jolts;
+import fleetwarm.lab.fuzz.jvm.host.Pace;
+import fleetwarm.lab.fuzz.program.History;
+import fleetwarm.lab.fuzz.program.StockSystem;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import jdk.test.whitebox.WhiteBox;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/** Writes the jars and scripts of a batch. */
+record Inputs(Path folder, List<Tenant> tenants) {
+  static final String HOST = "host.jar";
+  static final String BOOT = "boot.jar";
+  static final String BUILDS = "builds.jar";
+
+  /** Each call is made so often: an instance asks for a method's code after eight. */
+  private static final int REPEATS = 24;
+
+  /** A process's plugins and requests. */
+  enum Past {
+    PUBLISHER,
+    /** Cut short at random, so that what follows in the publisher's surprises the code. */
+    SEEDER,
+    CONSUMER;
+
+    History of(Tenant tenant) {
+      return this == CONSUMER ? tenant.scenario().consumer() : tenant.scenario().publisher();
+    }
+
+    String script() {
+      return this + ".script";
+    }
+
+    String plugins() {
+      return this + ".jar";
+    }
+  }
+
+  void write() throws IOException {
+    List<String> host = new ArrayList<>(List.of(Host.class.getPackageName() + ".Throwables"));
+    List.of(Host.class, Jolts.class, Pace.class, StockSystem.class)
+        .forEach(type -> host.add(type.getName()));
+    jar(HOST, copies(host));
+    jar(BOOT, copies(List.of(Type.getInternalName(WhiteBox.class))));
+    Map<String, byte[]> builds = firstClass("builds");
+    tenants.forEach(tenant -> builds.putAll(tenant.moved(tenant.program().build())));
+    jar(BUILDS, builds);
+    for (Past past : Past.values()) {
+      Map<String, byte[]> plugins = firstClass("plugins");
+      for (Tenant tenant : tenants) {
+        String edition = past.of(tenant).edition();
+        plugins.putAll(tenant.moved(tenant.program().plugins(edition)));
+      }
+      jar(past.plugins(), plugins);
+      Files.write(folder.resolve(past.script()), script(past));
+    }
+  }
+
+  private List<String> script(Past past) {
+    List<String> script = new ArrayList<>();
+    Map<Integer, List<String>> steps = new TreeMap<>();
+    for (Tenant tenant : tenants) {
+      String name = tenant.name();
+      History history = past.of(tenant);
+      history
+          .settings()
+          .forEach((key, value) -> script.add("set " + name + " " + key + " " + value));
+      int length = history.requests().size();
+      if (past == Past.SEEDER) {
+        length -= new Random(name.hashCode()).nextInt(length * 2 / 3);
+      }
+      for (int i = 0; i < length; i++) {
+        String request = history.requests().get(i);
+        int times = request.startsWith("call") ? REPEATS : 1;
+        steps
+            .computeIfAbsent(i, step -> new ArrayList<>(List.of("pause")))
+            .add("ask " + name + " " + times + " " + request);
+      }
+    }
+    steps.values().forEach(script::addAll);
+    return script;
+  }
+
+  private static Map<String, byte[]> firstClass(String inPackage) {
+    String name = inPackage + "/" + Host.FIRST_CLASS;
+    ClassWriter empty = new ClassWriter(0);
+    empty.visit(Opcodes.V17, Opcodes.ACC_PUBLIC, name, null, "java/lang/Object", null);
+    return new TreeMap<>(Map.of(name, empty.toByteArray()));
+  }
+
+  private static Map<String, byte[]> copies(List<String> classes) throws IOException {
+    Map<String, byte[]> copies = new TreeMap<>();
+    for (String type : classes) {
+      String name = type.replace('.', '/');
+      try (InputStream in = Inputs.class.getResourceAsStream("/" + name + ".class")) {
+        copies.put(name, requireNonNull(in).readAllBytes());
+      }
+    }
+    return copies;
+  }
+
+  private void jar(String name, Map<String, byte[]> classes) throws IOException {
+    try (var out =
+        new ZipOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(folder.resolve(name))))) {
+      for (Map.Entry<String, byte[]> file : classes.entrySet()) {
+        out.putNextEntry(new ZipEntry(file.getKey() + ".class"));
+        out.write(file.getValue());
+      }
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package fleetwarm.lab.fuzz.jvm.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.lab.fuzz.program.StockSystem;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.util.regex.Pattern;
+
+/**
+ * The programs' standard error. Exceptions join the output, with their messages and the program's
+ * part of their stack traces. The rest, such as identity hashes, differs between any two JVMs.
+ */
+final class Throwables extends PrintStream {
+  private static final Pattern ADDRESS = Pattern.compile("@\\p{XDigit}+|0x\\p{XDigit}+");
+
+  Throwables() {
+    super(OutputStream.nullOutputStream(), false, UTF_8);
+  }
+
+  @Override
+  public void println(Object value) {
+    if (value instanceof Throwable thrown) {
+      StringBuilder line = new StringBuilder(describe(thrown));
+      for (StackTraceElement frame : thrown.getStackTrace()) {
+        if (frame.getClassName().startsWith(Jolts.GUESTS)) {
+          line.append(' ').append(frame.getMethodName()).append(':').append(frame.getLineNumber());
+        }
+      }
+      StockSystem.out.println(line);
+    }
+  }
+
+  /** In compiled code, C2's too, a receiver that lacks the interface gets no message. */
+  private static String describe(Throwable thrown) {
+    String text = thrown.toString();
+    return text.contains("does not implement the requested interface")
+        ? thrown.getClass().getName()
+        : ADDRESS.matcher(text).replaceAll("@");
+  }
+}

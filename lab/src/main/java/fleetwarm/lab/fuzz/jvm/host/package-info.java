@@ -1,0 +1,5 @@
+/**
+ * What runs in the JVMs under test. These classes are copied onto their class path, so they use
+ * nothing else of the project but {@code StockSystem}. The main thread runs all programs.
+ */
+package fleetwarm.lab.fuzz.jvm.host;
