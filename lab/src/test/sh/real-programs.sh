@@ -85,6 +85,7 @@ for program; do
     ("$program" "$fleetwarm" java $seed --cache "$cache" --stats "$PWD/$program.$run.json" --) \
       >"$program.$run" 2>"$program.$run.log"
     diff "$program.plain" "$program.$run" || status=1
+    if grep '^fleetwarm:' "$program.$run.log"; then status=1; fi
   done
   installed=$(sed -n 's/.*"installed_from_cache": *\([0-9]*\).*/\1/p' "$program.warm.json")
   echo "$program: compared $(wc -l <"$program.plain") results, with $installed entries installed"

@@ -121,6 +121,11 @@ final class JavaBenchCommand implements Callable<Integer> {
   @Option(names = "--no-seed", description = "They hold this build already.")
   boolean seeded;
 
+  @Option(
+      names = "--prepare-only",
+      description = "Record answers, train and seed, but time nothing.")
+  boolean prepareOnly;
+
   @Mixin WorkspaceOption workspaceOption = new WorkspaceOption();
 
   @Override
@@ -163,6 +168,9 @@ final class JavaBenchCommand implements Callable<Integer> {
       if (starts.contains(JavaBench.Start.WARM)) {
         Cache cache = seed(trainer, training);
         launches.put(JavaBench.Start.WARM, () -> jvm.cached(timed, cache, fleetwarmOptions));
+      }
+      if (prepareOnly) {
+        return 0;
       }
       Path kept = oracle.notebook().place("full-speed-on-" + cores.count(), jvm, timed.job());
       Gauge gauge = new Gauge(scratch, cores);

@@ -55,7 +55,7 @@ public record Script(byte[] opening, byte[] cycle) {
     return Math.max(1, cycleLines() / 20);
   }
 
-  private int cycleLines() {
+  public int cycleLines() {
     return countLines(cycle, 0, cycle.length);
   }
 

@@ -1,5 +1,7 @@
 package fleetwarm.lab.stock;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -17,8 +19,12 @@ import fleetwarm.lab.services.Size;
 import fleetwarm.lab.services.Traffic;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.support.Scratch;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,12 +36,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Warm instances on the stock JVM answer as plain {@code java} does, though they differ from their
- * seeder in settings, traffic and heap. Seeders stop early.
+ * seeder in settings, traffic and heap.
  */
 @Timeout(900)
 final class WarmStartIT {
-  private static final int SAMPLE_ENTRIES = 1_500;
-  private static final int LANTERNPAY_ENTRIES = 600;
+  private static final int SEEDED_ENTRIES = 1_500;
+  private static final int INSTALLS = 500;
   private static final String SERIAL = "-XX:+UseSerialGC";
   private static final String G1 = "-XX:+UseG1GC";
 
@@ -66,16 +72,14 @@ final class WarmStartIT {
   @CsvSource({"PAYMENTS," + SERIAL, "DOCUMENTS," + G1, "SHOP," + G1})
   void sample_seededElsewhere_answersAsPlainJava(StockSample sample, String collector)
       throws Exception {
-    seed(
-        sample.job(workspace, Size.SMALL, new Traffic(Mix.TRAVEL, 1, false), true),
-        collector,
-        SAMPLE_ENTRIES);
+    seedInPart(
+        sample.job(workspace, Size.SMALL, new Traffic(Mix.TRAVEL, 1, false), true), collector);
     Checked work =
         check(sample.job(workspace, Size.SMALL, new Traffic(Mix.RETAIL, 2, false), false));
 
-    assertThat(run(work, collector).statistic("installed_from_cache"))
-        .isGreaterThan(SAMPLE_ENTRIES / 4.0);
-    run(work, collector.equals(G1) ? SERIAL : G1);
+    assertThat(run(work, collector, INSTALLS).statistic("installed_from_cache"))
+        .isGreaterThan(SEEDED_ENTRIES / 4.0);
+    run(work, collector.equals(G1) ? SERIAL : G1, 0);
   }
 
   @Execution(ExecutionMode.CONCURRENT)
@@ -83,37 +87,73 @@ final class WarmStartIT {
   void lanternpay_withALatePluginOrAnotherBuild_answersAsPlainJava() throws Exception {
     var sample = new Sample(Service.LANTERNPAY, Size.SMALL, workspace);
     Guest guest = sample.ordinary();
-    Traffic late = new Traffic(Mix.RETAIL, 2, true);
-    seed(
+    Job training =
         StockSample.guestJob(
-            sample, guest.withOddity(Oddity.OTHER_FEE), new Traffic(Mix.RETAIL, 1, false)),
-        SERIAL,
-        LANTERNPAY_ENTRIES);
+            sample, guest.withOddity(Oddity.OTHER_FEE), new Traffic(Mix.RETAIL, 1, false));
+    // To its end, since the flows that call the plugin are large, and so are compiled last.
+    Seeder.seed(
+        jvm.withOptions("-Xmx1g", SERIAL),
+        check(training),
+        cache,
+        List.of(),
+        Duration.ofSeconds(800));
 
-    Outcome same = run(check(StockSample.guestJob(sample, guest.withShard(10_007), late)), SERIAL);
-    Outcome other = run(check(StockSample.guestJob(sample, guest.withBuild(2), late)), SERIAL);
+    Outcome same = run(withLatePlugin(sample, guest.withShard(10_007)), SERIAL, INSTALLS);
+    Outcome other = run(withLatePlugin(sample, guest.withBuild(2)), SERIAL, 0);
 
-    assertThat(same.statistic("installed_from_cache")).isGreaterThan(LANTERNPAY_ENTRIES / 4.0);
+    assertThat(same.statistic("installed_from_cache")).isGreaterThan(SEEDED_ENTRIES / 4.0);
     assertThat(other.statistic("entries_received")).isZero();
   }
 
-  private void seed(Job job, String collector, int entries) throws Exception {
-    Instance seeder =
-        jvm.withOptions("-Xmx1g", collector).cached(check(job), cache, List.of("--seed"));
-    while (!seeder.hasFailed() && cache.entries() < entries) {
-      Thread.sleep(200);
-    }
-    seeder.terminate().orThrow();
+  /** The plugin loads after ten cycles. */
+  private Checked withLatePlugin(Sample sample, Guest guest) throws Exception {
+    Job job = StockSample.guestJob(sample, guest, new Traffic(Mix.RETAIL, 2, true));
+    Script late = job.requests().get(0);
+    String cycle = new String(late.cycle(), UTF_8);
+    Script later = Script.of(cycle.repeat(9) + new String(late.opening(), UTF_8), cycle);
+    return check(new Job(job.environment(), job.arguments(), List.of(later), job.jar()));
   }
 
-  /** Until each script has been through its cycle. */
-  private Outcome run(Checked work, String collector) throws Exception {
-    Instance warm = jvm.withOptions("-Xmx300m", collector).cached(work, cache, List.of());
-    int answers = work.job().requests().stream().mapToInt(Script::linesToRecord).sum();
-    while (!warm.hasFailed() && warm.answers() < 2L * answers) {
+  private void seedInPart(Job job, String collector) throws Exception {
+    Instance seeder =
+        jvm.withOptions("-Xmx1g", collector).cached(check(job), cache, List.of("--seed"));
+    // On a slow machine it has saved that many before Spring has booted.
+    await(seeder, () -> seeder.answers() > 0 && cache.entries() >= SEEDED_ENTRIES);
+    seeder.terminate().orThrow();
+    assertThat(seeder.messages()).doesNotContain("fleetwarm:");
+  }
+
+  /** Runs for one cycle, waits for so many installs, and then runs all of its requests twice. */
+  private Outcome run(Checked work, String collector, int installs) throws Exception {
+    Path log = scratch.newFile(".log");
+    Instance warm =
+        jvm.withOptions(
+                "-Xmx300m", collector, "-Xlog:nmethod+install:file=" + log + ":none:filecount=0")
+            .cached(work, cache, List.of());
+    List<Script> scripts = work.job().requests();
+    int cycle = scripts.stream().mapToInt(Script::cycleLines).sum();
+    await(warm, () -> warm.answers() >= cycle);
+    warm.pause();
+    await(warm, () -> installsIn(log) >= installs);
+    long goal = warm.answers() + 2L * scripts.stream().mapToInt(Script::linesToRecord).sum();
+    warm.resume();
+    await(warm, () -> warm.answers() >= goal);
+    Outcome outcome = warm.finish().orThrow();
+    assertThat(warm.messages()).doesNotContain("fleetwarm:");
+    return outcome;
+  }
+
+  /** HotSpot logs an entry point only for code that came through JVMCI. */
+  private static long installsIn(Path log) throws Exception {
+    return Files.readAllLines(log, ISO_8859_1).stream()
+        .filter(line -> line.contains("entry point"))
+        .count();
+  }
+
+  private static void await(Instance instance, Callable<Boolean> condition) throws Exception {
+    while (!instance.hasFailed() && !condition.call()) {
       Thread.sleep(100);
     }
-    return warm.finish().orThrow();
   }
 
   private Checked check(Job job) throws Exception {
