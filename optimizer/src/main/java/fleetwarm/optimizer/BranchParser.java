@@ -20,6 +20,11 @@ final class BranchParser {
   /** "Never seen" counts only after this many runs for each way out. */
   private static final int TRUSTED_RUNS = 8;
 
+  /** What is added to each way's count, for the runs that the profile has not seen. */
+  private static final float UNSEEN_RUNS = 0.5f;
+
+  private static final float UNSEEN_RUNS_IF_FEW = 0.02f;
+
   private final Scope scope;
   private final Graph graph;
   private final RoutineParser flow;
@@ -76,7 +81,7 @@ final class BranchParser {
     }
     Node subject = operands[0];
     graph.end(path, new Node(test, Kinds.VOID, operands));
-    float share = (taken + 0.5f) / (taken + notTaken + 1);
+    float share = shareOf(taken, taken + notTaken, 2);
     Path jumping = path.fork(path.block.branch(), frequency(path, target, share));
     path.frequency = frequency(path, next, 1 - share);
     path.block = path.block.branch();
@@ -121,7 +126,7 @@ final class BranchParser {
         path,
         new Node(Op.SWITCH, Kinds.VOID, key).subject(new JumpTable(table.keys(), successors)));
     for (Map.Entry<Integer, Integer> way : runsByTarget.entrySet()) {
-      float share = (way.getValue() + 0.5f) / (total + 0.5f * order.size());
+      float share = shareOf(way.getValue(), total, order.size());
       Path next = path.fork(path.block.branch(), frequency(path, way.getKey(), share));
       if (prune && way.getValue() == 0) {
         graph.leave(next, Op.EXIT);
@@ -130,6 +135,12 @@ final class BranchParser {
       }
     }
     return ENDED;
+  }
+
+  /** How often one of several ways is expected to be taken. */
+  private float shareOf(long runs, long total, int ways) {
+    float unseen = scope.compilation.betsOnFewRuns(scope) ? UNSEEN_RUNS_IF_FEW : UNSEEN_RUNS;
+    return (runs + unseen) / (total + unseen * ways);
   }
 
   private boolean trusts(long runs, int ways) {

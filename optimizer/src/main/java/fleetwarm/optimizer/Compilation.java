@@ -58,6 +58,10 @@ final class Compilation {
     return bets.onProfile() && betsOnStability(scope);
   }
 
+  boolean betsOnFewRuns(Scope scope) {
+    return bets.onFewRuns() && betsOnProfile(scope);
+  }
+
   boolean shouldInline(Routine callee, Scope caller, float frequency) {
     if (!inline || !callee.hasBody() || frequency < RARE || caller.depth >= MAX_DEPTH) {
       return false;

@@ -13,6 +13,7 @@ import fleetwarm.runtime.code.Code;
 import fleetwarm.runtime.code.CodePrinter;
 import fleetwarm.runtime.code.CodeReader;
 import fleetwarm.runtime.code.CodeWriter;
+import fleetwarm.runtime.model.Body;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
 import java.io.IOException;
@@ -86,6 +87,25 @@ class OptimizerTest {
     Routine fee = modules.require(TARIFF).declaredRoutine("fee", "(J)J");
     String text = text(new Optimizer(modules).compile(fee, Code.CALL_ENTRY, new Bets(true, false)));
     assertThat(text).contains("RATE is 3").doesNotContain("has not been written", "exit");
+  }
+
+  @Test
+  void compile_bettingOnFewRuns_claimsNothingForAWayThatTheyNeverTook() {
+    Modules modules = profiledProcess();
+    Routine audited = modules.require(TARIFF).declaredRoutine("audited", "(I)I");
+    int[] instructions = audited.body().instructions;
+    for (int pc = 0; pc < instructions.length; pc++) {
+      if (Body.isBranch(Body.opcode(instructions[pc]))) {
+        audited.body().setBranchCounts(pc, (char) 0, (char) 2);
+      }
+    }
+    Optimizer optimizer = new Optimizer(modules);
+
+    assertThat(text(optimizer.compile(audited, Code.CALL_ENTRY, Bets.ALL)))
+        .contains("Audit is initialized");
+    assertThat(text(optimizer.compile(audited, Code.CALL_ENTRY, new Bets(true, true, true))))
+        .contains("Audit.count")
+        .doesNotContain("Audit is initialized", "exit");
   }
 
   private static Optimizer.Result compile(

@@ -15,8 +15,10 @@ final class Refiner<W> {
   /** However small the crowd, an instance refines no more than this share of the routines. */
   private static final double MAX_SHARE = 1.0 / 16;
 
-  private static final long SETTLE_NS = 4_000_000_000L;
-  private static final long SPREAD_NS = 24_000_000_000L;
+  /** Swapping costs every instance some time, so it comes after the start and is spread thin. */
+  private static final long SETTLE_NS = 20_000_000_000L;
+
+  private static final long SPREAD_NS = 60_000_000_000L;
 
   private static final class Early<W> {
     final Candidate<W> code;

@@ -26,7 +26,7 @@ final class Turns {
   private static final int LAST_LOT = Crowd.LOTS / 4;
 
   /** Turns a second in the whole crowd. Five nodes of four cores keep up with this. */
-  private static final double RATE = Integer.getInteger("fleetwarm.rate", 6_000);
+  private static final double RATE = Integer.getInteger("fleetwarm.rate", 10_000);
 
   /** How far ahead of its share of the rate an instance may be. A higher lot gets less of this. */
   private static final double BURST_NS = 500e6;

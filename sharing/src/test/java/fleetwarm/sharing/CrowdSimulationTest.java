@@ -10,7 +10,7 @@ class CrowdSimulationTest {
 
   @Test
   void herd_of800_dividesTheWorkAndConvergesOnFullProfiles() {
-    SimCrowd crowd = new SimCrowd(800, 300, SEED).run(30);
+    SimCrowd crowd = new SimCrowd(800, 300, SEED).run(70);
 
     assertPromises(crowd);
     assertThat(crowd.lostSeconds())

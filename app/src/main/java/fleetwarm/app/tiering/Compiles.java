@@ -53,11 +53,11 @@ final class Compiles {
     CompileRequest queued = pending;
     Turn turn = turnAfter(queued);
     if (turn != null && queued == null) {
-      pending = request(turn);
+      pending = request(turn, inCrowd);
       shop.compiler.queue.add(pending);
       shop.executor.execute(shop.compiler);
     } else if (turn != null && queued != null && isOutdated(queued, turn)) {
-      CompileRequest next = request(turn);
+      CompileRequest next = request(turn, inCrowd);
       pending = shop.compiler.queue.replace(queued, next) ? next : queued;
     }
   }
@@ -76,8 +76,9 @@ final class Compiles {
         || CompileRequest.bandOf(unit.heat.degrees(), turn) != queued.band();
   }
 
-  private CompileRequest request(Turn turn) {
-    Bets bets = new Bets(wrongGuesses < GUESSES, !unit.slot.isUnsteady());
+  private CompileRequest request(Turn turn, boolean inCrowd) {
+    // In a crowd code comes early, which cuts the profiles short, also those of callees.
+    Bets bets = new Bets(wrongGuesses < GUESSES, !unit.slot.isUnsteady(), inCrowd);
     int band = CompileRequest.bandOf(unit.heat.degrees(), turn);
     return new CompileRequest(unit.routine, unit.loopPc, bets, turn, band, shop.serial++);
   }
