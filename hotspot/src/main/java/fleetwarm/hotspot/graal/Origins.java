@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where each loaded class comes from, which says whether and how other processes can find it. */
 public final class Origins {
-  private static final String LAMBDA = "$$Lambda";
+  /** In the name of each class that the JDK makes for a lambda. */
+  public static final String LAMBDA = "$$Lambda";
 
   private final Vm vm;
   private final Map<Class<?>, Optional<Routine>> lambdaSites = new ConcurrentHashMap<>();

@@ -4,6 +4,7 @@ import fleetwarm.hotspot.graal.Origins;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmConfig;
+import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -74,7 +75,8 @@ final class Census {
     if (VmClass.isInitialized(type)) {
       initializedNs.putIfAbsent(key, ageNs);
     }
-    if (listed.add(key)) {
+    if (!listed.contains(key) && isWorthKeeping(type)) {
+      listed.add(key);
       VmClass linked = vm.classOf(type);
       for (int i = 0; i < linked.methodCount(); i++) {
         if (linked.method(i).codeSize() > 0) {
@@ -82,6 +84,15 @@ final class Census {
         }
       }
     }
+  }
+
+  /** To watch a class is to keep it loaded, and a service may make and drop any number of them. */
+  private boolean isWorthKeeping(Class<?> type) {
+    if (type.isHidden() && !type.getName().contains(Origins.LAMBDA)) {
+      return false;
+    }
+    return VmLoader.isQuiet(type.getClassLoader())
+        || (vm.mostCallsIn(type) >= warmCalls / 2 && vm.loaderOf(type).isNameable());
   }
 
   private boolean update(Watched watched, long ageNs, boolean compiling) {

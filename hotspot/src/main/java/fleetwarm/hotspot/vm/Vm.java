@@ -2,6 +2,7 @@ package fleetwarm.hotspot.vm;
 
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,20 @@ public final class Vm {
       return read;
     }
     return Objects.requireNonNullElse(classes.putIfAbsent(key, read), read);
+  }
+
+  /** The calls of a class's busiest method. Unlike {@link #classOf}, this lets it be unloaded. */
+  public long mostCallsIn(Class<?> type) {
+    VmClass passing = new VmClass(this, type);
+    try {
+      long most = 0;
+      for (int i = 0; i < passing.methodCount(); i++) {
+        most = Math.max(most, passing.method(i).calls());
+      }
+      return most;
+    } finally {
+      Reference.reachabilityFence(passing);
+    }
   }
 
   public Class<?>[] loadedClasses() {
