@@ -66,7 +66,7 @@
                   <fileset dir="${fleetwarm.home}" excludes="class-data/**"/>
                 </delete>
                 <copy todir="${fleetwarm.home}">
-                  <fileset dir="${fleetwarm.root}" includes="fleetwarm,conf/**,deploy/**,docs/**,*.md"/>
+                  <fileset dir="${fleetwarm.root}" includes="fleetwarm,conf/**,deploy/**,docs/**,licenses/**,*.md"/>
                 </copy>
                 <chmod file="${fleetwarm.home}/fleetwarm" perm="755"/>
                 <copy file="${fleetwarm.root}/app/target/instance.jar" todir="${fleetwarm.home}/lib"/>
