@@ -32,6 +32,7 @@
     <!-- The installed form: what the launcher runs, and what the distribution archive holds. -->
     <fleetwarm.home>${fleetwarm.root}/target/fleetwarm</fleetwarm.home>
     <fleetwarm.distribution>${fleetwarm.root}/target/fleetwarm-${project.version}.tar.gz</fleetwarm.distribution>
+    <formatter.version>1.28.0</formatter.version>
     <jdk25.home>${java.home}</jdk25.home>
     <jdk25.missing>true</jdk25.missing>
     <knows.nothing.of>fleetwarm:fleetwarm-lab</knows.nothing.of>
@@ -157,6 +158,8 @@
         <jdk>25</jdk>
       </activation>
       <properties>
+        <!-- No release of it runs on both 17 and 25. -->
+        <formatter.version>1.30.0</formatter.version>
         <jdk25.home>${java.home}</jdk25.home>
         <jdk25.missing>false</jdk25.missing>
       </properties>
@@ -268,7 +271,7 @@
                   <include>src/**/*.java</include>
                 </includes>
                 <googleJavaFormat>
-                  <version>1.28.0</version>
+                  <version>${formatter.version}</version>
                 </googleJavaFormat>
               </java>
             </configuration>
