@@ -68,6 +68,18 @@
             <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.comp=ALL-UNNAMED</arg>
           </compilerArgs>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <configuration>
+              <!-- The agent is here for the linter's sake. Its jar is compiled below. -->
+              <compileSourceRoots>
+                <root>${project.basedir}/src/main/java</root>
+                <root>${project.basedir}/src/agent/java</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
@@ -109,7 +121,7 @@
                     </manifest>
                   </jar>
                   <zip destfile="${lib}/hotspot.jar" compress="false">
-                    <fileset dir="${project.build.outputDirectory}"/>
+                    <fileset dir="${project.build.outputDirectory}" excludes="**/agent/**"/>
                     <restrict>
                       <archives>
                         <zips>

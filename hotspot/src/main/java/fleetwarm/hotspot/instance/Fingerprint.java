@@ -63,14 +63,19 @@ final class Fingerprint implements Supplier<Hash> {
     try (InputStream in = new FileInputStream(jvm)) {
       out.unsigned(jvm.length()).unsigned(Digest.of(in.readNBytes(BUILD_ID_BYTES)));
     }
+    add(engine, new HashSet<>(), out);
+    return Hash.of(addAll(searchPath, out).toByteArray());
+  }
+
+  /** Adds a digest of each jar and folder of a class path or module path. */
+  static ByteWriter addAll(String searchPath, ByteWriter out) throws IOException {
     Set<File> seen = new HashSet<>();
-    add(engine, seen, out);
     for (String entry : searchPath.split(File.pathSeparator)) {
       if (!entry.isEmpty()) {
         add(new File(entry), seen, out);
       }
     }
-    return Hash.of(out.toByteArray());
+    return out;
   }
 
   private static void add(File entry, Set<File> seen, ByteWriter out) throws IOException {

@@ -16,7 +16,7 @@ public record Routine(
   /** Null if the text is not that of a routine. */
   public static @Nullable Routine parse(String text) {
     int in = text.indexOf(" in ");
-    String[] words = text.substring(0, Math.max(in, 0)).split(" ");
+    String[] words = text.substring(0, Math.max(in, 0)).split(" ", -1);
     int dot = words[0].lastIndexOf('.');
     if (dot < 0 || words[0].indexOf('(', dot) < 0) {
       return null;
@@ -28,7 +28,10 @@ public record Routine(
       return method;
     }
     try {
-      return words.length == 3 && words[1].startsWith("@") && words[2].contains("(")
+      return words.length == 3
+              && words[1].startsWith("@")
+              && !words[1].startsWith("@-")
+              && words[2].contains("(")
           ? method.lambda(Integer.parseInt(words[1].substring(1)), words[2])
           : null;
     } catch (NumberFormatException e) {

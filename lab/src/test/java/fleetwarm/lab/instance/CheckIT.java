@@ -31,8 +31,10 @@ class CheckIT {
         }
         """);
 
+    // Newer compilers make no class for the switch.
+    int classes = box.path("classes").toFile().list().length;
     assertThat(box.run("check -cp classes"))
-        .isEqualTo(new Result(0, "Classes checked: 4. Problems: 0.\n", ""));
+        .isEqualTo(new Result(0, "Classes checked: " + classes + ". Problems: 0.\n", ""));
   }
 
   @Test
