@@ -100,14 +100,15 @@ final class Faults {
 
   void restore(SimNode node) {
     if (mayLoseData(node) && backups.containsKey(node)) {
+      promises.onOldDisk(node);
       putBack(node, backups.get(node));
     }
   }
 
+  /** Unlike {@link #restore} it excuses no read, so the nodes must be able to find it out. */
   void putBack(SimNode node, NavigableMap<byte[], byte[]> backup) {
     oldDisks++;
     node.trace("gets an old disk");
-    promises.onOldDisk(node);
     replaceDisk(node, backup);
   }
 
