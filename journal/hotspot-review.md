@@ -68,8 +68,9 @@ Speed was not measured.
 - **Snippets and stubs.** They read through one shared recording, which every entry takes after its code is made.
 - **The guard for an initializer.** Its read is an acquiring one, so no load floats above it, and escape analysis leaves it.
 - **Flags.** One program of strings, arrays, ciphers, checksums, exceptions and virtual threads that yield inside monitors was
-  seeded once, and run under each of 303 changed flags, compact headers and locking modes among them. Only
-  `InlineMathNatives` gave another answer than plain java, and none crashed.
+  seeded once, and run under each of 303 changed flags; with 261 of them it got cached code. Only `InlineMathNatives`
+  gave another answer than plain java, and none crashed. It was also right when seeder and instance both had compact
+  headers, the older locking, the parallel collector, a based heap or no compressed references.
 - **Redefinition.** Beside an agent that retransformed four classes every 10 ms, 15 instances of that program gave the
   right answer, and their seeder ran to its end. HotSpot refuses code for a method that has been replaced.
 
