@@ -68,8 +68,8 @@ Speed was not measured.
 - **Snippets and stubs.** They read through one shared recording, which every entry takes after its code is made.
 - **The guard for an initializer.** Its read is an acquiring one, so no load floats above it, and escape analysis leaves it.
 - **Flags.** One program of strings, arrays, ciphers, checksums, exceptions and virtual threads that yield inside monitors was
-  seeded once, and run under each of 303 changed flags; with 261 of them it got cached code. Only `InlineMathNatives`
-  gave another answer than plain java, and none crashed. It was also right when seeder and instance both had compact
+  seeded once, and run under each of 304 changed flags; with 261 of them it got cached code. Only `InlineMathNatives`
+  gave another answer than plain java, none crashed, and one hung (see below). It was also right when seeder and instance both had compact
   headers, the older locking, the parallel collector, a based heap or no compressed references.
 - **Redefinition.** Beside an agent that retransformed four classes every 10 ms, 15 instances of that program gave the
   right answer, and their seeder ran to its end. HotSpot refuses code for a method that has been replaced.
@@ -82,6 +82,8 @@ nothing to do with sharing: Graal and C2 read the language differently.
 - **Settings made in `main` can come too late.** The client starts the JDK's networking and security, which read their
   properties once. Set with `System.setProperty` a second after the start, `java.net.preferIPv4Stack`,
   `jdk.net.hosts.file` and `java.security.properties` had no effect. They work as `-D` flags.
+- **With `--stats`, an exit waits for our thread without a limit.** Under `-XX:+UseGraalJIT`, which Temurin refuses, JVMCI
+  exits while it holds a lock that this thread needs, and the JVM hangs. Without `--stats` it exits as plain java does.
 - **Identity hashes differ** from plain java's, and so may the order of a `HashMap` keyed by them.
 - **A private enum constant gives away its ordinal,** and a static that is one of several literals gives away which.
 - **Finals that are changed by `Unsafe` or JNI** are folded, as by C2, but after 8 calls and not thousands.
