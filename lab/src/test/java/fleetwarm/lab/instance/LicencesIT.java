@@ -33,7 +33,7 @@ class LicencesIT {
             .filter(file -> file.endsWith(".jar"))
             .map(file -> file.replaceAll(".*/|(-[0-9][^-]*)?\\.jar$", ""))
             .toList();
-    List<String> globs = inTable("`([a-z_*-]+)`");
+    List<String> globs = inTable("`([a-z0-9_*-]+)`");
 
     assertThat(jars)
         .isNotEmpty()
