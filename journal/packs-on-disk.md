@@ -69,3 +69,17 @@ background. Damage that is found late makes the next start read everything. It d
 
 With 9.4 GiB in five builds and a cold page cache, three alternating starts each: the old node listened after 7.0 to 9.4 s, and the new one after 1.4 to 2.0 s.
 Its `/ready` came 5 s later, which is how long it waits for packs. Retiring all five freed the disk in 8.6 s.
+
+## The CPU time of a herd
+
+With `sendfile` the kernel's share for 800 downloads equals all of nginx's, about 0.25 s. The rest is the JVM, which sees only 160 requests a node
+in a herd, and so runs them cold while it compiles. Medians of the first seven herds on a loaded machine, one run each, where nginx took 220 to 240 ms:
+
+| Options | Nodes' CPU (ms) | Why not |
+| --- | --- | --- |
+| The defaults (kept) | 1,120 | |
+| The first compiler only | 510 | On JDK 17 it does not use the processor's AES instructions for whole buffers. |
+| The second compiler twenty times later | 740 | It only moves the compiles to a later herd, or to a burst of publishes. |
+| The first compiler ten times sooner | 860 | The same, to an earlier moment. |
+
+Only the CPU times were measured; the reasons were not. None reaches the target of 1.5 times nginx. Warm nodes came to 2.2 times after 30 herds, and to 1.4 after 65 in one loaded run.
