@@ -43,12 +43,13 @@ record Guest(
   }
 
   Jvm instance() throws IOException {
-    return instance(Sandbox.LAUNCHER);
+    return instanceBy(Sandbox.LAUNCHER);
   }
 
-  Jvm instance(String launcher) throws IOException {
+  Jvm instanceBy(String... launcher) throws IOException {
     Path folder = newFolder();
-    List<String> command = new ArrayList<>(List.of(launcher, "java"));
+    List<String> command = new ArrayList<>(List.of(launcher));
+    command.add("java");
     command.addAll(List.of("--cache", stage.cache, "--stats", "" + folder.resolve(Jvm.STATS)));
     command.addAll(options);
     command.add("--");

@@ -69,7 +69,7 @@ class JavaCommandIT {
   @Execution(CONCURRENT)
   void installedUnderAPathWithSpaces_startsWarm() throws Exception {
     Guest guest = shop.with();
-    Jvm instance = guest.instance(shop.stage.box.path(INSTALLED + "/fleetwarm").toString());
+    Jvm instance = guest.instanceBy(shop.stage.box.path(INSTALLED + "/fleetwarm").toString());
 
     instance.awaitCachedCode(ORDER);
 
@@ -108,9 +108,10 @@ class JavaCommandIT {
 
   @ParameterizedTest
   @Execution(CONCURRENT)
-  @CsvSource({"TERM, 143", "HUP, 129"})
+  @CsvSource({"TERM, 143", "HUP, 129", "INT, 130"})
   void signal_endsTheJvmAndWritesStatistics(String signal, int status) throws Exception {
-    Jvm instance = shop.with().instance();
+    // Under nohup or in the background, any JVM inherits that a signal is ignored.
+    Jvm instance = shop.with().instanceBy("env", "--default-signal", Sandbox.LAUNCHER);
     instance.awaitCachedCode(ORDER);
     Process process = instance.running().process();
 
