@@ -82,8 +82,6 @@ nothing to do with sharing: Graal and C2 read the language differently.
 - **Settings made in `main` can come too late.** The client starts the JDK's networking and security, which read their
   properties once. Set with `System.setProperty` a second after the start, `java.net.preferIPv4Stack`,
   `jdk.net.hosts.file` and `java.security.properties` had no effect. They work as `-D` flags.
-- **With `--stats`, an exit waits for our thread without a limit.** Under `-XX:+UseGraalJIT`, which Temurin refuses, JVMCI
-  exits while it holds a lock that this thread needs, and the JVM hangs. Without `--stats` it exits as plain java does.
 - **Identity hashes differ** from plain java's, and so may the order of a `HashMap` keyed by them.
 - **A private enum constant gives away its ordinal,** and a static that is one of several literals gives away which.
 - **Finals that are changed by `Unsafe` or JNI** are folded, as by C2, but after 8 calls and not thousands.

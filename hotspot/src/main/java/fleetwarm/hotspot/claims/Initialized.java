@@ -14,9 +14,8 @@ public final class Initialized extends NameClaim {
 
   @Override
   Verdict judge(World world, Object found) {
-    return found instanceof Class<?> type && VmClass.isInitialized(type)
-        ? Verdict.HOLDS
-        : Verdict.NOT_YET;
+    VmClass type = world.classOf(subject);
+    return type != null && type.initializeQuietly() ? Verdict.HOLDS : Verdict.NOT_YET;
   }
 
   @Override

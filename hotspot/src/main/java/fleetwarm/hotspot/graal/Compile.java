@@ -58,7 +58,7 @@ final class Compile {
   Compile(Graal graal, Predicate<Class<?>> isEarly) {
     this.graal = graal;
     naming = new Naming(graal.vm, graal.origins, recording, graal.sharedNaming);
-    initialization = new Initialization(naming, recording, isEarly);
+    initialization = new Initialization(graal.vm, naming, recording, isEarly);
   }
 
   VmMethod declared(ResolvedJavaMethod method) {

@@ -13,7 +13,6 @@ import jdk.graal.compiler.core.common.GraalOptions;
 import jdk.graal.compiler.hotspot.CompilerConfigurationFactory;
 import jdk.graal.compiler.hotspot.HotSpotBackend;
 import jdk.graal.compiler.hotspot.HotSpotGraalCompilerFactory;
-import jdk.graal.compiler.hotspot.HotSpotGraalOptionValues;
 import jdk.graal.compiler.nodes.StructuredGraph;
 import jdk.graal.compiler.nodes.graphbuilderconf.InvocationPlugins;
 import jdk.graal.compiler.options.OptionValues;
@@ -54,18 +53,19 @@ public final class Graal {
     sharedNaming = new Naming(vm, origins, shared, null);
     HotSpotJVMCIRuntime jvmci = HotSpotJVMCIRuntime.runtime();
     CompilerHooks.replaceConfig(machine);
+    CompilerHooks.replaceMetaAccess(new Exits());
     Answers answers =
         new Answers(
             sharedNaming,
             shared,
             publicity,
-            new Initialization(sharedNaming, shared, Graal::isInSnippets));
+            new Initialization(vm, sharedNaming, shared, Graal::isInSnippets));
     CompilerHooks.replaceProviders(
         new StubCatcher(jvmci.getHostJVMCIBackend().getCodeCache(), machine), answers);
     Boxes.claimCacheSize(jvmci.getHostJVMCIBackend().getMetaAccess(), answers);
     options =
         new OptionValues(
-            HotSpotGraalOptionValues.defaultOptions(),
+            new OptionValues(OptionValues.newOptionMap()),
             // Positions in a vtable differ between processes, so the VM's own stubs look them up.
             GraalOptions.InlineVTableStubs,
             false,

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.graal;
 import fleetwarm.hotspot.claims.Initialized;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmLoader;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import jdk.graal.compiler.core.common.memory.BarrierType;
@@ -39,11 +40,13 @@ final class Initialization implements ClassInitializationPlugin {
   private static final LocationIdentity STATE =
       NamedLocationIdentity.mutable("initialization state");
 
+  private final Vm vm;
   private final Naming naming;
   private final Recording recording;
   private final Predicate<Class<?>> isEarly;
 
-  Initialization(Naming naming, Recording recording, Predicate<Class<?>> isEarly) {
+  Initialization(Vm vm, Naming naming, Recording recording, Predicate<Class<?>> isEarly) {
+    this.vm = vm;
     this.naming = naming;
     this.recording = recording;
     this.isEarly = isEarly;
@@ -52,7 +55,13 @@ final class Initialization implements ClassInitializationPlugin {
   boolean mayClaim(Class<?> type) {
     return VmClass.isInitialized(type)
         && naming.canName(type)
-        && (type.isHidden() || isEarly.test(type));
+        && (type.isHidden() || isEarly.test(type) || isEarlyEnough(type));
+  }
+
+  /** An instance initializes a class itself once no initializer is left to run for it. */
+  private boolean isEarlyEnough(Class<?> type) {
+    return VmLoader.isQuiet(type.getClassLoader())
+        && vm.classOf(type).withInitializers().stream().allMatch(isEarly);
   }
 
   /** Tells whether the code may count on the class being initialized. */
@@ -98,12 +107,9 @@ final class Initialization implements ClassInitializationPlugin {
             new IntegerEqualsNode(
                 read,
                 ConstantNode.forIntegerBits(Byte.SIZE, VmClass.INITIALIZED, parser.getGraph())));
-    // Any reason would do that little else uses: VmMethod takes this one for no wrong guess.
     parser.add(
         new FixedGuardNode(
-            ready,
-            DeoptimizationReason.JavaSubroutineMismatch,
-            DeoptimizationAction.RecompileIfTooManyDeopts));
+            ready, DeoptimizationReason.Unresolved, DeoptimizationAction.RecompileIfTooManyDeopts));
     return true;
   }
 

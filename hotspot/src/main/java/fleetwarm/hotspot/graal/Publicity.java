@@ -81,11 +81,26 @@ final class Publicity {
     if (initializer == null || depth > MAX_DEPTH) {
       return false;
     }
+    // A local is open if every store to it is, which a later store may yet deny.
+    Map<Integer, Boolean> locals = new HashMap<>();
+    while (true) {
+      Map<Integer, Boolean> before = Map.copyOf(locals);
+      boolean open = isStoredOpenly(field, initializer, locals, depth);
+      if (!open || locals.equals(before)) {
+        return open;
+      }
+    }
+  }
+
+  private boolean isStoredOpenly(
+      ResolvedJavaField field,
+      ResolvedJavaMethod initializer,
+      Map<Integer, Boolean> locals,
+      int depth) {
     Set<Integer> joins = joinsOf(initializer);
     Map<Integer, Integer> heights = new HashMap<>();
     Arrays.stream(initializer.getExceptionHandlers())
         .forEach(handler -> heights.put(handler.getHandlerBCI(), 1));
-    Map<Integer, Boolean> locals = new HashMap<>();
     boolean stored = false;
     boolean open = true;
     int height = 0;
@@ -97,7 +112,6 @@ final class Publicity {
       if (joins.contains(code.currentBCI())) {
         height = heights.getOrDefault(code.currentBCI(), height);
         open = height == 0;
-        locals.clear();
       }
       height += stackEffect(initializer, code);
       for (int target : targetsOf(code)) {
@@ -109,7 +123,7 @@ final class Publicity {
         }
         stored = true;
       } else if (isLocalAccess(opcode, Bytecodes.ISTORE, Bytecodes.ISTORE_0)) {
-        locals.put(local(code, Bytecodes.ISTORE_0), open && height == 0);
+        locals.merge(local(code, Bytecodes.ISTORE_0), open && height == 0, Boolean::logicalAnd);
       } else if (isLocalAccess(opcode, Bytecodes.ILOAD, Bytecodes.ILOAD_0)) {
         open &= locals.getOrDefault(local(code, Bytecodes.ILOAD_0), false);
       } else {

@@ -17,12 +17,14 @@ import jdk.graal.compiler.java.BciBlockMapping;
 import jdk.graal.compiler.java.BytecodeParser;
 import jdk.graal.compiler.java.FrameStateBuilder;
 import jdk.graal.compiler.java.GraphBuilderPhase;
+import jdk.graal.compiler.nodes.CallTargetNode;
 import jdk.graal.compiler.nodes.FixedWithNextNode;
 import jdk.graal.compiler.nodes.StructuredGraph;
 import jdk.graal.compiler.nodes.ValueNode;
 import jdk.graal.compiler.nodes.graphbuilderconf.GraphBuilderConfiguration;
 import jdk.graal.compiler.nodes.graphbuilderconf.InlineInvokePlugin;
 import jdk.graal.compiler.nodes.graphbuilderconf.IntrinsicContext;
+import jdk.graal.compiler.nodes.java.MethodCallTargetNode;
 import jdk.graal.compiler.nodes.spi.CoreProviders;
 import jdk.graal.compiler.phases.OptimisticOptimizations;
 import jdk.vm.ci.meta.ExceptionHandler;
@@ -30,6 +32,7 @@ import jdk.vm.ci.meta.JavaConstant;
 import jdk.vm.ci.meta.JavaField;
 import jdk.vm.ci.meta.JavaMethod;
 import jdk.vm.ci.meta.JavaType;
+import jdk.vm.ci.meta.JavaTypeProfile;
 import jdk.vm.ci.meta.ResolvedJavaMethod;
 import jdk.vm.ci.meta.ResolvedJavaType;
 import jdk.vm.ci.meta.Signature;
@@ -186,6 +189,18 @@ final class RecordingParser extends HotSpotBytecodeParser {
     }
     mention(callee, callee.getSignature().getReturnType(callee.getDeclaringClass()));
     return target;
+  }
+
+  /** The type of a call's result is looked up by the caller's loader. */
+  @Override
+  public MethodCallTargetNode createMethodCallTarget(
+      CallTargetNode.InvokeKind kind,
+      ResolvedJavaMethod callee,
+      ValueNode[] arguments,
+      JavaType result,
+      JavaTypeProfile profile) {
+    mention(getMethod(), result);
+    return super.createMethodCallTarget(kind, callee, arguments, result, profile);
   }
 
   @Override

@@ -40,6 +40,7 @@ final class Explainer implements Explanation.Heat<World> {
   private final long openNs = System.nanoTime() + DELAY_NS;
   private final Queue<Runnable> questions = new ConcurrentLinkedQueue<>();
   private @Nullable Path socket;
+  private @Nullable Thread listener;
 
   Explainer(Sharing<World> sharing, World world, Methods methods, Role role, Runnable wake) {
     this.sharing = sharing;
@@ -54,15 +55,17 @@ final class Explainer implements Explanation.Heat<World> {
     if (socket == null && nowNs - openNs >= 0) {
       Path path = ExplainSocket.of(ProcessHandle.current().pid()).getPath();
       socket = path;
-      Thread.ofPlatform().name("fleetwarm-explain").daemon().start(() -> listen(path));
+      listener = Thread.ofPlatform().name("fleetwarm-explain").daemon().start(() -> listen(path));
     }
     for (Runnable question = questions.poll(); question != null; question = questions.poll()) {
       question.run();
     }
   }
 
+  /** The JVM's exit would wait for a thread that is in a system call. */
   void close() {
-    if (socket != null) {
+    if (socket != null && listener != null) {
+      listener.interrupt();
       remove(socket);
     }
   }

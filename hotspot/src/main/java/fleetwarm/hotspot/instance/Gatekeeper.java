@@ -7,11 +7,11 @@ import fleetwarm.sharing.Sharing;
  * The loop of the gate's thread. The VM reports no events, so it looks: less often as less happens.
  */
 final class Gatekeeper {
-  private static final long SHORTEST_PAUSE_NS = 4_000_000;
+  private static final long SHORTEST_PAUSE_NS = 8_000_000;
   private static final long LONGEST_PAUSE_NS = 500_000_000;
 
-  /** A look that finds nothing is followed by a pause so many times as long. */
-  private static final int PAUSE_PER_LOOK = 20;
+  /** A look that finds so many changes came late. */
+  private static final int BUSY = 24;
 
   private final World world;
   private final Sharing<World> sharing;
@@ -33,7 +33,6 @@ final class Gatekeeper {
     long nowNs = System.nanoTime();
     if (sharing.hasWork()) {
       drain();
-      pauseNs = SHORTEST_PAUSE_NS;
     }
     if (nowNs - nextSearchNs >= 0 && world.vm.seekLoaders()) {
       searchPauseNs = Math.min(searchPauseNs * 5 / 4, 20 * LONGEST_PAUSE_NS);
@@ -47,17 +46,15 @@ final class Gatekeeper {
 
   private void look() {
     long startNs = System.nanoTime();
-    boolean changed = methods.poll(sharing);
+    int changes = methods.poll(sharing);
     world.progress.changed();
     long tookNs = System.nanoTime() - startNs;
     lookNs += tookNs;
-    changed |= sharing.hasWork();
     drain();
-    pauseNs = changed ? SHORTEST_PAUSE_NS : Math.min(pauseNs * 5 / 4, LONGEST_PAUSE_NS);
-    nextLookNs =
-        System.nanoTime()
-            + Math.min(
-                Math.max(pauseNs, tookNs * (changed ? 4 : PAUSE_PER_LOOK)), LONGEST_PAUSE_NS);
+    pauseNs =
+        Math.clamp(
+            changes >= BUSY ? pauseNs / 2 : pauseNs * 9 / 8, SHORTEST_PAUSE_NS, LONGEST_PAUSE_NS);
+    nextLookNs = System.nanoTime() + pauseNs;
   }
 
   private void drain() {

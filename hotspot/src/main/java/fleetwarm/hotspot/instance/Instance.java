@@ -27,8 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires an instance together, on a thread of its own. Whatever fails, the service runs on. */
 public final class Instance implements Runnable {
-  /** How long the exit of a JVM waits for the gate's thread, unless it is a seeder. */
+  /**
+   * How long the exit of a JVM waits for the gate's thread: usually, for its counts, for a seeder.
+   */
   private static final long EXIT_WAIT_MS = 150;
+
+  private static final long STATISTICS_WAIT_MS = 10_000;
+  private static final long SEEDER_WAIT_MS = 660_000;
 
   private final Options options;
   private final Fingerprint fingerprint;
@@ -124,6 +129,7 @@ public final class Instance implements Runnable {
       sharing.addStatistics(statistics);
       role.addStatistics(statistics);
       statistics.put("install_ms", tally.installNs / 1e6);
+      statistics.put("frames_deoptimized", tally.exits);
       statistics.put("installs", tally.installs);
       statistics.put("poll_ms", gate.lookNs / 1e6);
       statistics.put("displaced", tally.displaced);
@@ -152,7 +158,10 @@ public final class Instance implements Runnable {
       exiting = true;
       LockSupport.unpark(thread);
       try {
-        thread.join(options.seed || options.statsFile != null ? 0 : EXIT_WAIT_MS);
+        thread.join(
+            options.seed
+                ? SEEDER_WAIT_MS
+                : options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS);
         if (options.statsFile != null) {
           synchronized (statistics) {
             StatisticsFile.write(

@@ -24,16 +24,18 @@ public final class MethodSlot implements Installer<World> {
   public final VmMethod method;
   private final World world;
   private final Tally tally;
-  private final boolean displacesC2;
+  private final boolean seeder;
   private final Slot<World> slot;
   private CodeCache.@Nullable Installed code;
   private int trapsAtInstall;
+  private long callsInPlace;
   private int returns;
 
   /** What all slots add up. */
   static final class Tally {
     long installNs;
     long installs;
+    long exits;
     long displaced;
     long leftToC2;
     long refusedByVm;
@@ -53,11 +55,11 @@ public final class MethodSlot implements Installer<World> {
       Sharing<World> sharing,
       World world,
       Tally tally,
-      boolean displacesC2) {
+      boolean seeder) {
     this.method = method;
     this.world = world;
     this.tally = tally;
-    this.displacesC2 = displacesC2;
+    this.seeder = seeder;
     slot = sharing.want(routine.toString(), this);
   }
 
@@ -67,7 +69,7 @@ public final class MethodSlot implements Installer<World> {
 
   @Override
   public Outcome install(Candidate<World> candidate) {
-    if (!displacesC2 && method.level() == VmMethod.TOP_LEVEL) {
+    if (!seeder && method.level() == VmMethod.TOP_LEVEL) {
       tally.leftToC2++;
       return Outcome.LATER;
     }
@@ -78,6 +80,8 @@ public final class MethodSlot implements Installer<World> {
     if (!(image.owner() instanceof VmMethod owner) || owner.address() != method.address()) {
       return Outcome.MALFORMED;
     }
+    method.takeExits();
+    callsInPlace = method.calls();
     trapsAtInstall = method.traps();
     code =
         CodeCache.installMethod(
@@ -101,15 +105,27 @@ public final class MethodSlot implements Installer<World> {
 
   /** Tells the gate if the VM has dropped the code, and returns whether it has. */
   boolean noticeLoss() {
-    if (code == null || code.isCodeOf(method)) {
+    if (code == null) {
       return false;
     }
-    if (method.traps() != trapsAtInstall) {
+    boolean inPlace = code.isCodeOf(method);
+    if (inPlace) {
+      int exits = method.takeExits();
+      tally.exits += exits;
+      // A seeder can do better than to put up with an exit.
+      if (exits == 0 || !seeder) {
+        return false;
+      }
+    }
+    if (inPlace || method.traps() != trapsAtInstall) {
       tally.wrongGuesses++;
       slot.lose(Slot.Loss.WRONG_GUESS);
+    } else if (method.level() == 0 && method.calls() == callsInPlace) {
+      return false; // The VM sweeps out code that nobody calls. It can stay out until somebody
+      // does.
     } else {
-      // Either a compile that was already queued took its place, or an assumption broke. If it
-      // was that, the VM refuses it when it comes back.
+      // Or a compile that was already queued took its place, or an assumption broke. If it was
+      // that, the VM refuses it when it comes back.
       tally.displaced++;
       slot.lose(++returns > MAX_RETURNS ? Slot.Loss.FOR_GOOD : Slot.Loss.MAY_RETURN);
     }

@@ -74,16 +74,15 @@ public final class Methods implements Observer<World> {
     return slots.get(routine);
   }
 
-  /** Looks once at every method, and tells whether anything has changed. */
-  boolean poll(Sharing<World> sharing) {
-    boolean changed = false;
+  /** Looks once at every method, and returns how many have come into use or lost their code. */
+  int poll(Sharing<World> sharing) {
+    int changes = 0;
     for (Iterator<Map.Entry<Name, List<Sought>>> each = byAnchor.entrySet().iterator();
         each.hasNext(); ) {
       Map.Entry<Name, List<Sought>> anchor = each.next();
       if (world.peek(anchor.getKey()) != null) {
         unused.addAll(anchor.getValue());
         each.remove();
-        changed = true;
       }
     }
     int kept = 0;
@@ -92,16 +91,16 @@ public final class Methods implements Observer<World> {
       VmMethod method = sought.method != null ? sought.method : find(sought);
       if (method != null && (method.calls() >= IN_USE || method.jumps() >= 10 * IN_USE)) {
         slotOf(sought.routine, method, sharing);
-        changed = true;
+        changes++;
       } else {
         unused.set(kept++, sought);
       }
     }
     unused.subList(kept, unused.size()).clear();
     for (int i = 0; i < all.size(); i++) {
-      changed |= all.get(i).noticeLoss();
+      changes += all.get(i).noticeLoss() ? 1 : 0;
     }
-    return changed;
+    return changes;
   }
 
   private @Nullable VmMethod find(Sought sought) {

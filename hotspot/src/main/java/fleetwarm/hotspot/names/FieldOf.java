@@ -26,7 +26,7 @@ public final class FieldOf extends Name {
       return null;
     }
     if (object == null) {
-      return VmClass.isInitialized(type.mirror()) ? field.read(type.mirror()) : null;
+      return type.initializeQuietly() ? field.read(type.mirror()) : null;
     }
     Object instance = world.resolve(object);
     return instance != null && type.mirror().isInstance(instance) ? field.read(instance) : null;

@@ -21,7 +21,7 @@ final class Census {
   /**
    * How long after a method is warm an instance may still have to wait for a class that it claims.
    */
-  private static final long PATIENCE_NS = 1_000_000_000;
+  private static final long PATIENCE_NS = 5_000_000_000L;
 
   /** HotSpot's own thresholds: for C1, and a fifth of C2's, from which it trusts a profile. */
   private final long warmCalls = Long.parseLong(VmConfig.setting("Tier3InvocationThreshold"));

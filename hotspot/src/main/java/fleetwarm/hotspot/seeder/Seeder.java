@@ -124,7 +124,8 @@ public final class Seeder implements Role {
       job.lackingSinceNs = job.slot.slot().installed() == null ? job.lackingSinceNs : nowNs;
       settled += job.isSettled() ? 1 : 0;
     }
-    sharing.reportSeeded(rounds < 2 || jobs.isEmpty() ? 0 : (double) settled / jobs.size());
+    sharing.reportSeeded(
+        (rounds < 2 && !finishing) || jobs.isEmpty() ? 0 : (double) settled / jobs.size());
     nextCensusNs = nowNs + Math.max(CENSUS_NS, 4 * (System.nanoTime() - nowNs));
   }
 
@@ -133,7 +134,8 @@ public final class Seeder implements Role {
     List<Job> due = new ArrayList<>();
     for (Job job : jobs) {
       Slot<World> slot = job.slot.slot();
-      if (!job.isSettled()
+      if (job.turn == null
+          && !job.isSettled()
           && slot.installed() == null
           && !slot.isSupplied()
           && job.lackingSinceNs - lackingBeforeNs <= 0) {
@@ -201,6 +203,7 @@ public final class Seeder implements Role {
         log.println("fleetwarm: not all code was saved: " + problem);
       }
       count(nowNs);
+      sharing.save(SAVE_MS); // For the last report.
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -13,6 +13,7 @@ import jdk.vm.ci.hotspot.HotSpotVMConfigStore;
 import jdk.vm.ci.hotspot.VMField;
 import jdk.vm.ci.hotspot.VMFlag;
 import jdk.vm.ci.meta.ConstantReflectionProvider;
+import jdk.vm.ci.meta.MetaAccessProvider;
 import jdk.vm.ci.meta.ResolvedJavaMethod;
 import jdk.vm.ci.meta.ResolvedJavaType;
 import jdk.vm.ci.runtime.JVMCIBackend;
@@ -50,6 +51,14 @@ public final class CompilerHooks {
     JVMCIBackend backend = Natives.RUNTIME.getHostJVMCIBackend();
     set(backend, JVMCIBackend.class.getName(), "codeCache", codeCache);
     set(backend, JVMCIBackend.class.getName(), "constantReflection", constants);
+  }
+
+  public static void replaceMetaAccess(MetaAccessProvider metaAccess) {
+    set(
+        Natives.RUNTIME.getHostJVMCIBackend(),
+        JVMCIBackend.class.getName(),
+        "metaAccess",
+        metaAccess);
   }
 
   /** From now on, whoever asks JVMCI for the VM's configuration reads it through the reader. */

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.vm;
 
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class VmClass {
   private final @Nullable VmMethod[] known;
   private final List<VmField> fields;
   private volatile long shape;
+  private volatile @Nullable List<Class<?>> withInitializers;
 
   VmClass(Vm vm, Class<?> mirror) {
     this.vm = vm;
@@ -124,6 +126,43 @@ public final class VmClass {
       Natives.link(klass);
     }
     return isLinked(mirror);
+  }
+
+  /** This class and its supertypes, as far as they have a static initializer. */
+  public List<Class<?>> withInitializers() {
+    List<Class<?>> known = withInitializers;
+    if (known == null) {
+      known = new ArrayList<>();
+      if (mirror.getSuperclass() != null) {
+        known.addAll(vm.classOf(mirror.getSuperclass()).withInitializers());
+      }
+      for (Class<?> implemented : mirror.getInterfaces()) {
+        known.addAll(vm.classOf(implemented).withInitializers());
+      }
+      if (method("<clinit>", "()V") != null) {
+        known.add(mirror);
+      }
+      withInitializers = known;
+    }
+    return known;
+  }
+
+  /** Tells whether initializing the class could still run some of the guest's code. */
+  boolean hasInitializerToRun() {
+    for (Class<?> type : withInitializers()) {
+      if (!isInitialized(type)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Marks the class as initialized if that runs no code, and says whether it is initialized. */
+  public boolean initializeQuietly() {
+    if (!isInitialized(mirror) && !hasInitializerToRun() && link()) {
+      Layout.MEMORY.ensureClassInitialized(mirror);
+    }
+    return isInitialized(mirror);
   }
 
   /**

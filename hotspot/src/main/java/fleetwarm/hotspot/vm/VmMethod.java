@@ -22,11 +22,9 @@ public final class VmMethod implements CallTarget {
   private static final long CALLS = Layout.offset("MethodCounters::_invocation_counter");
   private static final long TRAPS =
       Layout.offset("MethodData::_compiler_counters._trap_hist._array[0]");
+  private static final long EXITS = TRAPS + Layout.constant("Deoptimization::Reason_array_check");
   private static final int TRAP_KINDS =
       Layout.constant("Deoptimization::Reason_TRAP_HISTORY_LENGTH");
-
-  /** The kind of trap by which our code waits for an initializer. */
-  private static final int NOT_INITIALIZED = Layout.constant("Deoptimization::Reason_jsr_mismatch");
 
   private static final int HAS_HANDLERS =
       Layout.constant("ConstMethodFlags::_misc_has_exception_table");
@@ -148,9 +146,22 @@ public final class VmMethod implements CallTarget {
     long profile = Layout.MEMORY.getLongVolatile(null, address + PROFILE);
     int traps = 0;
     for (int kind = 0; profile != 0 && kind < TRAP_KINDS; kind++) {
-      traps += kind == NOT_INITIALIZED ? 0 : Layout.MEMORY.getByte(profile + TRAPS + kind) & 0xFF;
+      traps += Layout.MEMORY.getByte(profile + TRAPS + kind) & 0xFF;
     }
     return traps;
+  }
+
+  /**
+   * Clears and returns the count of exits that the method's code has been allowed to survive. The
+   * VM discards code when it reaches a hundred.
+   */
+  public int takeExits() {
+    long profile = Layout.MEMORY.getLongVolatile(null, address + PROFILE);
+    int exits = profile == 0 ? 0 : Layout.MEMORY.getByte(profile + EXITS) & 0xFF;
+    if (exits != 0) {
+      Layout.MEMORY.putByte(profile + EXITS, (byte) 0);
+    }
+    return exits;
   }
 
   /** HotSpot's tier for the code that a call runs now: 0 in the interpreter, 1 to 3 for C1. */

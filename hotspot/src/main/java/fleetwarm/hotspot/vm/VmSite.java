@@ -93,16 +93,6 @@ public final class VmSite {
     String descriptor = holder.pool.descriptorAt(index);
     String name = descriptor.substring(descriptor.lastIndexOf(')') + 2, descriptor.length() - 1);
     Class<?> implemented = holder.vm.loaderOf(holder.mirror()).load(name.replace('/', '.'));
-    return implemented != null && !hasInitializerToRun(implemented);
-  }
-
-  private boolean hasInitializerToRun(Class<?> type) {
-    for (Class<?> inherited : type.getInterfaces()) {
-      if (hasInitializerToRun(inherited)) {
-        return true;
-      }
-    }
-    return !VmClass.isInitialized(type)
-        && holder.vm.classOf(type).method("<clinit>", "()V") != null;
+    return implemented != null && !holder.vm.classOf(implemented).hasInitializerToRun();
   }
 }
