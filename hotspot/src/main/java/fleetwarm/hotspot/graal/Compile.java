@@ -34,7 +34,6 @@ import jdk.graal.compiler.nodes.StructuredGraph;
 import jdk.graal.compiler.nodes.graphbuilderconf.GraphBuilderConfiguration;
 import jdk.graal.compiler.phases.OptimisticOptimizations;
 import jdk.graal.compiler.phases.PhaseSuite;
-import jdk.graal.compiler.phases.common.CanonicalizerPhase;
 import jdk.graal.compiler.phases.common.inlining.InliningPhase;
 import jdk.graal.compiler.phases.tiers.HighTierContext;
 import jdk.graal.compiler.phases.tiers.Suites;
@@ -190,10 +189,7 @@ final class Compile {
             .getDefaultSuites(graal.options, stock.getLowerer().getTarget().arch)
             .copy();
     Boxes.keepIdentity(suites.getHighTier());
-    suites
-        .getHighTier()
-        .findPhase(InliningPhase.class)
-        .set(new InliningPhase(new Inlining(naming), CanonicalizerPhase.create()));
+    suites.getHighTier().findPhase(InliningPhase.class).set(new Inlining(naming));
     return suites;
   }
 
