@@ -34,6 +34,7 @@ import jdk.graal.compiler.nodes.StructuredGraph;
 import jdk.graal.compiler.nodes.graphbuilderconf.GraphBuilderConfiguration;
 import jdk.graal.compiler.phases.OptimisticOptimizations;
 import jdk.graal.compiler.phases.PhaseSuite;
+import jdk.graal.compiler.phases.common.CanonicalizerPhase;
 import jdk.graal.compiler.phases.common.inlining.InliningPhase;
 import jdk.graal.compiler.phases.tiers.HighTierContext;
 import jdk.graal.compiler.phases.tiers.Suites;
@@ -189,7 +190,10 @@ final class Compile {
             .getDefaultSuites(graal.options, stock.getLowerer().getTarget().arch)
             .copy();
     Boxes.keepIdentity(suites.getHighTier());
-    suites.getHighTier().findPhase(InliningPhase.class).set(new Inlining(naming));
+    suites
+        .getHighTier()
+        .findPhase(InliningPhase.class)
+        .set(new InliningPhase(new Inlining(naming), CanonicalizerPhase.create()));
     return suites;
   }
 
