@@ -18,15 +18,15 @@ final class Turns {
   private static final int CROWD_TO_WAIT_FOR = 16;
 
   /** The share of a hot routine's heat from which it may be compiled for the others. */
-  private static final double WARM = Integer.getInteger("fleetwarm.warm", 2) / 32.0;
+  private static final double WARM = 1.0 / 16;
 
   /** About so many instances may compile a routine for the others, and a quarter at most. */
   private static final int MOST = 16;
 
   private static final int LAST_LOT = Crowd.LOTS / 4;
 
-  /** Turns a second in the whole crowd. Five nodes of four cores keep up with this. */
-  private static final double RATE = Integer.getInteger("fleetwarm.rate", 10_000);
+  /** Turns a second in the whole crowd. Five nodes keep up with this, at under two cores each. */
+  private static final double RATE = 10_000;
 
   /** How far ahead of its share of the rate an instance may be. A higher lot gets less of this. */
   private static final double BURST_NS = 500e6;

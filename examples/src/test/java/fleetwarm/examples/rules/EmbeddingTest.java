@@ -19,7 +19,14 @@ import fleetwarm.protocol.Catalog;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Received;
+import fleetwarm.sharing.Candidate;
+import fleetwarm.sharing.ClientTransport;
+import fleetwarm.sharing.Grade;
+import fleetwarm.sharing.Installer;
 import fleetwarm.sharing.KeyedCache;
+import fleetwarm.sharing.Observer;
+import fleetwarm.sharing.Sharing;
+import fleetwarm.sharing.Slot;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +58,38 @@ class EmbeddingTest {
     }
   }
 
+  /** An instance that has its boot pack, and installs whatever comes for one routine. */
+  private static final class Reader implements Installer<Settings> {
+    final Sharing<Settings> sharing;
+    final Slot<Settings> slot;
+
+    Reader(CacheClient.Config config) throws InterruptedException {
+      sharing =
+          Sharing.start(
+              new Ledger<>(new Settings(), SettingClaim::read),
+              new Observer<>() {},
+              new Sharing.Wiring(new ClientTransport(() -> config, System.err), () -> {}),
+              System.nanoTime());
+      slot = sharing.want("routine", this);
+      await("the pack is in", () -> received() > 0 && !sharing.awaitsPack());
+    }
+
+    int received() {
+      while (sharing.work(System.nanoTime())) {}
+      Map<String, Number> statistics = new HashMap<>();
+      sharing.addStatistics(statistics);
+      return statistics.get("entries_received").intValue();
+    }
+
+    @Override
+    public Outcome install(Candidate<Settings> candidate) {
+      return Outcome.INSTALLED;
+    }
+
+    @Override
+    public void discard() {}
+  }
+
   @BeforeAll
   static void startCluster(@TempDir Path folder) throws Exception {
     cluster = new Cluster(folder);
@@ -76,6 +115,30 @@ class EmbeddingTest {
       assertThat(second.get("select 1", () -> "second".getBytes(StandardCharsets.UTF_8)))
           .isEqualTo("first");
     }
+  }
+
+  @Test
+  void sharing_reportsTrimThePack_andWhatItLeavesOutCanBeAskedFor() throws Exception {
+    try (CacheClient publisher = CacheClient.startWithoutReceiving(config("variants"))) {
+      publisher.publish("routine", 1, new byte[] {Grade.FULL, 1}, List.of());
+      publisher.publish("routine", 1, new byte[] {Grade.FULL, 2}, List.of());
+      assertThat(publisher.save(60_000)).isEmpty();
+    }
+    Reader reader = new Reader(config("variants"));
+    assertThat(reader.received()).isEqualTo(2);
+    for (int starts = 0; reader.received() == 2 && starts < 100; starts++) {
+      reader.sharing.close();
+      Thread.sleep(100);
+      reader = new Reader(config("variants"));
+    }
+    assertThat(reader.received()).as("the variant that all could install").isOne();
+
+    reader.slot.lose(Slot.Loss.FOR_GOOD);
+    reader.slot.turnWhenHot(System.nanoTime());
+
+    Reader asking = reader;
+    await("the other variant is in", () -> asking.received() == 2 && asking.slot.fill());
+    reader.sharing.close();
   }
 
   /** Every call that the manual of release 0.1.0 showed, with no help from {@code sharing}. */

@@ -57,6 +57,25 @@ class OtherTrafficTest {
   }
 
   @Test
+  void flags_thatFlipOneAfterAnother_endInCodeThatFoldsNone() {
+    Trap flags =
+        new Trap(
+            """
+            static int a, b, c, d;
+            static Object hot() { return a + b + c + d; }
+            static Object a() { return ++a; }
+            static Object b() { return ++b; }
+            static Object c() { return ++c; }
+            static Object d() { return ++d; }
+            """);
+
+    Outcome outcome =
+        flags.reference("hot*50 a hot*50 b hot*50 c hot*50 d hot*50").check(CALM, List.of());
+
+    assertThat(outcome.count("invalidated")).isEqualTo(2);
+  }
+
+  @Test
   void traffic_thatKeepsShifting_endsInCodeThatGuessesNothing() {
     Outcome brief = trap.reference("hot*300 next ".repeat(10).trim()).check(CALM, List.of());
     Outcome lengthy = trap.reference("hot*300 next ".repeat(17).trim()).check(CALM, List.of());
