@@ -3,6 +3,7 @@ package fleetwarm.lab.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import fleetwarm.app.tiering.Thresholds;
 import fleetwarm.app.tiering.Tiering;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.lab.fuzz.process.Outcome;
@@ -107,7 +108,7 @@ class GateTrapsTest {
     assertThat(outcome.count("installed_from_cache")).isOne();
   }
 
-  /** Linking a lambda's site needs its interface, of which the code makes no claim. */
+  /** Linking a lambda's site needs its interface, even if the site is on a rare path. */
   @Test
   void gate_entryThatCannotLinkBeforeAPluginIsLoaded_waitsAndThenGoesIn() {
     Trap trap =
@@ -118,7 +119,18 @@ class GateTrapsTest {
             static Object hot() { if (hooked[0] > 0) { Plugin__one hook = () -> 1; return "hooked"; } return 3; }
             static Object hook() { return hooked[0] ^= 1; }
             """);
-    List<Offer> offers = only("hot", trap.publish("@one hook hot*9 hook hot*20"));
+    List<Offer> offers =
+        only(
+            "hot",
+            trap.reference("@one hook hot hook hot*120")
+                .check(
+                    new Stress(
+                        new Thresholds(96, 17, 4, 64),
+                        Compiles.AT_ONCE,
+                        Stress.Exits.NOWHERE,
+                        0,
+                        0),
+                    List.of()));
 
     Outcome young = trap.reference("@one hot*3").check(Stress.calm(Compiles.NEVER), offers);
     Outcome older =
