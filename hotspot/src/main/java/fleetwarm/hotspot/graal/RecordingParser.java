@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordingParser extends HotSpotBytecodeParser {
   private final Compile compile;
   private final Naming naming;
+  private boolean callsInheritedMethod;
 
   private RecordingParser(
       GraphBuilderPhase.Instance builder,
@@ -201,6 +202,21 @@ final class RecordingParser extends HotSpotBytecodeParser {
       JavaTypeProfile profile) {
     mention(getMethod(), result);
     return super.createMethodCallTarget(kind, callee, arguments, result, profile);
+  }
+
+  @Override
+  protected void genInvokeInterface(JavaType named, JavaMethod callee) {
+    callsInheritedMethod = !callee.getDeclaringClass().equals(named);
+    super.genInvokeInterface(named, callee);
+  }
+
+  /**
+   * A receiver must have the interface that the call names. Finding the target shows only that it
+   * has the one that declares the method.
+   */
+  @Override
+  protected boolean needsIncompatibleClassChangeErrorCheck() {
+    return callsInheritedMethod;
   }
 
   @Override
