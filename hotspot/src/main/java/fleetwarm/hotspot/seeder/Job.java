@@ -26,9 +26,11 @@ final class Job {
     lackingSinceNs = nowNs;
   }
 
-  boolean isSettled() {
-    return failure != null
-        || (turn == null && slot.slot().isSaved() && slot.slot().installed() != null)
-        || compiles >= Seeder.MAX_COMPILES;
+  boolean isSaved() {
+    return turn == null && slot.slot().installed() != null && slot.slot().isSaved();
+  }
+
+  boolean isGivenUp() {
+    return failure != null || compiles >= Seeder.MAX_COMPILES;
   }
 }

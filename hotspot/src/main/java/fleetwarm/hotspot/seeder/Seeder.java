@@ -119,13 +119,13 @@ public final class Seeder implements Role {
       }
     }
     disturbed = workers.isBusy();
-    long settled = 0;
+    long saved = 0;
     for (Job job : jobs) {
       job.lackingSinceNs = job.slot.slot().installed() == null ? job.lackingSinceNs : nowNs;
-      settled += job.isSettled() ? 1 : 0;
+      saved += job.isSaved() ? 1 : 0;
     }
     sharing.reportSeeded(
-        (rounds < 2 && !finishing) || jobs.isEmpty() ? 0 : (double) settled / jobs.size());
+        (rounds < 2 && !finishing) || jobs.isEmpty() ? 0 : (double) saved / jobs.size());
     nextCensusNs = nowNs + Math.max(CENSUS_NS, 4 * (System.nanoTime() - nowNs));
   }
 
@@ -135,7 +135,7 @@ public final class Seeder implements Role {
     for (Job job : jobs) {
       Slot<World> slot = job.slot.slot();
       if (job.turn == null
-          && !job.isSettled()
+          && !job.isGivenUp()
           && slot.installed() == null
           && !slot.isSupplied()
           && job.lackingSinceNs - lackingBeforeNs <= 0) {
@@ -192,6 +192,9 @@ public final class Seeder implements Role {
       count(nowNs);
       round.forEach(job -> job.turn = null);
       round.clear();
+    }
+    // Code can be lost during the last round too.
+    if (round.isEmpty() && !workers.isBusy()) {
       plan(nowNs, nowNs);
     }
     if ((!round.isEmpty() || workers.isBusy()) && nowNs - finishByNs < 0) {
