@@ -22,6 +22,15 @@ import jdk.vm.ci.meta.ResolvedJavaType;
 
 /** The compiler, set up once. Any number of threads may compile with it. */
 public final class Graal {
+  private static final List<String> NO_INTRINSIC =
+      List.of(
+          // That reads a call site's target behind the back of Answers.
+          "java.lang.invoke.*.getTarget",
+          "java.lang.invoke.MethodHandleImpl.profileBoolean",
+          "jdk.internal.vm.vector.*.*",
+          // These keep to a virtual thread's first carrier, and so get another thread's values.
+          "java.lang.Thread.scopedValueCache",
+          "java.lang.Thread.setScopedValueCache");
 
   final Vm vm;
   final Origins origins;
@@ -69,9 +78,8 @@ public final class Graal {
             // Positions in a vtable differ between processes, so the VM's own stubs look them up.
             GraalOptions.InlineVTableStubs,
             false,
-            // That reads a call site's target behind the back of Answers.
             InvocationPlugins.Options.DisableIntrinsics,
-            "java.lang.invoke.*.getTarget,java.lang.invoke.MethodHandleImpl.profileBoolean,jdk.internal.vm.vector.*.*",
+            String.join(",", NO_INTRINSIC),
             VectorAPIIntrinsics.Options.OptimizeVectorAPI,
             false);
     CompilerConfigurationFactory configuration =

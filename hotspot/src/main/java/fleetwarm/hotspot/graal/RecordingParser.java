@@ -18,6 +18,7 @@ import jdk.graal.compiler.java.BytecodeParser;
 import jdk.graal.compiler.java.FrameStateBuilder;
 import jdk.graal.compiler.java.GraphBuilderPhase;
 import jdk.graal.compiler.nodes.CallTargetNode;
+import jdk.graal.compiler.nodes.CallTargetNode.InvokeKind;
 import jdk.graal.compiler.nodes.FixedWithNextNode;
 import jdk.graal.compiler.nodes.StructuredGraph;
 import jdk.graal.compiler.nodes.ValueNode;
@@ -30,6 +31,7 @@ import jdk.graal.compiler.phases.OptimisticOptimizations;
 import jdk.vm.ci.meta.ExceptionHandler;
 import jdk.vm.ci.meta.JavaConstant;
 import jdk.vm.ci.meta.JavaField;
+import jdk.vm.ci.meta.JavaKind;
 import jdk.vm.ci.meta.JavaMethod;
 import jdk.vm.ci.meta.JavaType;
 import jdk.vm.ci.meta.JavaTypeProfile;
@@ -125,6 +127,13 @@ final class RecordingParser extends HotSpotBytecodeParser {
           });
     }
     return result;
+  }
+
+  /** An intrinsic would throw from the caller's frame, so a call that has thrown stays a call. */
+  @Override
+  protected boolean tryInvocationPlugin(
+      InvokeKind kind, ValueNode[] arguments, ResolvedJavaMethod callee, JavaKind result) {
+    return !needsExplicitException() && super.tryInvocationPlugin(kind, arguments, callee, result);
   }
 
   /** Called after the parse, since more of the types may have been loaded during it. */

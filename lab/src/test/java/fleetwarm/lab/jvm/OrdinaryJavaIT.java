@@ -1,62 +1,93 @@
 package fleetwarm.lab.jvm;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.lab.instance.Sandbox;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
-/** The language's features, on code that a seeder compiled. */
+/** The language's features and the library's intrinsics, on code that a seeder compiled. */
 class OrdinaryJavaIT {
-  private static final String SOURCE =
-      """
-      import java.util.*;
-      import java.util.function.*;
-      class Features {
-        sealed interface Shape permits Square, Oblong {}
-        record Square(int side) implements Shape {}
-        record Oblong(int width, int height) implements Shape {}
-        static final Object LOCK = new Object();
-        static int count;
+  private static final List<String> COLLECTORS = List.of("-XX:+UseG1GC", "-XX:+UseSerialGC");
+  private static final Pattern METHOD = Pattern.compile("public static \\w+ (\\w+)\\(int i\\)");
+  private static final int CALLS = 1500;
 
-        static long patterns(int i) {
-          Shape shape = i % 2 == 0 ? new Square(i) : new Oblong(i, 3);
-          return switch (shape) {
-            case Square(int side) -> (long) side * side;
-            case Oblong(int width, int height) -> (long) width * height + shape.hashCode();
-          };
-        }
-        static String lambdas(int i) {
-          IntUnaryOperator add = x -> x + i;
-          Function<Integer, String> text = String::valueOf;
-          return text.apply(add.applyAsInt(1000)) + " for " + i % 10;
-        }
-        static int monitors(int i) {
-          synchronized (LOCK) {
-            try {
-              if (i % 3 == 0) throw new IllegalStateException("third");
-              return count += i;
-            } catch (IllegalStateException e) {
-              return e.getMessage().length();
-            }
-          }
-        }
-      }
-      """;
-  private static final String[] METHODS = {
-    "Features.patterns", "Features.lambdas", "Features.monitors"
-  };
+  /** A seeder's last round can miss a method. */
+  private static final int MAY_BE_COLD = 2;
 
+  private static final List<String> methods = new ArrayList<>();
   @AutoClose private static Stage stage;
   private static Guest guest;
 
+  /** One source is a text file because the formatter knows only Java 17. */
   @BeforeAll
   static void seed() throws Exception {
     stage = new Stage();
-    guest = stage.compile("classes", SOURCE);
-    guest.seed(METHODS);
+    List<String> sources = new ArrayList<>();
+    for (String file : List.of("Language.java.txt", "Intrinsics.java")) {
+      String name = file.substring(0, file.indexOf("."));
+      String source = Stage.source(file);
+      sources.add(source);
+      METHOD.matcher(source).results().forEach(found -> methods.add(name + "." + found.group(1)));
+    }
+    guest = stage.compile("classes", sources.toArray(String[]::new)).withFlags("-Xmx800m");
+    List<Jvm> seeders = new ArrayList<>();
+    for (String collector : COLLECTORS) {
+      Jvm seeder = guest.withFlags(collector).seeder();
+      for (String method : methods) {
+        // The first inputs come before there is a profile, so they come again.
+        seeder.call(method, CALLS);
+        seeder.call(method, CALLS);
+      }
+      seeder.running().process().getOutputStream().close();
+      seeders.add(seeder);
+    }
+    for (Jvm seeder : seeders) {
+      guest.assertSameAsPlain(seeder);
+    }
   }
 
-  @Test
-  void java_seeded_runsCachedCodeAndAnswersAsPlainJava() throws Exception {
-    guest.assertWarmAndRight(METHODS);
+  /** HotSpot's compilers are kept off the guest, so it runs cached code or is interpreted. */
+  @ParameterizedTest
+  @FieldSource("COLLECTORS")
+  void java_seeded_runsCachedCodeAndAnswersAsPlainJava(String collector) throws Exception {
+    Jvm instance =
+        guest
+            .withFlags(
+                collector, "-Xmn16m", "-XX:+UnlockDiagnosticVMOptions", "-XX:+VerifyBeforeGC")
+            .withFlags("-XX:CompileCommand=exclude,Language*::*")
+            .withFlags("-XX:CompileCommand=exclude,Intrinsics::*")
+            .withFlags("-XX:CompileCommand=quiet")
+            .instance();
+    // Its method handles still count their first calls here, and no longer did in the seeder.
+    instance.awaitCachedCode("Language.records");
+    for (String method : methods) {
+      instance.call(method, 20);
+    }
+    Sandbox.await(() -> coldIn(instance).size() <= MAY_BE_COLD);
+    for (String method : methods) {
+      instance.call(method, CALLS);
+    }
+
+    // These seeders end before they run their code, so they do not learn which bets are lost.
+    assertThat(coldIn(instance)).hasSizeLessThan(methods.size() / 3);
+    guest.assertSameAsPlain(instance);
+    assertThat(instance.stat("installed_from_cache")).isGreaterThan(500);
+  }
+
+  private static List<String> coldIn(Jvm instance) throws IOException {
+    List<String> cold = new ArrayList<>();
+    for (String method : methods) {
+      if (!instance.runsCachedCode(method)) {
+        cold.add(method);
+      }
+    }
+    return cold;
   }
 }
