@@ -1,10 +1,8 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.names.World;
-import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.sharing.Explanation;
 import fleetwarm.sharing.Sharing;
-import fleetwarm.sharing.Slot;
 import fleetwarm.sharing.cli.ExplainSocket;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -15,7 +13,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -26,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Answers {@code fleetwarm explain --pid}, on a socket in the temporary folder that only the
  * service's user can reach. A question is the filter; the answer is text.
  */
-final class Explainer implements Explanation.Heat<World> {
+final class Explainer {
   /** The socket's classes are loaded only once the service's own start has had its turn. */
   private static final long DELAY_NS = 3_000_000_000L;
 
@@ -34,8 +31,7 @@ final class Explainer implements Explanation.Heat<World> {
 
   private final Sharing<World> sharing;
   private final World world;
-  private final Methods methods;
-  private final Role role;
+  private final MethodsInWords words;
   private final Runnable wake;
   private final long openNs = System.nanoTime() + DELAY_NS;
   private final Queue<Runnable> questions = new ConcurrentLinkedQueue<>();
@@ -45,8 +41,7 @@ final class Explainer implements Explanation.Heat<World> {
   Explainer(Sharing<World> sharing, World world, Methods methods, Role role, Runnable wake) {
     this.sharing = sharing;
     this.world = world;
-    this.methods = methods;
-    this.role = role;
+    words = new MethodsInWords(methods, role);
     this.wake = wake;
   }
 
@@ -98,34 +93,12 @@ final class Explainer implements Explanation.Heat<World> {
           new String(
               Channels.newInputStream(client).readNBytes(MAX_FILTER_BYTES), StandardCharsets.UTF_8);
       FutureTask<String> question =
-          new FutureTask<>(() -> Explanation.of(sharing, world, this, filter));
+          new FutureTask<>(() -> Explanation.of(sharing, world, words, filter));
       questions.add(question);
       wake.run();
       Channels.newOutputStream(client).write(question.get().getBytes(StandardCharsets.UTF_8));
     } catch (IOException | InterruptedException | ExecutionException e) {
       // The one who asked sees the connection end.
     }
-  }
-
-  @Override
-  public long of(Slot<World> slot) {
-    MethodSlot method = methods.slotOf(slot.routine());
-    return method == null ? 0 : method.method.calls();
-  }
-
-  @Override
-  public String describe(Slot<World> slot) {
-    MethodSlot method = Objects.requireNonNull(methods.slotOf(slot.routine()));
-    int level = method.method.level();
-    String runs =
-        level == 0
-            ? "is interpreted"
-            : level == VmMethod.TOP_LEVEL ? "runs C2's code" : "runs C1's code";
-    String failure = role.failureOf(method);
-    return runs
-        + ", after "
-        + method.method.calls()
-        + " calls"
-        + (failure == null ? "" : ": " + failure);
   }
 }

@@ -124,6 +124,22 @@ class JavaCommandIT {
 
   @Test
   @Execution(CONCURRENT)
+  void explain_speaksOfTheJvmsOwnCompilers() throws Exception {
+    Jvm instance = shop.with().instance();
+    instance.awaitExplanation(ORDER, "runs code from the cache");
+    instance.awaitExplanation(SeededShop.STAMP, "it has another value");
+    String pid = "" + instance.running().process().pid();
+
+    assertThat(fleetwarm("explain", "--pid", pid).out())
+        .containsPattern("(?s)Of \\d+ methods .* are left to the JVM's own compilers")
+        .doesNotContain("routines and loops", "all that it names");
+    assertThat(fleetwarm("explain", "--pid", pid, "Shop.refund").out()).contains("not in use yet");
+    assertThat(fleetwarm("explain", "--pid", pid, "Shop.exit").out()).contains("no entry");
+    instance.end();
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void inspect_byNameOrFingerprintAndPartOfAMethod() throws Exception {
     Result byName = inspect("--name", SeededShop.NAME, "Shop.price");
 

@@ -131,7 +131,7 @@ class OtherMachineIT {
     Jvm instance = changed.instance();
 
     repacked.assertWarmAndRight(ORDER);
-    instance.awaitExplanation(ORDER, "arrived from the cache");
+    instance.awaitExplanation(ORDER, "no entries for this build");
 
     changed.assertSameAsPlain(instance);
     assertThat(instance.fingerprint()).isNotEqualTo(shop.fingerprint);
