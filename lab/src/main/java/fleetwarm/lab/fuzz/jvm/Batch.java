@@ -57,7 +57,7 @@ public final class Batch {
     LongStream.range(first, first + seeds).forEach(seed -> tenants.addAll(Tenant.of(seed)));
     new Inputs(folder, tenants).write();
     try (Scratch scratch = new Scratch()) {
-      Cache cache = Nodes.start(scratch, 1).cache();
+      Cache cache = startCache(scratch);
       for (Role role : Role.values()) {
         if (batch.run(role, scratch, cache) && !role.isPlain()) {
           batch.compare(role);
@@ -69,6 +69,12 @@ public final class Batch {
       Folders.delete(folder);
     }
     return new Findings(batch.counts, batch.faults);
+  }
+
+  /** One at a time, or two might pick the same free port. */
+  private static synchronized Cache startCache(Scratch scratch)
+      throws IOException, InterruptedException {
+    return Nodes.start(scratch, 1).cache();
   }
 
   private boolean run(Role role, Scratch scratch, Cache cache)

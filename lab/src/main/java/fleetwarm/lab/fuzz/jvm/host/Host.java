@@ -32,11 +32,11 @@ public final class Host {
   public static final String FIRST_CLASS = "First";
 
   /**
-   * HotSpot verifies a class's methods in the order of their names' addresses. Which of two faults
-   * in a plugin it reports therefore differs between runs of plain java too.
+   * HotSpot checks a class's methods in the order of their names' addresses. Which of two faults in
+   * a plugin it reports therefore differs between runs of plain java too.
    */
   private static final Pattern UNVERIFIABLE =
-      Pattern.compile("java\\.lang\\.(VerifyError|NoClassDefFoundError)");
+      Pattern.compile("java\\.lang\\.(VerifyError|NoClassDefFoundError|.* overrides final method)");
 
   private static @Nullable ClassLoader plugins;
   private static String program = "";

@@ -14,6 +14,9 @@ import java.util.regex.Pattern;
 final class Throwables extends PrintStream {
   private static final Pattern ADDRESS = Pattern.compile("@\\p{XDigit}+|0x\\p{XDigit}+");
 
+  /** C1 does not always say which module an array's class is in. */
+  private static final Pattern ARRAY_MODULE = Pattern.compile("(?<=cast to class \\[I) .*");
+
   Throwables() {
     super(OutputStream.nullOutputStream(), false, UTF_8);
   }
@@ -31,11 +34,12 @@ final class Throwables extends PrintStream {
     }
   }
 
-  /** In compiled code, C2's too, a receiver that lacks the interface gets no message. */
+  /** Whether a bad call of an interface has a message depends on the tier, in plain java too. */
   private static String describe(Throwable thrown) {
     String text = thrown.toString();
     return text.contains("does not implement the requested interface")
+            || text.startsWith("java.lang.IllegalAccessError: '")
         ? thrown.getClass().getName()
-        : ADDRESS.matcher(text).replaceAll("@");
+        : ADDRESS.matcher(ARRAY_MODULE.matcher(text).replaceAll("")).replaceAll("@");
   }
 }
