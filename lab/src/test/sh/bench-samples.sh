@@ -11,8 +11,9 @@ mkdir -p "$1"
 cd "$1"
 width=$2 repeats=$3
 shift 3
-services='payments documents shop'
-stride=$((24 / 3 / repeats))
+# The shop's runs are long, so its AOT-cached and warm starts each follow a plain run of their own.
+services='payments:aot,warm documents:aot,warm shop:aot shop:warm'
+stride=$((24 / 4 / repeats))
 [ "$stride" -ge "$width" ] || {
   echo "bench-samples.sh: $repeats repeats of $width cores do not fit" >&2
   exit 2
@@ -30,6 +31,8 @@ done
 set -- lab bench java --cache 127.0.0.1:17300,127.0.0.1:17301,127.0.0.1:17302 "$@"
 
 status=0 running=''
+# Once it is stopped, it still sums up the runs that have ended.
+trap 'status=1' TERM
 finish() {
   for process in $running; do wait "$process" || status=1; done
   running=
@@ -38,9 +41,9 @@ finish() {
 core=8
 for service in $services; do
   four=$core-$((core + 3))
-  taskset -c "0-7,$four" "$fleetwarm" "$@" --service "$service" --prepare-only \
-    --cores "$four" --seeder-cores "$four" >"$service.log" 2>&1 &
-  running="$running $!" core=$((core + 8))
+  taskset -c "0-7,$four" "$fleetwarm" "$@" --service "${service%:*}" --starts "${service#*:}" \
+    --prepare-only --cores "$four" --seeder-cores "$four" >"$service.log" 2>&1 &
+  running="$running $!" core=$((core + 6))
 done
 finish
 
@@ -48,8 +51,8 @@ core=8
 for service in $services; do
   for repeat in $(seq "$repeats"); do
     own=$core-$((core + width - 1))
-    taskset -c "0-7,$own" "$fleetwarm" "$@" --service "$service" --no-seed --cores "$own" \
-      >"$service-$repeat.log" 2>&1 &
+    taskset -c "0-7,$own" "$fleetwarm" "$@" --service "${service%:*}" --starts "${service#*:}" \
+      --no-seed --cores "$own" >"$service-$repeat.log" 2>&1 &
     running="$running $!" core=$((core + stride))
   done
 done
