@@ -1,6 +1,6 @@
 package fleetwarm.examples.rules;
 
-import static fleetwarm.examples.rules.Cluster.await;
+import static fleetwarm.examples.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.claims.Claim;
@@ -15,6 +15,7 @@ import fleetwarm.client.Address;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
 import fleetwarm.codec.ByteReader;
+import fleetwarm.examples.Cluster;
 import fleetwarm.protocol.Catalog;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;

@@ -1,11 +1,12 @@
 package fleetwarm.examples.rules;
 
-import static fleetwarm.examples.rules.Cluster.await;
+import static fleetwarm.examples.Cluster.await;
 import static fleetwarm.examples.rules.RulesEngine.Origin.CACHE;
 import static fleetwarm.examples.rules.RulesEngine.Origin.GENERAL;
 import static fleetwarm.examples.rules.RulesEngine.Origin.LOCAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.examples.Cluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

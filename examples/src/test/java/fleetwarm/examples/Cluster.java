@@ -1,4 +1,4 @@
-package fleetwarm.examples.rules;
+package fleetwarm.examples;
 
 import fleetwarm.client.Address;
 import fleetwarm.protocol.FleetKey;
@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Three unchanged cache nodes, each a process with its own folder. */
-final class Cluster implements AutoCloseable {
-  final FleetKey key;
-  final List<Address> addresses;
+public final class Cluster implements AutoCloseable {
+  public final FleetKey key;
+  public final List<Address> addresses;
   private final List<Process> nodes = new ArrayList<>();
 
-  Cluster(Path folder) throws IOException {
+  public Cluster(Path folder) throws IOException {
     Path keyFile = folder.resolve("fleet.key");
     key = FleetKey.readOrCreate(keyFile);
     InetAddress loopback = InetAddress.getLoopbackAddress();
@@ -46,11 +46,11 @@ final class Cluster implements AutoCloseable {
     }
   }
 
-  void awaitReady() throws InterruptedException {
+  public void awaitReady() throws InterruptedException {
     await("the nodes are ready", () -> addresses.stream().allMatch(Cluster::isReady));
   }
 
-  void kill(int node) {
+  public void kill(int node) {
     nodes.get(node).destroyForcibly().onExit().join();
   }
 
@@ -61,7 +61,7 @@ final class Cluster implements AutoCloseable {
     }
   }
 
-  static void await(String what, BooleanSupplier condition) throws InterruptedException {
+  public static void await(String what, BooleanSupplier condition) throws InterruptedException {
     long deadlineNs = System.nanoTime() + 60_000_000_000L;
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNs > 0) {
