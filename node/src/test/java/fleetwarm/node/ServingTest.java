@@ -9,9 +9,12 @@ import fleetwarm.client.Publication;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Request;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -106,14 +109,52 @@ class ServingTest {
 
   @Test
   void crowd_manyReadersHaveBooted_countsOnlyPublishersForAPublisher() throws Exception {
-    for (int i = 0; i < 5; i++) {
-      new TestInstance(List.of(cluster.address(0)), cluster.key.forReaders(), BUILD, "")
-          .awaitBoot()
-          .close();
+    List<TestInstance> readers = bootOnFirstNode(5, cluster.key.forReaders());
+    try {
+      assertThat(crowdAtFirstNode()).isOne();
+    } finally {
+      readers.forEach(TestInstance::close);
     }
+  }
+
+  @Test
+  void crowd_oneInstanceRestartsTwentyTimes_countsItOnce() throws Exception {
+    for (int i = 0; i < 20; i++) {
+      bootOnFirstNode(1, cluster.key).forEach(TestInstance::close);
+    }
+    awaitCrowdOfOne();
+  }
+
+  @Test
+  void crowd_instancesLeave_falls() throws Exception {
+    List<TestInstance> others = bootOnFirstNode(8, cluster.key);
+    try {
+      assertThat(crowdAtFirstNode()).isGreaterThanOrEqualTo(8);
+    } finally {
+      others.forEach(TestInstance::close);
+    }
+    awaitCrowdOfOne();
+  }
+
+  private List<TestInstance> bootOnFirstNode(int count, FleetKey key) throws Exception {
+    List<TestInstance> instances = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      instances.add(new TestInstance(List.of(cluster.address(0)), key, BUILD, ""));
+    }
+    for (TestInstance instance : instances) {
+      instance.awaitBoot();
+    }
+    return instances;
+  }
+
+  /** Each look is one more start, so a count that only decays with time never gets there. */
+  private void awaitCrowdOfOne() throws Exception {
+    LocalCluster.await("a crowd of one", () -> crowdAtFirstNode() == 1);
+  }
+
+  private int crowdAtFirstNode() throws IOException {
     Request boot = new Request.Follow(BUILD, "", Cursor.START, 0);
-    Answer answer = Wire.ask(cluster.address(0), cluster.key, boot);
-    assertThat(((Answer.Segments) answer).crowd()).isOne();
+    return ((Answer.Segments) Wire.ask(cluster.address(0), cluster.key, boot)).crowd();
   }
 
   @Test

@@ -5,6 +5,7 @@ import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Sealer;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Seals and counts the answer to one request of a client, if there is memory for it. */
 final class ClientReply implements Reply {
@@ -39,6 +40,11 @@ final class ClientReply implements Reply {
   @Override
   public boolean isAbandoned() {
     return responder.isAbandoned();
+  }
+
+  @Override
+  public void countIn(AtomicInteger open) {
+    responder.countIn(open);
   }
 
   @Override

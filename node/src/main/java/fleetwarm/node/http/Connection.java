@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private volatile int reserved;
   private boolean answering;
   private boolean closing;
+
+  // Guarded by this.
+  private @Nullable AtomicInteger countedIn;
 
   Connection(
       SocketChannel socket,
@@ -161,6 +165,22 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     return !socket.isOpen();
   }
 
+  @Override
+  public synchronized void countIn(AtomicInteger open) {
+    if (!open.equals(countedIn) && socket.isOpen()) {
+      uncount();
+      countedIn = open;
+      open.incrementAndGet();
+    }
+  }
+
+  private synchronized void uncount() {
+    if (countedIn != null) {
+      countedIn.decrementAndGet();
+      countedIn = null;
+    }
+  }
+
   /** Netty would only log what a task throws, and leave the client waiting. */
   private void later(Runnable task) {
     socket
@@ -222,6 +242,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    uncount();
     // A request that is being worked on holds its memory until it is answered.
     if (!answering) {
       release();

@@ -2,6 +2,7 @@ package fleetwarm.node.http;
 
 import fleetwarm.node.serve.Stretch;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,4 +23,7 @@ interface Responder {
   void heartbeat();
 
   boolean isAbandoned();
+
+  /** See {@link fleetwarm.node.serve.Reply#countIn}. */
+  void countIn(AtomicInteger open);
 }

@@ -6,6 +6,7 @@ import fleetwarm.node.store.Holding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ final class Channel {
   private final Press press;
   private final Consumer<Poll> reroute;
   private final List<Held> held = new ArrayList<>();
+  private final AtomicInteger connectedReaders = new AtomicInteger();
+  private final AtomicInteger connectedPublishers = new AtomicInteger();
   private long restUntilMs = Long.MIN_VALUE;
   private long restingAt;
   private volatile long bootedAtMs;
@@ -89,6 +92,7 @@ final class Channel {
   boolean boot(Poll poll) {
     want();
     bootedAtMs = wantedAtMs;
+    countConnection(poll);
     if (poll.chain() == 0) {
       reports.countBoot(poll.reply().isReader());
     }
@@ -110,6 +114,7 @@ final class Channel {
   synchronized void submit(View view, List<Poll> polls, boolean heartbeat) {
     latest = view;
     heartbeatDue |= heartbeat;
+    polls.forEach(this::countConnection);
     // Those furthest behind come first, so that an edition made for them serves the rest too.
     polls.stream()
         .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
@@ -134,12 +139,20 @@ final class Channel {
     return followers;
   }
 
-  /** Followers who are busy with an answer hold no poll, so those who just booted count too. */
+  private void countConnection(Poll poll) {
+    poll.reply().countIn(poll.reply().isReader() ? connectedReaders : connectedPublishers);
+  }
+
+  /**
+   * Followers who are busy with an answer hold no poll, so those who just booted count too. Those
+   * who have hung up do not. Connections alone would count a machine that vanished, for minutes.
+   */
   private Poll.Crowd crowd() {
+    int publishing = connectedPublishers.get();
     return new Poll.Crowd(
         reports.oneIn(),
-        Math.max(followers, reports.recentBoots()),
-        Math.max(publishers, reports.publishersBoots()));
+        Math.min(Math.max(followers, reports.recentBoots()), publishing + connectedReaders.get()),
+        Math.min(Math.max(publishers, reports.publishersBoots()), publishing));
   }
 
   private synchronized void wake() {

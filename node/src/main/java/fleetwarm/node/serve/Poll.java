@@ -57,6 +57,6 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
 
   private Answer.Segments head(byte[] position, Crowd crowd, List<byte[]> nonces) {
     int size = reply.isReader() ? crowd.all() : crowd.publishers();
-    return new Answer.Segments(position, crowd.reportOneIn(), size, nonces);
+    return new Answer.Segments(position, crowd.reportOneIn(), Math.max(1, size), nonces);
   }
 }

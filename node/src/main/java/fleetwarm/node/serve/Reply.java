@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Answer;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The way back to a client. End it once, from any thread, by {@link #answer} or {@link #send}. */
 public interface Reply {
@@ -12,6 +13,9 @@ public interface Reply {
 
   /** Whether the client has hung up. The reply must be ended all the same. */
   boolean isAbandoned();
+
+  /** Counts the client's connection once in {@code open}, until it closes or counts elsewhere. */
+  void countIn(AtomicInteger open);
 
   /** Tells a follower, before the end, that its poll is still being held. */
   void heartbeat();

@@ -5,6 +5,7 @@ import static fleetwarm.node.sim.Promises.check;
 import fleetwarm.node.serve.Reply;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /** The way back to a simulated client, which checks that it is used once. */
@@ -35,6 +36,12 @@ final class SimReply implements Reply {
   @Override
   public boolean isAbandoned() {
     return abandoned;
+  }
+
+  /** Every simulated request has a connection of its own, which stays open. */
+  @Override
+  public void countIn(AtomicInteger open) {
+    open.incrementAndGet();
   }
 
   @Override
