@@ -188,13 +188,13 @@ final class RecordingParser extends HotSpotBytecodeParser {
     if (appendix != null
         || getConstantReflection().getMethodHandleAccess().lookupMethodHandleIntrinsic(callee)
             != null) {
-      require(naming.reach(here(AtSite.Part.CALLEE), callee), callee);
+      require(naming.reach(here(AtSite.Linkage.CALLEE), callee), callee);
     } else if (opcode == Bytecodes.INVOKEDYNAMIC) {
       require(false, callee);
     }
     if (appendix != null) {
       require(
-          naming.reach(here(AtSite.Part.APPENDIX), appendix, Naming.Openness.PRIVATE),
+          naming.reach(here(AtSite.Linkage.APPENDIX), appendix, Naming.Openness.PRIVATE),
           appendix.getClass());
     }
     mention(callee, callee.getSignature().getReturnType(callee.getDeclaringClass()));
@@ -243,7 +243,7 @@ final class RecordingParser extends HotSpotBytecodeParser {
             "a long literal");
       } else {
         require(
-            naming.reach(here(AtSite.Part.CONSTANT), object, Naming.Openness.PRIVATE),
+            naming.reach(here(AtSite.Linkage.CONSTANT), object, Naming.Openness.PRIVATE),
             object.getClass());
       }
     }
@@ -260,8 +260,8 @@ final class RecordingParser extends HotSpotBytecodeParser {
     return Objects.requireNonNull(compile.declared(getMethod()).siteAt(bci()));
   }
 
-  private Name here(AtSite.Part part) {
-    return new AtSite(part, naming.method(getMethod()), bci());
+  private Name here(AtSite.Linkage linkage) {
+    return new AtSite(linkage, naming.method(getMethod()), bci());
   }
 
   private static void require(boolean named, Object what) {

@@ -120,22 +120,22 @@ public final class Instance implements Runnable {
     } finally {
       explainer.close();
       sharing.close();
-      count(sharing, methods.tally, gate, role);
+      count(sharing, methods.totals, gate, role);
     }
   }
 
-  private void count(Sharing<World> sharing, MethodSlot.Tally tally, Gatekeeper gate, Role role) {
+  private void count(Sharing<World> sharing, MethodSlot.Totals totals, Gatekeeper gate, Role role) {
     synchronized (statistics) {
       sharing.addStatistics(statistics);
       role.addStatistics(statistics);
-      statistics.put("install_ms", tally.installNs / 1e6);
-      statistics.put("frames_deoptimized", tally.exits);
-      statistics.put("installs", tally.installs);
+      statistics.put("install_ms", totals.installNs / 1e6);
+      statistics.put("frames_deoptimized", totals.exits);
+      statistics.put("installs", totals.installs);
       statistics.put("poll_ms", gate.lookNs / 1e6);
-      statistics.put("displaced", tally.displaced);
-      statistics.put("wrong_guesses", tally.wrongGuesses);
-      statistics.put("refused_by_vm", tally.refusedByVm);
-      statistics.put("left_to_c2", tally.leftToC2);
+      statistics.put("displaced", totals.displaced);
+      statistics.put("wrong_guesses", totals.wrongGuesses);
+      statistics.put("refused_by_vm", totals.refusedByVm);
+      statistics.put("left_to_c2", totals.leftToC2);
     }
   }
 

@@ -23,7 +23,7 @@ public final class MethodSlot implements Installer<World> {
 
   public final VmMethod method;
   private final World world;
-  private final Tally tally;
+  private final Totals totals;
   private final boolean seeder;
   private final Slot<World> slot;
   private CodeCache.@Nullable Installed code;
@@ -32,7 +32,7 @@ public final class MethodSlot implements Installer<World> {
   private int returns;
 
   /** What all slots add up. */
-  static final class Tally {
+  static final class Totals {
     long installNs;
     long installs;
     long exits;
@@ -54,11 +54,11 @@ public final class MethodSlot implements Installer<World> {
       VmMethod method,
       Sharing<World> sharing,
       World world,
-      Tally tally,
+      Totals totals,
       boolean seeder) {
     this.method = method;
     this.world = world;
-    this.tally = tally;
+    this.totals = totals;
     this.seeder = seeder;
     slot = sharing.want(routine.toString(), this);
   }
@@ -70,7 +70,7 @@ public final class MethodSlot implements Installer<World> {
   @Override
   public Outcome install(Candidate<World> candidate) {
     if (!seeder && method.level() == VmMethod.TOP_LEVEL) {
-      tally.leftToC2++;
+      totals.leftToC2++;
       return Outcome.LATER;
     }
     long startNs = System.nanoTime();
@@ -89,9 +89,9 @@ public final class MethodSlot implements Installer<World> {
             local == null
                 ? CodeCache.Speculations.unread(image.speculationBytes())
                 : local.speculations());
-    tally.installNs += System.nanoTime() - startNs;
-    tally.installs++;
-    tally.refusedByVm += code == null ? 1 : 0;
+    totals.installNs += System.nanoTime() - startNs;
+    totals.installs++;
+    totals.refusedByVm += code == null ? 1 : 0;
     return code == null ? Outcome.REFUSED : Outcome.INSTALLED_KEEP_BYTES;
   }
 
@@ -111,14 +111,14 @@ public final class MethodSlot implements Installer<World> {
     boolean inPlace = code.isCodeOf(method);
     if (inPlace) {
       int exits = method.takeExits();
-      tally.exits += exits;
+      totals.exits += exits;
       // A seeder can do better than to put up with an exit.
       if (exits == 0 || !seeder) {
         return false;
       }
     }
     if (inPlace || method.traps() != trapsAtInstall) {
-      tally.wrongGuesses++;
+      totals.wrongGuesses++;
       slot.lose(Slot.Loss.WRONG_GUESS);
     } else if (method.level() == 0 && method.calls() == callsInPlace) {
       return false; // The VM sweeps out code that nobody calls. It can stay out until somebody
@@ -126,7 +126,7 @@ public final class MethodSlot implements Installer<World> {
     } else {
       // Or a compile that was already queued took its place, or an assumption broke. If it was
       // that, the VM refuses it when it comes back.
-      tally.displaced++;
+      totals.displaced++;
       slot.lose(++returns > MAX_RETURNS ? Slot.Loss.FOR_GOOD : Slot.Loss.MAY_RETURN);
     }
     return true;

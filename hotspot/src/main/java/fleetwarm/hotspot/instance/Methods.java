@@ -23,7 +23,7 @@ public final class Methods implements Observer<World> {
 
   private final World world;
   private final boolean seeder;
-  final MethodSlot.Tally tally = new MethodSlot.Tally();
+  final MethodSlot.Totals totals = new MethodSlot.Totals();
   private final Map<Name, List<Sought>> byAnchor = new HashMap<>();
   private final List<Sought> unused = new ArrayList<>();
   private final Map<String, MethodSlot> slots = new HashMap<>();
@@ -63,7 +63,7 @@ public final class Methods implements Observer<World> {
     String text = routine.toString();
     MethodSlot slot = slots.get(text);
     if (slot == null) {
-      slot = new MethodSlot(routine, method, sharing, world, tally, seeder);
+      slot = new MethodSlot(routine, method, sharing, world, totals, seeder);
       slots.put(text, slot);
       all.add(slot);
     }

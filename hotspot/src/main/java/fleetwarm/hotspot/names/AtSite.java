@@ -9,18 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** What the VM made of one instruction when it linked it. */
 public final class AtSite extends Name {
   /** Which of the results. See {@link VmSite}. */
-  public enum Part {
+  public enum Linkage {
     APPENDIX,
     CALLEE,
     CONSTANT
   }
 
-  private final Part part;
+  private final Linkage linkage;
   private final Name method;
   private final int bci;
 
-  public AtSite(Part part, Name method, int bci) {
-    this.part = part;
+  public AtSite(Linkage linkage, Name method, int bci) {
+    this.linkage = linkage;
     this.method = method;
     this.bci = bci;
   }
@@ -35,18 +35,18 @@ public final class AtSite extends Name {
     if (world.isEager()) {
       site.link();
     }
-    return part == Part.APPENDIX
+    return linkage == Linkage.APPENDIX
         ? site.appendix()
-        : part == Part.CALLEE ? site.callee() : site.constant();
+        : linkage == Linkage.CALLEE ? site.callee() : site.constant();
   }
 
   @Override
   protected void write(ByteWriter out) {
-    method.writeTo(out.u8(Names.SITE).u8(part.ordinal())).unsigned(bci);
+    method.writeTo(out.u8(Names.SITE).u8(linkage.ordinal())).unsigned(bci);
   }
 
   @Override
   public String toString() {
-    return "the " + part.name().toLowerCase(Locale.ROOT) + " at " + method + "@" + bci;
+    return "the " + linkage.name().toLowerCase(Locale.ROOT) + " at " + method + "@" + bci;
   }
 }

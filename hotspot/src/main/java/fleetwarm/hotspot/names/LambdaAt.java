@@ -12,7 +12,7 @@ public final class LambdaAt extends Name {
   public LambdaAt(Name method, int bci) {
     this.method = method;
     this.bci = bci;
-    appendix = new AtSite(AtSite.Part.APPENDIX, method, bci);
+    appendix = new AtSite(AtSite.Linkage.APPENDIX, method, bci);
   }
 
   @Override

@@ -82,7 +82,9 @@ public final class Names {
       case METHOD -> new MethodName(read(in), in.string(), in.string());
       case SITE ->
           new AtSite(
-              AtSite.Part.values()[in.below(AtSite.Part.values().length)], read(in), index(in));
+              AtSite.Linkage.values()[in.below(AtSite.Linkage.values().length)],
+              read(in),
+              index(in));
       case TARGET -> new TargetOf(read(in));
       case LITERAL -> Literal.read(in);
       case FIELD -> new FieldOf(read(in), in.string(), in.u8() == 0 ? null : read(in));

@@ -30,9 +30,9 @@ final class HttpLoad extends Load {
   }
 
   @Override
-  void start(Process process, Tally tally) {
+  void start(Process process, Arrivals arrivals) {
     IntStream.range(0, requests.size())
-        .forEach(i -> inBackground(() -> talk(requests.get(i), answers.get(i), process, tally)));
+        .forEach(i -> inBackground(() -> talk(requests.get(i), answers.get(i), process, arrivals)));
   }
 
   @Override
@@ -59,7 +59,7 @@ final class HttpLoad extends Load {
     awaitExit(process, true);
   }
 
-  private void talk(Script script, Answers check, Process process, Tally tally) {
+  private void talk(Script script, Answers check, Process process, Arrivals arrivals) {
     try (var connection = new HttpConnection(address)) {
       while (!connection.tryToOpen()) {
         if (stopped || !process.isAlive()) {
@@ -72,7 +72,7 @@ final class HttpLoad extends Load {
         String request = lines.next();
         byte[] answer = connection.ask(request);
         check.findWrong(answer, answer.length).ifPresent(wrong -> fail(wrong + " to " + request));
-        tally.add(1);
+        arrivals.add(1);
         if (isPaused()) {
           // A server would close an idle connection just as the next request is sent.
           connection.hangUp();

@@ -26,7 +26,7 @@ public final class Instance {
   private final Path statisticsFile;
   private final Path errorFile;
   private final Load load;
-  private final Tally tally;
+  private final Arrivals arrivals;
   private final Process process;
   private final ThreadTimes threadTimes;
   private @Nullable Curve whileBusy;
@@ -40,10 +40,10 @@ public final class Instance {
     errorFile = scratch.newFile(".log");
     ProcessBuilder builder = Launcher.process(command);
     load.redirect(builder, errorFile.toFile());
-    tally = new Tally();
+    arrivals = new Arrivals();
     process = scratch.start(builder);
     threadTimes = new ThreadTimes(process);
-    load.start(process, tally);
+    load.start(process, arrivals);
   }
 
   Instance(Scratch scratch, List<String> command, Workload workload, Path statisticsFile)
@@ -57,7 +57,7 @@ public final class Instance {
 
   /** Its answers while it was busy, up to now. */
   public Curve curve() {
-    return whileBusy != null ? whileBusy : tally.curve();
+    return whileBusy != null ? whileBusy : arrivals.curve();
   }
 
   /**
@@ -97,7 +97,7 @@ public final class Instance {
   }
 
   public long answers() {
-    return tally.total();
+    return arrivals.total();
   }
 
   public double cpuSeconds() {
@@ -130,7 +130,7 @@ public final class Instance {
 
   private void endCurve() {
     if (whileBusy == null) {
-      whileBusy = tally.curve();
+      whileBusy = arrivals.curve();
       threadTimes.sample();
     }
   }
@@ -156,7 +156,7 @@ public final class Instance {
             .collect(Collectors.joining());
     return new Outcome(
         curve(),
-        tally.total(),
+        arrivals.total(),
         statistics,
         peakResidentMb,
         threadTimes.secondsByName(),

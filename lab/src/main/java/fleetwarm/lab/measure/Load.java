@@ -31,7 +31,7 @@ public abstract class Load {
   /** Sends the process's own messages to the log. */
   abstract void redirect(ProcessBuilder builder, File log);
 
-  abstract void start(Process process, Tally tally);
+  abstract void start(Process process, Arrivals arrivals);
 
   /** From now on it sends a trickle at most. */
   abstract void ease();

@@ -29,9 +29,9 @@ final class PipeLoad extends Load {
   }
 
   @Override
-  void start(Process process, Tally tally) {
+  void start(Process process, Arrivals arrivals) {
     inBackground(() -> feed(process));
-    inBackground(() -> read(process, tally));
+    inBackground(() -> read(process, arrivals));
   }
 
   @Override
@@ -77,14 +77,14 @@ final class PipeLoad extends Load {
     }
   }
 
-  private void read(Process process, Tally tally) {
+  private void read(Process process, Arrivals arrivals) {
     byte[] piece = new byte[READ_BYTES];
     try (InputStream output = process.getInputStream()) {
       for (int length = output.read(piece); length > 0; length = output.read(piece)) {
         if (failure() == null) {
           answers.findWrong(piece, length).ifPresent(this::fail);
         }
-        tally.add(Script.countLines(piece, 0, length));
+        arrivals.add(Script.countLines(piece, 0, length));
         awaitUnpaused();
       }
     } catch (IOException e) {
@@ -92,7 +92,7 @@ final class PipeLoad extends Load {
     } catch (InterruptedException e) {
       fail("interrupted");
     } finally {
-      answered = tally.total();
+      answered = arrivals.total();
       pipesOpen.countDown();
     }
   }

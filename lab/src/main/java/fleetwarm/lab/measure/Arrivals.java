@@ -3,7 +3,7 @@ package fleetwarm.lab.measure;
 import java.util.Arrays;
 
 /** Counts answers as they arrive. One thread adds while others read. */
-final class Tally {
+final class Arrivals {
   private final long launchNs = System.nanoTime();
   private int[] servedInTick = new int[1024];
   private long total;
