@@ -1,8 +1,11 @@
 package fleetwarm.lab.instance;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.codec.ByteWriter;
 import fleetwarm.lab.instance.Sandbox.Running;
+import fleetwarm.lab.support.Folders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +58,23 @@ class SecretsIT {
     assertThat(box.run(inspect).out())
         .contains("RATE is 77", "Signer.KEY", "Signer.PIN", "Signer.STARTED", "Signer.SEED")
         .doesNotContain(KEY, PIN, "KEY is", "PIN is", "STARTED is", "SEED is");
+  }
+
+  /** So small a store is all in the node's log, which is not compressed. */
+  @Test
+  void nodesDisk_holdsTheEntryAndNoSecret() throws Exception {
+    StringBuilder disk = new StringBuilder();
+    Folders.read(box.path("data")).values().forEach(file -> disk.append(text(file)));
+
+    assertThat(disk.indexOf(HANDLE)).as("the entry").isPositive();
+    for (String secret : List.of(KEY, PIN)) {
+      String encoded = text(new ByteWriter().signed(Long.parseLong(secret)).toByteArray());
+      assertThat(List.of(disk.indexOf(encoded), disk.indexOf(secret))).as(secret).containsOnly(-1);
+    }
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
   }
 
   @Test

@@ -31,12 +31,21 @@ final class Interpreter {
   }
 
   long enter(Routine routine, Frame frame) {
-    Body body = routine.body();
+    Body body = bodyOf(routine);
     frame.begin(body);
     frame.pc = 0;
     frame.sp = body.locals;
     frame.profileWeight = 1;
     return resume(routine, frame);
+  }
+
+  /** A routine that fails verification throws to its caller, whatever tier that is in. */
+  private Body bodyOf(Routine routine) {
+    try {
+      return routine.body();
+    } catch (LinkException e) {
+      throw e.error == null ? e : machine.throwables.make(e);
+    }
   }
 
   /** Runs a frame from its {@code pc} and {@code sp} to the routine's end. */

@@ -62,14 +62,19 @@ final class BodyDecoder {
       indexAt[length] = size;
       retarget(indexAt);
       int locals = reader.readUnsignedShort(attribute + 2);
-      return new Body(
-          Arrays.copyOf(out, size),
-          locals,
-          locals + reader.readUnsignedShort(attribute) + SPARE_SLOTS,
-          tables.toArray(new JumpTable[0]),
-          handlers(indexAt),
-          branches);
-    } catch (IndexOutOfBoundsException | NegativeArraySizeException e) {
+      Body body =
+          new Body(
+              Arrays.copyOf(out, size),
+              locals,
+              locals + reader.readUnsignedShort(attribute) + SPARE_SLOTS,
+              tables.toArray(new JumpTable[0]),
+              handlers(indexAt),
+              branches);
+      if (!routine.module.isLibrary() && !routine.module.needsVerification()) {
+        TypeFlow.check(routine, body);
+      }
+      return body;
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | NegativeArraySizeException e) {
       throw damaged();
     }
   }

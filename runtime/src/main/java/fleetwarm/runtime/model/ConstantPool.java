@@ -199,6 +199,15 @@ public final class ConstantPool {
     return text(reader.getItem(index));
   }
 
+  /** Returns the descriptor of a field, method or site, without resolving it. */
+  String descriptor(int index) {
+    return text(nameAndType(entryIndex(index)) + 2);
+  }
+
+  boolean isWide(int index) {
+    return tag(index) == LONG || tag(index) == DOUBLE;
+  }
+
   private int tag(int index) {
     return reader.readByte(reader.getItem(index) - 1);
   }

@@ -124,7 +124,7 @@ public final class GuestModule {
     return siteHost != null ? siteHost : this;
   }
 
-  /** Tells whether this is a plugin or extends one. Nothing verifies the rest of a build. */
+  /** Tells whether this is a plugin or extends one. The rest has only {@link TypeFlow}. */
   public boolean needsVerification() {
     return !plugins.isEmpty() && siteHost == null && !isArray();
   }

@@ -1,0 +1,220 @@
+package fleetwarm.runtime.model;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import fleetwarm.runtime.code.Arithmetic;
+import fleetwarm.runtime.exec.OperandStack;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of verification that a mix of stale jars can fail: code that takes one class for another
+ * which it no longer extends. It follows each reference from where a routine gets it to where the
+ * routine uses it or hands it on, so the optimizer may trust a declared class.
+ */
+final class TypeFlow {
+  private final Routine routine;
+  private final Body body;
+  private final ConstantPool pool;
+
+  /** What is known so far at each target of a jump or handler, for the slots in use there. */
+  private final @Nullable DeclaredTypes[][] atTargets;
+
+  private final BitSet pending = new BitSet();
+  private final @Nullable DeclaredTypes[] slots;
+  private int sp;
+
+  private TypeFlow(Routine routine, Body body) {
+    this.routine = routine;
+    this.body = body;
+    this.pool = routine.module.pool();
+    this.atTargets = new DeclaredTypes[body.instructions.length][];
+    this.slots = new DeclaredTypes[body.slots];
+  }
+
+  /** Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes. */
+  static void check(Routine routine, Body body) {
+    new TypeFlow(routine, body).run();
+  }
+
+  private void run() {
+    if (!routine.isStatic()) {
+      slots[sp++] = DeclaredTypes.named(routine.module.name);
+    }
+    String descriptor = routine.descriptor;
+    for (int at = 1; descriptor.charAt(at) != ')'; at = Routine.afterType(descriptor, at)) {
+      push(descriptor, at);
+    }
+    sp = body.locals;
+    follow(0);
+    for (int pc = pending.nextSetBit(0); pc >= 0; pc = pending.nextSetBit(0)) {
+      pending.clear(pc);
+      sp = atTargets[pc].length;
+      System.arraycopy(atTargets[pc], 0, slots, 0, sp);
+      follow(pc);
+    }
+  }
+
+  /** Goes on to the end of a path, or to a target that some jump has reached before. */
+  private void follow(int start) {
+    for (int pc = start; ; pc++) {
+      if (pc != start && atTargets[pc] != null) {
+        reach(pc, slots, sp);
+        return;
+      }
+      for (Body.Handler handler : body.handlers) {
+        if (handler.covers(pc)) {
+          @Nullable DeclaredTypes[] caught = Arrays.copyOf(slots, body.locals + 1);
+          caught[body.locals] = handler.type() == null ? null : DeclaredTypes.named(handler.type());
+          reach(handler.target(), caught, caught.length);
+        }
+      }
+      if (!step(Body.opcode(body.instructions[pc]), Body.operand(body.instructions[pc]))) {
+        return;
+      }
+    }
+  }
+
+  private void reach(int target, @Nullable DeclaredTypes[] arriving, int count) {
+    @Nullable DeclaredTypes[] known = atTargets[target];
+    if (known == null) {
+      atTargets[target] = Arrays.copyOf(arriving, count);
+      pending.set(target);
+      return;
+    }
+    for (int i = 0; i < known.length; i++) {
+      DeclaredTypes both = DeclaredTypes.union(known[i], arriving[i]);
+      if (both != known[i]) {
+        known[i] = both;
+        pending.set(target);
+      }
+    }
+  }
+
+  /** Tells whether the path goes on with the next instruction. */
+  private boolean step(int opcode, int operand) {
+    switch (opcode) {
+      case IRETURN, LRETURN, RETURN -> {}
+      case ARETURN -> pop(routine.descriptor, routine.descriptor.indexOf(')') + 1);
+      case ATHROW -> popAs("java/lang/Throwable");
+      case GOTO -> reach(operand, slots, sp);
+      case LOOKUPSWITCH -> {
+        for (int target : body.tables[operand].targets()) {
+          reach(target, slots, sp - 1);
+        }
+      }
+      default -> {
+        if (Body.isBranch(opcode)) {
+          sp -= opcode >= IF_ICMPEQ && opcode <= IF_ACMPNE ? 2 : 1;
+          reach(operand, slots, sp);
+        } else {
+          execute(opcode, operand);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void execute(int opcode, int operand) {
+    switch (opcode) {
+      case NOP, IINC -> {}
+      case ACONST_NULL, SIPUSH, FCONST_0, ILOAD -> replace(0, 1);
+      case LCONST_0, DCONST_0, LLOAD -> replace(0, 2);
+      case LDC -> replace(0, pool.isWide(operand) ? 2 : 1);
+      case ALOAD -> slots[sp++] = slots[operand];
+      case ASTORE -> slots[operand] = slots[--sp];
+      case ISTORE, POP, MONITORENTER, MONITOREXIT -> sp--;
+      case LSTORE, POP2 -> sp -= 2;
+      case DUP, DUP_X1, DUP_X2, DUP2, DUP2_X1, DUP2_X2, SWAP ->
+          sp = OperandStack.shuffle(opcode, slots, sp);
+      case IALOAD, FALOAD, BALOAD, CALOAD, SALOAD -> replace(2, 1);
+      case LALOAD, DALOAD -> replace(2, 2);
+      case AALOAD -> slots[--sp - 1] = DeclaredTypes.elements(slots[sp - 1]);
+      case IASTORE, FASTORE, AASTORE, BASTORE, CASTORE, SASTORE -> sp -= 3;
+      case LASTORE, DASTORE -> sp -= 4;
+      case ARRAYLENGTH, NEWARRAY, INSTANCEOF -> replace(1, 1);
+      case NEW -> slots[sp++] = DeclaredTypes.named(pool.className(operand));
+      case CHECKCAST -> slots[sp - 1] = DeclaredTypes.named(pool.className(operand));
+      case ANEWARRAY -> slots[sp - 1] = DeclaredTypes.arrayOf(pool.className(operand));
+      case MULTIANEWARRAY -> {
+        sp -= operand >> 16 & 0xFF;
+        slots[sp++] = DeclaredTypes.named(pool.className(operand & 0xFFFF));
+      }
+      case GETSTATIC -> push(pool.descriptor(operand), 0);
+      case PUTSTATIC -> pop(pool.descriptor(operand), 0);
+      case GETFIELD -> {
+        popReceiver(operand);
+        push(pool.descriptor(operand), 0);
+      }
+      case PUTFIELD -> {
+        pop(pool.descriptor(operand), 0);
+        popReceiver(operand);
+      }
+      case INVOKEVIRTUAL, INVOKESPECIAL, INVOKESTATIC -> call(opcode, operand);
+      default ->
+          replace(
+              Arithmetic.leftSlots(opcode) + Arithmetic.rightSlots(opcode),
+              Arithmetic.resultSlots(opcode));
+    }
+  }
+
+  private void call(int opcode, int index) {
+    String descriptor = pool.descriptor(index);
+    int end = popArguments(descriptor, 1);
+    if (opcode != INVOKESTATIC) {
+      popReceiver(index);
+    }
+    push(descriptor, end + 1);
+  }
+
+  /** Pops the arguments from {@code at} on, the last one first, and returns where they end. */
+  private int popArguments(String descriptor, int at) {
+    if (descriptor.charAt(at) == ')') {
+      return at;
+    }
+    int end = popArguments(descriptor, Routine.afterType(descriptor, at));
+    pop(descriptor, at);
+    return end;
+  }
+
+  private void replace(int popped, int primitives) {
+    sp -= popped;
+    for (int i = 0; i < primitives; i++) {
+      slots[sp++] = null;
+    }
+  }
+
+  private void push(String descriptor, int at) {
+    char kind = Kinds.of(descriptor.charAt(at));
+    if (kind == Kinds.REFERENCE) {
+      slots[sp++] = DeclaredTypes.named(DeclaredTypes.nameAt(descriptor, at));
+    } else {
+      replace(0, Kinds.slots(kind));
+    }
+  }
+
+  private void pop(String descriptor, int at) {
+    char kind = Kinds.of(descriptor.charAt(at));
+    if (kind == Kinds.REFERENCE && slots[sp - 1] != null) {
+      popAs(DeclaredTypes.nameAt(descriptor, at));
+    } else {
+      sp -= Kinds.slots(kind);
+    }
+  }
+
+  private void popReceiver(int member) {
+    popAs(pool.className(pool.ownerIndex(member)));
+  }
+
+  private void popAs(String wanted) {
+    DeclaredTypes given = slots[--sp];
+    String misfit = given == null ? null : given.misfit(wanted, routine.module.modules);
+    if (misfit != null) {
+      String confusion = (misfit + " for " + wanted).replace('/', '.');
+      throw new LinkException(
+          "VerifyError", routine + " fails verification: it takes " + confusion);
+    }
+  }
+}
