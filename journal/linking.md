@@ -16,15 +16,35 @@ A plugin that passes a `Leaf` for a `Base`, which it no longer extends, reads th
 
 | Option | Result |
 | --- | --- |
-| Write a verifier | Not built. It would be a large second copy of what the host has, run by a cold JVM. |
+| Write a whole verifier | Not built. It would be a large second copy of what the host has, run by a cold JVM. |
 | Have the host define and link a copy of every class | Lanternpay's start and 200 requests took 918 ms of CPU, against 674. |
 | The same for plugins and their supertypes only | Chosen. `Verifier` is short, and costs nothing until a plugin loads. |
 
 The figures are medians of 9 alternating runs, interpreted, on one core of a machine with a load of 30 on 32 cores. To repeat
 the second, make `GuestModule.needsVerification` true for all but the library.
 
-So a build that mixes stale jars can still hold ill-typed code, and then the tiers may disagree. `fleetwarm check` verifies
-a whole build before a deploy; Lanternpay's 1,591 classes take 1.6 s.
+`fleetwarm check` verifies a whole build before a deploy; Lanternpay's 1,591 classes take 1.6 s.
+
+### Stale jars in the build
+
+That left a build that mixes stale jars. Its interpreter refused a call on the wrong class, while optimized code, which binds a final
+method by the declared class, ran it. Code from a compiler can go stale in only one way that linking misses: it relies on one class extending another.
+
+| Option | Result |
+| --- | --- |
+| Verify a class before it is optimized, and keep one that fails interpreted | Not sound. The stale class hands its object to a sound one, whose optimized code trusts it. |
+| Verify the whole build in the background, before any compile | Not built. Every compile would wait 1.6 s, and longer for each unused jar. |
+| Check receivers in optimized code | Not built. It would be paid on every call and field access, for good. |
+| `TypeFlow` on each routine, as it is decoded | 78 ms for 7,400 routines |
+| The same, only where `Mentions` finds two classes | Chosen. 134 routines are left. The start went from 721 to 740 ms of CPU at the median of 11, and from 665 to 693 at best. |
+
+We wanted it free, and it is not. With two hash sets in `Mentions` it cost 58 ms, since the host runs all this cold. Keeping `TypeFlow` from the
+host's compilers made it slower. Cached code pays nothing: it exists only for routines that passed in the same build.
+
+The verdict must not depend on when a routine is decoded, so it ignores plugins, which come and go. A build class that names a plugin's class
+in its own code is therefore not checked against that class's supertypes.
+
+### Other checks
 
 The other checks (supertypes, access, kinds of member) run on every class. In 25 alternating runs of the same start they
 took it from 663 to 688 ms of CPU.

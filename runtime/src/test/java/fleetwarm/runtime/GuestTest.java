@@ -126,7 +126,7 @@ class GuestTest {
     }
   }
 
-  /** Nothing verifies bytecode, so some damage goes unnoticed. None may crash the host. */
+  /** A build is not fully verified, so some damage goes unnoticed. None may crash the host. */
   @Test
   void runMain_anyDamagedByteRunsOrStopsWithOneLine() throws Exception {
     Programs programs =

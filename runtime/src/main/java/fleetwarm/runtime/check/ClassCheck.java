@@ -24,6 +24,7 @@ public final class ClassCheck extends ClassVisitor {
   private final String className;
   private final BiConsumer<String, String> report;
   private @Nullable GuestModule module;
+  private boolean verified;
 
   private ClassCheck(Modules modules, String name, BiConsumer<String, String> report) {
     super(ASM9);
@@ -39,6 +40,7 @@ public final class ClassCheck extends ClassVisitor {
     try {
       check.module = modules.require(name);
       modules.verify(check.module);
+      check.verified = true;
     } catch (LinkException e) {
       report.accept(String.valueOf(e.getMessage()), check.className);
     }
@@ -96,6 +98,9 @@ public final class ClassCheck extends ClassVisitor {
     try {
       link.run();
     } catch (LinkException e) {
+      if (!verified && "VerifyError".equals(e.error)) {
+        return; // The whole class has been reported for that.
+      }
       if (module != null || e.error == null || e.missingClass != null) {
         report.accept(String.valueOf(e.getMessage()), place);
       }

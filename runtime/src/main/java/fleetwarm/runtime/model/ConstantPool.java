@@ -201,7 +201,11 @@ public final class ConstantPool {
 
   /** Returns the descriptor of a field, method or site, without resolving it. */
   String descriptor(int index) {
-    return text(nameAndType(entryIndex(index)) + 2);
+    return utf8(descriptorIndex(index));
+  }
+
+  int descriptorIndex(int index) {
+    return reader.readUnsignedShort(nameAndType(entryIndex(index)) + 2);
   }
 
   boolean isWide(int index) {

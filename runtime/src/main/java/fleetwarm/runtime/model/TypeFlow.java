@@ -35,7 +35,9 @@ final class TypeFlow {
 
   /** Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes. */
   static void check(Routine routine, Body body) {
-    new TypeFlow(routine, body).run();
+    if (Mentions.areSeveral(routine, body)) {
+      new TypeFlow(routine, body).run();
+    }
   }
 
   private void run() {
