@@ -54,6 +54,48 @@ A rare way is still compiled, with calls and barriers, so a wrong guess costs sp
 and refining now begins after 20 s. At 800 that gave 5.4 and 4.5 s at 10,000 turns a second, and 5.3 s at 20,000. No real run was long enough
 to measure the late refining. The simulation shows it complete, and at 65cb583 a refined pack cost 1.11 times a canary's.
 
+## Counting only those who are there
+
+A node took the larger of its held polls and its recent boots, halved every 10 s. With three real nodes, one instance that restarted twenty
+times was told of a crowd of up to 19, and so waited for code from nobody. The survivor of twelve was told 37, and then 7.
+
+Now the followers' open connections cap that estimate (5f01bc7): 1 at all twenty starts, and 1 for the survivor. An idle survivor hears it
+within 20 s, when its poll ends. Twelve live instances were told 1 to 19, since each multiplies its own node's share by the nodes.
+I set two designs aside untried. Counting only boots whose connection is open loses followers that move to another node, which they do
+when nodes are slow, and a smaller crowd takes more turns. Connections alone would raise the estimate in a long, busy herd, and with it
+the gap between polls. The cap can only lower it, and not below the connected followers. It also stops a start that asked two nodes from
+counting twice. The herds of 800 above ran before it.
+
+## Twenty on one machine
+
+Twenty `replay` instances of full Lanternpay, unseeded, shared twelve cores with three nodes. Each answered one of three streams of
+1.2 million requests, in about 20 s, with the same bytes as a cache-free instance. Other work kept the 32-core machine's load at 31 to 66.
+A cache-free instance made 6,300 compiles (6,400 in the release), which is the divisor. Each figure is one run.
+
+| | Compiles of each routine | CPU time of all compiles, s | Publishes saved, thousands |
+| --- | --- | --- | --- |
+| Release 0.1.0 (47fac62) | 4.6, 3.8, 5.8 | 15.7, 15.4, 15.1 | 22, 18, 26 |
+| Now, in turn with the release | 5.7, 7.1, 6.4 | 15.7, 21.1, 16.2 | 26, 30, 26 |
+| Just before the cap on the crowd | 5.4, 5.9, 4.4 | 16.5, 16.1, 15.7 | 26, 28, 23 |
+| Now, in turn with that | 4.3, 7.7, 4.8 | 15.3, 16.5, 14.8 | 24, 30, 26 |
+
+So this design gains nothing in a small crowd that is short of cores, and it may compile more. The compiles' CPU time hardly follows
+their number, which suggests that the extra ones are small helpers. The release once compiled each routine 13 times on a framework-like
+service. I did not have that service, and Lanternpay does not show the 13, so that case is still open.
+
+## Traffic straight after `/ready`
+
+A canary seeded each small service. Then `serve` got three passes of its requests, pipelined, from the moment `/ready` answered.
+The share is installs from the cache over those and local compiles. There were fourteen starts for each cell, in turn, half of them on
+one core, at a load of 17 to 27.
+
+| Share from the cache (ready after, ms) | Release 0.1.0 | Now |
+| --- | --- | --- |
+| Small Lanternpay | 88 to 96% (74 to 143) | 100% (144 to 231) |
+| Small Tidegauge | 88 to 94% (78 to 109) | 100% (121 to 189) |
+
+No start compiles anything now, and readiness comes about 70 ms later. The release's 8 to 80% on other small services did not show on these.
+
 ## Left
 
 - In an unseeded herd of 800 a follower receives 7 to 9 MB, where one of 224 receives 3. I think that it changes editions and reads claims again.
