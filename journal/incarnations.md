@@ -60,8 +60,8 @@ Pipelining the pulls would save a read up to one round, but they share a cursor.
 
 We did not reproduce the report that a minority on links of 20 kB/s made the feed 6 s late. Under `slow_minority` on five nodes the slowest delivery took 1.0 and 1.1 s with
 the release, and 1.0, 1.2 and 1.7 s now. A follower that is on a thin node loses up to a poll and a segment's timeout before it moves.
-With two of five nodes thin towards the followers alone, and a steady 25 to 40 kB/s of small entries, the release's slowest delivery took 3.1 s, and ours 1.8 s. With entries of
-100 kB ours took 2.4 s and the release's 1.3 s, since the follower can move to the other thin node and lose a second timeout there. Each is one run of six followers.
+With two of five nodes thin towards the followers alone, and a steady 25 to 40 kB/s of small entries, the release's slowest delivery took 3.0 to 3.2 s, and ours 1.4 to 1.8 s.
+With entries of 100 kB both took 1.2 to 2.4 s, since a follower can move to the other thin node and lose a second timeout there. These are three runs of six followers for each size.
 
 ## Which rules earn their keep
 
