@@ -40,6 +40,19 @@ and compares classes as 64-bit pointers where it has more than one to choose fro
 
 On a quiet machine the three samples came out at 78%, 85% and 95%: see [the figures](../docs/performance.md#the-stock-jvm).
 
+## Lanternpay has two problems of its own
+
+One run each, seeded for 70 s, on one core of a busy machine, in thousand requests a second:
+
+| Seeder | Peak, after 6 to 10 s | After 20 s |
+| --- | --- | --- |
+| As it is | 141 | about 58 |
+| With `--public 'lanternpay.*'` | 220 | about 80 |
+
+Its policies are statics read from settings, so they are private and nothing folds. And both runs fall after about a million requests, as the
+prototype's did. I think that the rare flows then reach C1's threshold of 200 calls, while the seeder, which waits for 1,000, had not
+compiled them. Its share of saved methods cannot see that, so `await` passes too early on a service with a long tail.
+
 ## What is left to try
 
 Even with nothing lost to claims, Graal is under the 90% that counts as full speed on this service. So better code has to beat Graal's own
