@@ -27,9 +27,6 @@ final class Follower implements Runnable {
   /** How late a long poll may be before another node is asked too. */
   private static final int POLL_SLACK_MS = 300;
 
-  /** For one segment at first. It doubles while downloads time out, as on a slow link. */
-  private static final int SEGMENT_MS = 1_000;
-
   /** The shortest time between polls that bring nothing. */
   private static final int EMPTY_POLL_MS = 50;
 
@@ -47,6 +44,7 @@ final class Follower implements Runnable {
   private final Backoff backoff = new Backoff();
   private final Patience patience = new Patience(ANSWER_MS);
   private final Pace pace;
+  private final SegmentTimeout segmentTimeout;
   private byte[] position = Cursor.START.position();
   private int node;
   private int failures;
@@ -55,7 +53,6 @@ final class Follower implements Runnable {
   private boolean justBooted;
   private boolean movedForSpeed;
   private boolean stays;
-  private int segmentMs = SEGMENT_MS;
   private volatile boolean closed;
 
   Follower(CacheClient.Config config, Network network, Desk desk) {
@@ -65,6 +62,7 @@ final class Follower implements Runnable {
     this.reports = desk.reports;
     this.links = network.newShuffledLinks();
     this.pace = new Pace(links.size());
+    this.segmentTimeout = new SegmentTimeout(links.size());
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
   }
 
@@ -118,13 +116,13 @@ final class Follower implements Runnable {
       }
     } catch (IOException | MalformedException | SealException e) {
       call.fail(e);
-      if (e instanceof SocketTimeoutException && failures > 0) {
-        segmentMs = Math.min(2 * segmentMs, DOWNLOAD_MS);
-      }
+      boolean hurry =
+          e instanceof SocketTimeoutException && segmentTimeout.expired(position.length > 0);
       if (failures >= links.size()) {
         inbox.reachable(false);
       }
-      return moveOn(1);
+      int pauseMs = moveOn(1);
+      return hurry ? 0 : pauseMs;
     } finally {
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
@@ -136,7 +134,7 @@ final class Follower implements Runnable {
     failures = 0;
     movedForSpeed = false;
     stays = false;
-    segmentMs = SEGMENT_MS;
+    segmentTimeout.reset();
     backoff.reset();
     inbox.reachable(true);
     if (position.length == 0) {
@@ -175,7 +173,9 @@ final class Follower implements Runnable {
   private boolean download(Call call, Answer.Segments answer) throws IOException {
     long deadlineNs = Clock.after(DOWNLOAD_MS);
     // A long poll's age says nothing of the link.
-    pace.begin(connected ? 0 : call.ageMs());
+    long answerMs = connected ? 0 : call.ageMs();
+    pace.begin(answerMs);
+    long segmentMs = segmentTimeout.ms(answerMs);
     for (byte[] nonce : answer.nonces()) {
       if (closed) {
         throw new IOException("the client is closed");
