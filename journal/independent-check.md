@@ -127,6 +127,96 @@ answer need not wait for the hash. The first code was not timed there.
 
 ## Not done
 
-- No check has a large crowd of followers, whose polls are spaced by up to 400 ms.
 - With a machine for each node, most faults still hit a fixed minority together. One partition cut off two single nodes.
 - Nothing times the 0.7 s in which a cut-off node refuses a read.
+
+# The check after release 0.1.0
+
+A third model, which had written none of the product, checked it again at 29ed61d, 86ca00a and 222a5f2, and repeated that at 2924262. It
+then wrote the fixes of findings 7, 8 and 11 itself, and nobody else has reviewed those. All ran on one machine, on 24 to 26 of its 32 cores, which
+others used too. The load is the machine's. There was no power loss and no second machine this time.
+
+## What `lab faults` leaves out
+
+Its rules are sound as far as they go. But its followers are never idle, its faults never overlap, and its entries are small. It has no quotas,
+names, pins, reader keys or stock JVMs. It does not hold `/ready` against a node's answers, and a `retire` that fails breaks no rule.
+
+A second recorder, which was not kept, covered these. It used the real client and commands. Each node of a minority drew its own fault, and one round
+in five hit a majority or all. *Storm* drew kills, pauses, wiped and old disks, and kills during a recovery, with two builds of 300 kB entries at their quota of 60 MiB.
+*Links* drew cuts both ways and one way, links of 20 kB/s, and a successor that served and died while its twin ran on. Instances of both runtimes
+started one after another, some with a reader's key, and every answer was compared with plain `java`'s.
+
+| Promise | Check |
+| --- | --- |
+| A saved entry survives, is never called absent, and stays away once retired | Each by name at each node, and in each node's pack |
+| It can be had within 2 s | Fetches, and followers that are new, busy or idle |
+| `/ready` means that reads work | A fetch at one node is answered within 3 s while that says 200 |
+| A full build holds up no other, and its publishes go again | Within 5 s, and within 10 s of a `retire` |
+| Names and pins survive, and the commands work with a majority | `pin`, `unpin` and `retire --dry-run` in a loop |
+
+## Runs
+
+| Commit | Run | Nodes | Load | Saved | Result |
+| --- | --- | --- | --- | --- | --- |
+| 29ed61d | `lab faults --seed 102` | 3 | 69-82 | 9,884 | Passed |
+| 29ed61d | `--suite replication`, seeds 101 and 103 | 5, 3 | 46-113 | 12,927, 13,611 | Passed |
+| 29ed61d | Storm | 5 | 65-108 | 8,435 | **Finding 10.** All else held. |
+| 86ca00a | `cut-networks.sh`; links | 3 | 63-110 | 19,885, 14,223 | Passed |
+| 222a5f2 | `--suite replication --seed 104` | 7 | 19-74 | 12,593 | Passed |
+| 222a5f2 | Storm | 3 | 39-74 | 9,103 | **Finding 10.** All else held. |
+| 222a5f2 | Links | 7 | 24-35 | 15,572 | Passed; slowest feed 1,394 ms |
+| 2924262 | `lab faults`, seeds 201 and 203 | 7, 3 | 25-58 | 10,858, 8,480 | Passed; slowest feed 778 ms |
+| 2924262 | `--suite replication --seed 202` | 5 | 45-47 | 12,530 | Passed |
+| 2924262 | `cut-networks.sh` | 5 | 20-30 | 20,240 | Passed; slowest feed 952 ms |
+| 2924262 | Storm, with the first one's seed | 5 | 30-58 | 10,023 | Passed; slowest pack 1,850 ms |
+| 2924262 | Links | 3 | 19-30 | 17,655 | Passed; slowest feed 901 ms |
+| d78333b with 3dc8a2d | `--suite replication --seed 204` | 7 | 17-41 | 8,648 | **Failed:** the three paused nodes died in the second in which the shell ended. It had been started without `setsid`; see above. |
+| The same | The same seed, under `setsid` | 7 | 19-32 | 13,917 | Passed |
+| The same | Links | 5 | 31-46 | 9,391 | Passed; slowest feed 1,943 ms |
+
+Idle followers were also tried alone, with a publish right after a minority was paused, killed, cut off or slowed. At 86ca00a the last of 30 to 60
+had it after 1.1 s at worst, and the last of 800 after 1.2 s. At 2924262 the last of 30 had it after 1.1 s.
+
+The faults that had been reported against the release were tried again with their own inputs, through the command line. Those of outputs, secrets,
+jars, stale plugins, memory, a pack of 195 MB, a pause across a `retire` and the release's data folders are gone. Not tried were a real container of 128 MB,
+the disk that a compaction takes, a recorded publish, a `Receiver` that throws and the publishing of discarded code; tests cover the last four.
+
+## Findings
+
+7. **`retire` dropped a pinned build.** The pin was known to an absent node and to a disk that had been set back. The others served
+   unconfirmed, and their `status` passed for complete. Fixed in 86ca00a: `retire`, `pin` and `unpin` need a confirmed majority. A `retire` that has
+   begun, which can wait 4 s for a paused node, still misses a later pin.
+8. **After one node was replaced, `--keep-last` kept arbitrary builds.** That node called them all just used, and the latest time counts. The first try
+   passed by luck, and so did the first test. Fixed in 86ca00a.
+9. **`fleetwarm java` ended 300 ms late** once it had run for 3 s, since the JVM waited for the thread that listens for `explain`. A seeder also logged a
+   `NullPointerException` at its exit. Both were gone at 2924262.
+10. **Open: a new follower can wait more than 2 s for the end of a large pack.** At 60 MB it took up to 4.7 s at a load of 65 to 108, and 2.6 s at 39 to 74, with the
+    recorder never stalled. Fetches by name took 305 ms at most. The later pass had a quieter machine, and no fix. The guarantees now say so.
+11. **Partly open: links that are thin only towards the followers.** Another model found this. A follower gave each thin node 1 s, then 2 s, with pauses. With three of seven
+    at 20 kB/s an entry of 100 kB took 4.4 s. Since 3dc8a2d the nodes after the first get a glance. Two of five then cost up to 2.0 s, where they had cost 2.4. Three of
+    seven still took over 2 s in four tries of six, and 2.3 s at worst. A shorter first wait would do, but could not be tried on a herd.
+12. **Open: 200 ms on the stock JVM with one core.** At 222a5f2 and a load of 20 to 26, the payments sample first answered after 1,592 ms on plain `java`, 1,782 with a dead cache
+    and 1,846 with a silent one (medians of 11). With all cores the delays were 22 and 64 ms. The small runtime's were 67 to 86 ms in `lab bad-cache --runs 9`. Two of its 81
+    starts were over 500 ms late, on a core that other runs used too.
+
+## Changes to tests
+
+| Change | Verdict |
+| --- | --- |
+| The simulation excuses unconfirmed reads after an old disk | **Was weaker** where the peers can expose the disk. e1afdf2 makes that case strict again, and 15,000 schedules pass. |
+| Its other changes; `PublishAttemptTest`, `RunsTest`, `OldDiskTest`, `RecoveryTest` | As strict. No attempt has a deadline now, disks are restored in place, and the states that they expect still refuse reads that they must. |
+| The excuses of `lab faults` | They apply only in steps that are new or were outside the promises. Slow links get 8 round trips, where the slowest fetch took 3.5. |
+| `cut-networks.sh` has larger disks | As strict: the room above the reserve is the same, and the disks are still filled. |
+| A full cache queues a publish, and no longer refuses it | Stricter: it must also be saved once there is room. |
+| A flipped bit; the unannounced segment | As strict, given digests. `SealerTest` still flips every bit of an ordinary frame. |
+| `LOOKUP_HANGS` no longer hangs | `NAME_SERVER_SILENT` does. No case hangs the JVM's own lookup any more, which is still the last resort. |
+| `MixedFleetIT`, `ExplainIT` and the traps pass `--public` | As strict: without it they would have nothing to refuse. |
+| `Upgrade` writes no join at a missing class | The fault is the harness's, but that shape is now unfuzzed. Three such joins gave `java`'s answers interpreted, compiled and warm. |
+| `CrowdTest` gave way to `DraftsTest` and `TurnsTest`; `retire xyz` | As strict. |
+| `CrowdSimulationTest` lets a herd converge in 70 s, not 30 | Weaker, on purpose: d9532e6 puts refining off. It is a limit of speed, with no fault. |
+
+## Reader keys
+
+Reading the design and its code found no way for a reader to publish, or to forge an answer or a segment. That is a model's review and no proof. A reader can
+fetch an old build and so make it the last used, which changes what `--keep-last` spares; a pin is safe from that. Rotation with reader keys
+worked on real nodes.
