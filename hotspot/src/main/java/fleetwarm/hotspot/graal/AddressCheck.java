@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.graal;
 
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.code.Template;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,6 +9,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -30,7 +32,20 @@ final class AddressCheck {
     byte[] code = image.code().bytes();
     search(code, at -> at > 0 && holds64Bits(code[at - 1] & 0xFF), pointers, mapped);
     search(image.data().bytes(), at -> at % Long.BYTES == 0, pointers, mapped);
-    search(image.description().bytes(), at -> true, pointers, mapped);
+    BitSet nearHoles = overlapsOfHoles(image.description());
+    search(image.description().bytes(), at -> !nearHoles.get(at), pointers, mapped);
+  }
+
+  /**
+   * Where eight bytes would take in some of a hole's zeros, which never travel. A method's hole and
+   * the instruction number 127 after it read as 0x7F0000000000, where a seeder can have memory.
+   */
+  private static BitSet overlapsOfHoles(Template template) {
+    BitSet starts = new BitSet();
+    for (Template.Hole hole : template.holes()) {
+      starts.set(Math.max(0, hole.offset() - Long.BYTES + 1), hole.offset() + Long.BYTES);
+    }
+    return starts;
   }
 
   /**

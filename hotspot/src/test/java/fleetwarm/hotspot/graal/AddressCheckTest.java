@@ -34,6 +34,15 @@ class AddressCheckTest {
         .doesNotThrowAnyException();
   }
 
+  @Test
+  void require_addressThatBeginsInAHole_accepts() {
+    ByteBuffer bytes = ByteBuffer.allocate(2 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.putLong(Long.BYTES - 1, (ADDRESS + 256) & ~0xFFL);
+    Template description = new Template(bytes.array(), List.of(new Template.Hole(0, 0, 0)));
+
+    assertThatCode(() -> check(NOTHING, NOTHING, description)).doesNotThrowAnyException();
+  }
+
   private static Template addressAfter(int... prefix) {
     ByteBuffer bytes =
         ByteBuffer.allocate(prefix.length + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
