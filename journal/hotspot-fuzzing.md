@@ -73,7 +73,7 @@ With every claim's comparison patched out, 9 of 30 did. So the suite's batch of 
 **An hour under load was not completed.** The shop sample ran on one core with G1, under eight connections whose answers were
 checked. The first run ended after 20 minutes, when our script changed the traffic in the middle of a cycle and the recorded
 answers no longer fitted the shop's state. The second was killed from outside after 10. Neither had a crash or a wrong answer
-before that. A third, on `4d18df1`, had none in its first 6 minutes.
+before that. A third, on `4d18df1`, had none in its first 35 minutes, and was not followed further.
 
 ## Left open
 
