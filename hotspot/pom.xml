@@ -29,7 +29,7 @@
     <dependency>
       <groupId>org.graalvm.compiler</groupId>
       <artifactId>compiler</artifactId>
-      <version>25.0.3</version>
+      <version>25.0.4</version>
       <optional>true</optional>
     </dependency>
   </dependencies>

@@ -13,6 +13,7 @@ import jdk.graal.compiler.core.common.GraalOptions;
 import jdk.graal.compiler.hotspot.CompilerConfigurationFactory;
 import jdk.graal.compiler.hotspot.HotSpotBackend;
 import jdk.graal.compiler.hotspot.HotSpotGraalCompilerFactory;
+import jdk.graal.compiler.loop.phases.LoopSafepointEliminationPhase;
 import jdk.graal.compiler.nodes.StructuredGraph;
 import jdk.graal.compiler.nodes.graphbuilderconf.InvocationPlugins;
 import jdk.graal.compiler.options.OptionValues;
@@ -81,6 +82,12 @@ public final class Graal {
             InvocationPlugins.Options.DisableIntrinsics,
             String.join(",", NO_INTRINSIC),
             VectorAPIIntrinsics.Options.OptimizeVectorAPI,
+            false,
+            // It misses that a limit at the end of its range wraps around.
+            GraalOptions.PartialUnroll,
+            false,
+            // A long loop without them holds up every collection.
+            LoopSafepointEliminationPhase.Options.RemoveLoopSafepoints,
             false);
     CompilerConfigurationFactory configuration =
         CompilerConfigurationFactory.selectFactory("community", options, jvmci);
