@@ -8,12 +8,9 @@ import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -174,7 +171,7 @@ final class Call implements Runnable {
     boolean before = aborted;
     aborted = true;
     if (socket != null) {
-      Connection.close(socket);
+      socket.close();
     }
     return before;
   }
@@ -256,25 +253,25 @@ final class Call implements Runnable {
   }
 
   private Connection connect() throws IOException {
-    Socket first = own(new Socket(Proxy.NO_PROXY));
-    InetSocketAddress target;
+    Socket first = own(Sockets.current().tcp());
+    String target;
     link.network.markAsked();
     lookingUp = true;
     try {
-      InetAddress[] all = link.network.resolver.resolve(link.address.host());
-      target = new InetSocketAddress(all[link.failures % all.length], link.address.port());
+      List<String> all = link.network.resolver.resolve(link.address.host());
+      target = all.get(link.failures % all.size());
     } finally {
       lookingUp = false;
     }
     try {
       return connect(first, target, Math.min(silenceMs, connectMs()));
     } catch (SocketTimeoutException silence) {
-      // A connect that timed out has closed its socket.
+      // A connect that timed out has spent its socket.
       if (silenceMs >= CONNECT_MS) {
         throw silence;
       }
       events.add(new Event(this, Kind.SILENT));
-      return connect(own(new Socket(Proxy.NO_PROXY)), target, connectMs());
+      return connect(own(Sockets.current().tcp()), target, connectMs());
     }
   }
 
@@ -282,12 +279,11 @@ final class Call implements Runnable {
     return Math.min(CONNECT_MS, Clock.msUntil(deadlineNs));
   }
 
-  private static Connection connect(Socket socket, InetSocketAddress target, int timeoutMs)
-      throws IOException {
+  private Connection connect(Socket socket, String target, int timeoutMs) throws IOException {
     if (timeoutMs == 0) {
       throw new SocketTimeoutException("no connection in time");
     }
-    socket.connect(target, timeoutMs);
+    socket.connect(target, link.address.port(), timeoutMs);
     return new Connection(socket);
   }
 
@@ -327,11 +323,11 @@ final class Call implements Runnable {
 
   private synchronized Socket own(Socket next) throws IOException {
     if (socket != null && !socket.equals(next)) {
-      Connection.close(socket);
+      socket.close();
     }
     socket = next;
     if (aborted) {
-      Connection.close(next);
+      next.close();
       throw new IOException("the call was given up");
     }
     return next;
@@ -343,7 +339,7 @@ final class Call implements Runnable {
 
   private void closeConnection() {
     if (connection != null) {
-      Connection.close(connection.socket());
+      connection.socket().close();
       connection = null;
     }
   }

@@ -10,7 +10,6 @@ import fleetwarm.protocol.Sealer;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
 
@@ -33,9 +32,8 @@ final class Connection {
   private int headLeft;
   private long bodyLeft;
 
-  Connection(Socket socket) throws IOException {
+  Connection(Socket socket) {
     this.socket = socket;
-    socket.setTcpNoDelay(true);
     timed = new DeadlineInput(socket);
     in = new BufferedInputStream(timed, 1_024);
   }
@@ -46,7 +44,7 @@ final class Connection {
         ("POST " + Request.PATH + " HTTP/1.1\r\nHost: " + address)
             + ("\r\nContent-Length: " + body.length + "\r\n\r\n");
     byte[] message = new ByteWriter().raw(head.getBytes(ISO_8859_1)).raw(body).toByteArray();
-    socket.getOutputStream().write(message);
+    socket.write(message);
   }
 
   /**
@@ -111,15 +109,6 @@ final class Connection {
 
   Socket socket() {
     return socket;
-  }
-
-  /** Resets the connection, which makes the node drop what it was still going to send. */
-  static void close(Socket socket) {
-    try (socket) {
-      socket.setSoLinger(true, 0);
-    } catch (IOException alreadyClosed) {
-      // Closed is all that was wanted.
-    }
   }
 
   private void readBody(byte[] bytes, int offset) throws IOException {

@@ -2,7 +2,6 @@ package fleetwarm.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 
 /**
@@ -17,14 +16,12 @@ final class DeadlineInput extends InputStream {
   private static final int MAX_REFILLS = 3;
 
   private final Socket socket;
-  private final InputStream in;
   private long deadlineNs;
   private boolean cameLate;
   private int refills;
 
-  DeadlineInput(Socket socket) throws IOException {
+  DeadlineInput(Socket socket) {
     this.socket = socket;
-    this.in = socket.getInputStream();
   }
 
   void setDeadline(long deadlineNs) {
@@ -36,15 +33,14 @@ final class DeadlineInput extends InputStream {
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
     int leftMs = Clock.msUntil(deadlineNs);
-    if (leftMs == 0 && in.available() > 0) {
+    if (leftMs == 0 && socket.hasInput()) {
       cameLate = true;
     } else if (leftMs == 0 && cameLate && refills++ < MAX_REFILLS) {
       leftMs = REFILL_MS;
     } else if (leftMs == 0) {
       throw new SocketTimeoutException("no answer in time");
     }
-    socket.setSoTimeout(Math.max(leftMs, 1));
-    return in.read(bytes, offset, length);
+    return socket.read(bytes, offset, length, Math.max(leftMs, 1));
   }
 
   @Override

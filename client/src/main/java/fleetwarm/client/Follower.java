@@ -10,7 +10,6 @@ import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.util.List;
 
@@ -77,7 +76,7 @@ final class Follower implements Runnable {
   public void run() {
     // Slow to load, and not to be mistaken for a node's silence or a hanging lookup.
     network.sealer();
-    var unused = InetAddress.getLoopbackAddress();
+    Sockets.current();
     try {
       while (!closed) {
         Thread.sleep(stepSafely());

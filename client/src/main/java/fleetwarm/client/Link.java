@@ -93,7 +93,7 @@ final class Link implements Runnable {
 
   synchronized void closeIdle() {
     if (idle != null) {
-      Connection.close(idle.socket());
+      idle.socket().close();
       idle = null;
     }
   }

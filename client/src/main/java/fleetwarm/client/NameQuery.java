@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
@@ -50,7 +48,7 @@ final class NameQuery {
    *
    * @throws MalformedException if the server could not tell, or the reply is none to this
    */
-  @Nullable List<InetAddress> read(byte[] reply) throws UnknownHostException {
+  @Nullable List<String> read(byte[] reply) {
     ByteReader in = new ByteReader(reply);
     boolean ours = readShort(in) == id;
     int code = readShort(in) & CODE_MASK;
@@ -62,17 +60,28 @@ final class NameQuery {
     in.skip(2);
     int records = readShort(in);
     in.skip(bytes.length - 8); // The other counts, and the question again.
-    List<InetAddress> addresses = new ArrayList<>();
+    List<String> addresses = new ArrayList<>();
     for (; records > 0; records--) {
       skipName(in);
       int kind = readShort(in);
       in.skip(6); // The class and the time to live.
       byte[] data = in.raw(readShort(in));
       if (kind == type) {
-        addresses.add(InetAddress.getByAddress(data));
+        addresses.add(literal(data));
       }
     }
     return addresses;
+  }
+
+  private String literal(byte[] address) {
+    if (address.length != (type == IPV4 ? 4 : 16)) {
+      throw new MalformedException("the name server gave no address");
+    }
+    StringBuilder text = new StringBuilder();
+    for (ByteReader in = new ByteReader(address); in.remaining() > 0; ) {
+      text.append(type == IPV4 ? "." + in.u8() : ":" + Integer.toHexString(readShort(in)));
+    }
+    return text.substring(1);
   }
 
   private static void skipName(ByteReader in) {

@@ -2,10 +2,6 @@ package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
 import java.io.IOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -25,7 +21,7 @@ final class NameServers {
   /** Each round asks every server, and waits so long for each. */
   private static final int[] ROUNDS_MS = {1_000, 4_000};
 
-  private final Set<DatagramSocket> open = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> open = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   /** The server that answered last is asked first. */
@@ -37,10 +33,10 @@ final class NameServers {
    * @param settings the words of each line of the file
    * @throws IOException if the servers are silent
    */
-  List<InetAddress> lookUp(String host, List<List<String>> settings) throws IOException {
-    List<InetSocketAddress> servers = servers(settings);
+  List<String> lookUp(String host, List<List<String>> settings) throws IOException {
+    List<Address> servers = servers(settings);
     for (String name : candidates(host, settings)) {
-      List<InetAddress> found = ask(new NameQuery(name, NameQuery.IPV4), servers);
+      List<String> found = ask(new NameQuery(name, NameQuery.IPV4), servers);
       if (found != null && found.isEmpty()) {
         found = ask(new NameQuery(name, NameQuery.IPV6), servers);
       }
@@ -53,22 +49,22 @@ final class NameServers {
 
   void close() {
     closed = true;
-    for (DatagramSocket socket : open) {
+    for (Socket socket : open) {
       socket.close();
     }
   }
 
   /** A server is an address, or {@code [ADDRESS]:PORT}. */
-  private static List<InetSocketAddress> servers(List<List<String>> settings) {
-    List<InetSocketAddress> servers = new ArrayList<>();
+  private static List<Address> servers(List<List<String>> settings) {
+    List<Address> servers = new ArrayList<>();
     for (List<String> line : settings) {
       if (line.get(0).equals("nameserver") && line.size() > 1 && Resolver.isLiteral(line.get(1))) {
         String text = line.get(1);
         int end = text.indexOf("]:");
         servers.add(
             end < 0
-                ? new InetSocketAddress(text, PORT)
-                : new InetSocketAddress(text.substring(1, end), number(text.substring(end + 2))));
+                ? new Address(text, PORT)
+                : new Address(text.substring(1, end), number(text.substring(end + 2))));
       }
     }
     return servers;
@@ -109,20 +105,18 @@ final class NameServers {
   }
 
   /** Returns null if there is no such name, or no server that could tell. */
-  private @Nullable List<InetAddress> ask(NameQuery query, List<InetSocketAddress> servers)
-      throws IOException {
+  private @Nullable List<String> ask(NameQuery query, List<Address> servers) throws IOException {
     int first = preferred;
     for (int waitMs : ROUNDS_MS) {
       int silent = 0;
       for (int i = first; i < first + servers.size(); i++) {
         try {
-          List<InetAddress> found =
-              query.read(exchange(query, servers.get(i % servers.size()), waitMs));
+          List<String> found = query.read(exchange(query, servers.get(i % servers.size()), waitMs));
           preferred = i % servers.size();
           return found;
         } catch (SocketTimeoutException e) {
           silent++;
-        } catch (SocketException | MalformedException absentOrUnable) {
+        } catch (IOException | MalformedException absentOrUnable) {
           if (closed) {
             throw new IOException("the lookup was given up", absentOrUnable);
           }
@@ -135,21 +129,19 @@ final class NameServers {
     throw new SocketTimeoutException("no name server answers");
   }
 
-  private byte[] exchange(NameQuery query, InetSocketAddress server, int waitMs)
-      throws IOException {
-    DatagramSocket socket = new DatagramSocket();
+  private byte[] exchange(NameQuery query, Address server, int waitMs) throws IOException {
+    Socket socket = Sockets.current().udp();
     open.add(socket);
-    try (socket) {
+    try {
       if (closed) {
         throw new SocketException("closed");
       }
-      socket.connect(server);
-      socket.setSoTimeout(waitMs);
-      socket.send(new DatagramPacket(query.bytes, query.bytes.length));
-      DatagramPacket reply = new DatagramPacket(new byte[MAX_REPLY_BYTES], MAX_REPLY_BYTES);
-      socket.receive(reply);
-      return Arrays.copyOf(reply.getData(), reply.getLength());
+      socket.connect(server.host(), server.port(), waitMs);
+      socket.write(query.bytes);
+      byte[] reply = new byte[MAX_REPLY_BYTES];
+      return Arrays.copyOf(reply, Math.max(0, socket.read(reply, 0, reply.length, waitMs)));
     } finally {
+      socket.close();
       open.remove(socket);
     }
   }

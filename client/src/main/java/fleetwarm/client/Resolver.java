@@ -6,7 +6,6 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,28 +14,28 @@ import java.util.StringTokenizer;
 /**
  * Looks up host names in the hosts file and then in DNS. Any thread may call it.
  *
- * <p>The JVM's own lookup serves only for names that neither knows. It remembers an answer for 30
- * s, by a setting that belongs to the program that the client runs in. And it cannot be ended, so
- * that one which hangs holds up the JVM's exit for 300 ms.
+ * <p>The system's lookup serves only for names that neither knows. Through the JVM it remembers an
+ * answer for 30 s, by a setting that belongs to the program that the client runs in. And it cannot
+ * be ended, so that one which hangs holds up the JVM's exit for 300 ms.
  */
 class Resolver {
   private final NameServers servers = new NameServers();
 
-  /** Returns at least one address. */
-  InetAddress[] resolve(String host) throws IOException {
+  /** Returns at least one address, as text. */
+  List<String> resolve(String host) throws IOException {
     if (isLiteral(host)) {
-      return InetAddress.getAllByName(host);
+      return List.of(host);
     }
     // To the JVM, that property means this file and nothing else.
     String onlyFile = System.getProperty("jdk.net.hosts.file");
-    List<InetAddress> found = inHostsFile(onlyFile == null ? "/etc/hosts" : onlyFile, host);
+    List<String> found = inHostsFile(onlyFile == null ? "/etc/hosts" : onlyFile, host);
     if (found.isEmpty() && onlyFile != null) {
       throw new UnknownHostException(host);
     } else if (found.isEmpty()) {
       String settings = System.getProperty("fleetwarm.resolv.conf", "/etc/resolv.conf");
       found = servers.lookUp(host, wordsOf(settings));
     }
-    return found.isEmpty() ? InetAddress.getAllByName(host) : found.toArray(new InetAddress[0]);
+    return found.isEmpty() ? Sockets.current().lookUp(host) : found;
   }
 
   /** Ends the lookups that wait for a name server. */
@@ -54,14 +53,14 @@ class Resolver {
   }
 
   /** IPv4 addresses come first, as they do from the JVM. */
-  private static List<InetAddress> inHostsFile(String file, String host) throws IOException {
-    List<InetAddress> found = new ArrayList<>();
+  private static List<String> inHostsFile(String file, String host) throws IOException {
+    List<String> found = new ArrayList<>();
     int ipv4 = 0;
     for (List<String> line : wordsOf(file)) {
       for (String name : line.subList(1, line.size())) {
         if (name.equalsIgnoreCase(host) && isLiteral(line.get(0))) {
           int place = line.get(0).indexOf(':') < 0 ? ipv4++ : found.size();
-          found.add(place, InetAddress.getByName(line.get(0)));
+          found.add(place, line.get(0));
         }
       }
     }

@@ -129,13 +129,21 @@ final class FakeNode implements AutoCloseable {
   }
 
   void dropConnections() {
-    sockets.forEach(Connection::close);
+    sockets.forEach(FakeNode::reset);
   }
 
   @Override
   public void close() throws IOException {
     server.close();
     dropConnections();
+  }
+
+  private static void reset(Socket socket) {
+    try (socket) {
+      socket.setSoLinger(true, 0);
+    } catch (IOException alreadyClosed) {
+      // Closed is all that was wanted.
+    }
   }
 
   private void accept() {

@@ -12,7 +12,6 @@ import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Random;
@@ -319,7 +318,7 @@ class FollowTest extends Fixture {
         List.of(new Address("hangs.invalid", 1), node.address()),
         new Resolver() {
           @Override
-          InetAddress[] resolve(String host) throws IOException {
+          List<String> resolve(String host) throws IOException {
             if (host.endsWith(".invalid")) {
               hanging.incrementAndGet();
               lookupsEnd.acquireUninterruptibly();
@@ -344,11 +343,11 @@ class FollowTest extends Fixture {
             List.of(new Address("later.invalid", node.address().port())),
             new Resolver() {
               @Override
-              InetAddress[] resolve(String host) throws IOException {
+              List<String> resolve(String host) throws IOException {
                 if (recorder.reachable.isEmpty()) {
                   throw new UnknownHostException(host);
                 }
-                return new InetAddress[] {InetAddress.getLoopbackAddress()};
+                return List.of("127.0.0.1");
               }
             });
 

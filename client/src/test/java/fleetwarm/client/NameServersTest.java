@@ -132,10 +132,6 @@ class NameServersTest extends Fixture {
   }
 
   private List<String> lookUp(String host, String... settings) throws IOException {
-    return client
-        .lookUp(host, Stream.of(settings).map(line -> List.of(line.split(" "))).toList())
-        .stream()
-        .map(InetAddress::getHostAddress)
-        .toList();
+    return client.lookUp(host, Stream.of(settings).map(line -> List.of(line.split(" "))).toList());
   }
 }

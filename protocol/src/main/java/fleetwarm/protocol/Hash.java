@@ -3,8 +3,6 @@ package fleetwarm.protocol;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** A SHA-256 digest: the name of an entry or a chunk, or the fingerprint of a build. */
 public final class Hash implements Comparable<Hash> {
   public static final int BYTES = 32;
+
+  private static final byte[] NO_PREFIX = {};
 
   // Not an array: a node looks up every part of every entry, and that would be a cache miss more.
   private final long word0;
@@ -29,15 +29,7 @@ public final class Hash implements Comparable<Hash> {
 
   /** Hashes {@code content}. */
   public static Hash of(byte[] content) {
-    return new Hash(newDigest().digest(content));
-  }
-
-  static MessageDigest newDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
+    return new Hash(Crypto.current().sha256(NO_PREFIX, content, 0, content.length));
   }
 
   /** Takes 32 bytes that are a digest already. */

@@ -39,6 +39,11 @@ public final class Outgoing {
 
   /** Opens a later frame, which {@link Answer.Segments} announced under this nonce. */
   public Segment openSegment(byte[] nonce, byte[] frame) {
-    return Segment.decode(sealer.openByDigest(nonce, frame));
+    return openSegmentInPlace(nonce, frame.clone(), frame.length);
+  }
+
+  /** Does the same for the start of a buffer. The segment is valid until that is used again. */
+  public Segment openSegmentInPlace(byte[] nonce, byte[] buffer, int frameLength) {
+    return sealer.openByDigest(nonce, buffer, frameLength);
   }
 }

@@ -3,17 +3,9 @@ package fleetwarm.protocol;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.codec.ByteWriter;
-import java.security.GeneralSecurityException;
-import java.security.InvalidKeyException;
-import java.security.KeyFactory;
-import java.security.spec.NamedParameterSpec;
-import java.security.spec.X509EncodedKeySpec;
-import java.security.spec.XECPrivateKeySpec;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import javax.crypto.KeyAgreement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +19,6 @@ final class ReaderKey {
 
   private static final int MAX_READERS = 8_192;
   private static final byte BASE_POINT = 9;
-  private static final String X509_HEAD = "302a300506032b656e032100";
 
   /** One reader's public key, and the sealer of the answers to it. */
   record Own(byte[] publicKey, Sealer answers) {}
@@ -114,19 +105,10 @@ final class ReaderKey {
   }
 
   private static byte[] multiply(byte[] privateKey, byte[] point) {
-    byte[] encoded =
-        new ByteWriter().raw(HexFormat.of().parseHex(X509_HEAD)).raw(point).toByteArray();
-    try {
-      KeyFactory keys = KeyFactory.getInstance("X25519");
-      KeyAgreement agreement = KeyAgreement.getInstance("X25519");
-      agreement.init(
-          keys.generatePrivate(new XECPrivateKeySpec(NamedParameterSpec.X25519, privateKey)));
-      agreement.doPhase(keys.generatePublic(new X509EncodedKeySpec(encoded)), true);
-      return agreement.generateSecret();
-    } catch (InvalidKeyException e) {
+    byte[] product = Crypto.current().x25519(privateKey, point);
+    if (product == null) {
       throw new SealException("a public key is not valid");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this Java platform cannot do X25519", e);
     }
+    return product;
   }
 }

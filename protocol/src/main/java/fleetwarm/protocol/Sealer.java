@@ -1,14 +1,9 @@
 package fleetwarm.protocol;
 
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,27 +23,22 @@ public final class Sealer {
   private static final int KEY_ID_AT = VERSION_AT + 1;
   private static final int NONCE_AT = KEY_ID_AT + 4;
   private static final int HEADER_BYTES = NONCE_AT + NONCE_BYTES;
-  private static final int OVERHEAD = HEADER_BYTES + Xaes.TAG_BYTES;
+  private static final int OVERHEAD = HEADER_BYTES + Crypto.TAG_BYTES;
 
   private final List<FleetKey.Secret> secrets;
   private final Xaes[] keys;
   private final int[] keyIds;
-  private final byte[] salt = new byte[NONCE_BYTES - Long.BYTES];
+  private final byte[] salt = Crypto.current().random(NONCE_BYTES - Long.BYTES);
   private final AtomicLong sealed = new AtomicLong();
 
   public Sealer(FleetKey fleetKey) {
     secrets = fleetKey.secrets();
     keys = new Xaes[secrets.size()];
     keyIds = new int[keys.length];
-    try {
-      for (int i = 0; i < keys.length; i++) {
-        keys[i] = new Xaes(secrets.get(i).bytes());
-        keyIds[i] = keys[i].id();
-      }
-    } catch (GeneralSecurityException e) {
-      throw unavailable(e);
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = new Xaes(secrets.get(i).bytes());
+      keyIds[i] = keys[i].id();
     }
-    new SecureRandom().nextBytes(salt);
   }
 
   /** How many keys there are. They are numbered from 0, in the key file's order. */
@@ -78,33 +68,30 @@ public final class Sealer {
 
   /** Seals under a nonce that is a keyed digest of the content, for {@link #openByDigest}. */
   byte[] sealByDigest(int key, byte[] context, byte[] plain) {
-    Xaes.forgetNonce(); // Equal content has an equal nonce, which is safe, but the JDK refuses it.
-    return seal(key, digest(key, plain), context, plain);
+    return seal(key, digest(key, plain, 0, plain.length), context, plain);
   }
 
   /**
-   * Returns the content that has this digest, which must come from an authentic message. Unlike the
-   * tag, which it ignores, that holds against others who have the key. It also takes a cold JVM
-   * less than half the time.
+   * Decrypts the frame at the start of {@code buffer} in place, and returns the segment that has
+   * this digest, which must come from an authentic message. Unlike the tag, which it ignores, that
+   * holds against others who have the key. It also takes a cold JVM less than half the time.
    */
-  byte[] openByDigest(byte[] digest, byte[] frame) {
-    int key = keyOf(frame);
-    byte[] plain;
-    try {
-      plain = keys[key].decryptUnchecked(frame, NONCE_AT, frame.length - OVERHEAD);
-    } catch (GeneralSecurityException e) {
-      throw unavailable(e);
-    }
-    if (!MessageDigest.isEqual(digest, digest(key, plain))) {
+  Segment openByDigest(byte[] digest, byte[] buffer, int frameLength) {
+    int key = keyOf(buffer, frameLength);
+    int length = frameLength - OVERHEAD;
+    keys[key]
+        .cipher(buffer, NONCE_AT)
+        .decryptUnchecked(gcmNonce(buffer), buffer, HEADER_BYTES, length);
+    if (digest.length != NONCE_BYTES
+        || !Crypto.isEqual(digest, digest(key, buffer, HEADER_BYTES, length), 0)) {
       throw new SealException("the segment is not the one that the answer announced");
     }
-    return plain;
+    return Segment.decode(buffer, HEADER_BYTES, length);
   }
 
-  private byte[] digest(int key, byte[] plain) {
-    MessageDigest sha = Hash.newDigest();
-    sha.update(keys[key].digestPrefix);
-    return Arrays.copyOf(sha.digest(plain), NONCE_BYTES);
+  private byte[] digest(int key, byte[] bytes, int at, int length) {
+    return Arrays.copyOf(
+        Crypto.current().sha256(keys[key].digestPrefix, bytes, at, length), NONCE_BYTES);
   }
 
   private byte[] seal(int key, byte[] nonce, byte[] context, byte[] plain) {
@@ -115,30 +102,29 @@ public final class Sealer {
         .put((byte) Limits.FORMAT_VERSION)
         .putInt(keyIds[key])
         .put(nonce);
-    try {
-      cipher(Cipher.ENCRYPT_MODE, key, frame, context)
-          .doFinal(plain, 0, plain.length, frame, HEADER_BYTES);
-    } catch (GeneralSecurityException e) {
-      throw unavailable(e);
-    }
+    keys[key]
+        .cipher(frame, NONCE_AT)
+        .seal(gcmNonce(frame), withHeader(frame, context), plain, frame, HEADER_BYTES);
     return frame;
   }
 
   /** Returns what was sealed, or throws {@link SealException}. */
   public byte[] open(byte[] context, byte[] frame) {
-    try {
-      return cipher(Cipher.DECRYPT_MODE, keyOf(frame), frame, context)
-          .doFinal(frame, HEADER_BYTES, frame.length - HEADER_BYTES);
-    } catch (AEADBadTagException e) {
+    Crypto.Aes cipher = keys[keyOf(frame)].cipher(frame, NONCE_AT);
+    byte[] plain = cipher.open(gcmNonce(frame), withHeader(frame, context), frame, HEADER_BYTES);
+    if (plain == null) {
       throw new SealException("the frame was changed, or belongs to another exchange");
-    } catch (GeneralSecurityException e) {
-      throw unavailable(e);
     }
+    return plain;
   }
 
   /** The number of the key that a frame names, or a {@link SealException}. */
   public int keyOf(byte[] frame) {
-    if (frame.length < OVERHEAD || frameLength(frame) != frame.length) {
+    return keyOf(frame, frame.length);
+  }
+
+  private int keyOf(byte[] frame, int length) {
+    if (length < OVERHEAD || frameLength(frame) != length) {
       throw new SealException("these bytes are not one whole frame");
     }
     if (frame[VERSION_AT] != Limits.FORMAT_VERSION) {
@@ -168,15 +154,14 @@ public final class Sealer {
     return Arrays.copyOfRange(frame, NONCE_AT, HEADER_BYTES);
   }
 
-  private Cipher cipher(int mode, int key, byte[] frame, byte[] context)
-      throws GeneralSecurityException {
-    Cipher cipher = keys[key].cipher(mode, frame, NONCE_AT);
-    cipher.updateAAD(frame, 0, NONCE_AT);
-    cipher.updateAAD(context);
-    return cipher;
+  private static byte[] gcmNonce(byte[] frame) {
+    return Xaes.gcmNonce(frame, NONCE_AT);
   }
 
-  private static IllegalStateException unavailable(GeneralSecurityException cause) {
-    return new IllegalStateException("this Java platform cannot do AES-256-GCM", cause);
+  /** The tag covers the start of the frame too. */
+  private static byte[] withHeader(byte[] frame, byte[] context) {
+    byte[] both = Arrays.copyOf(frame, NONCE_AT + context.length);
+    System.arraycopy(context, 0, both, NONCE_AT, context.length);
+    return both;
   }
 }

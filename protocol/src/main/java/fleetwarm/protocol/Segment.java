@@ -3,6 +3,7 @@ package fleetwarm.protocol;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
+import java.util.Arrays;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -14,6 +15,8 @@ import java.util.zip.Inflater;
  */
 public final class Segment {
   private final byte[] encoded;
+  private final int start;
+  private final int end;
   private final Hash fingerprint;
   private final long previous;
   private final long chain;
@@ -24,9 +27,11 @@ public final class Segment {
   /** The two sections, in arrays of their own so that the catalog keeps no code alive. */
   record Inflated(byte[] claims, byte[] entries) {}
 
-  private Segment(byte[] encoded) {
-    ByteReader in = new ByteReader(encoded);
+  private Segment(byte[] encoded, int start, int length) {
+    ByteReader in = new ByteReader(encoded, start, length);
     this.encoded = encoded;
+    this.start = start;
+    end = start + length;
     fingerprint = Hash.read(in);
     previous = in.unsigned();
     chain = in.unsigned();
@@ -36,7 +41,11 @@ public final class Segment {
   }
 
   static Segment decode(byte[] encoded) {
-    return new Segment(encoded);
+    return decode(encoded, 0, encoded.length);
+  }
+
+  static Segment decode(byte[] buffer, int start, int length) {
+    return new Segment(buffer, start, length);
   }
 
   static Segment of(Hash fingerprint, long previous, byte[] claims, byte[] entries, int level) {
@@ -63,7 +72,7 @@ public final class Segment {
     } finally {
       deflater.end();
     }
-    return new Segment(out.toByteArray());
+    return decode(out.toByteArray());
   }
 
   /** The build of all its entries. */
@@ -83,17 +92,17 @@ public final class Segment {
 
   /** Its compressed size. */
   public int bytes() {
-    return encoded.length;
+    return end - start;
   }
 
   byte[] encoded() {
-    return encoded;
+    return bytes() == encoded.length ? encoded : Arrays.copyOfRange(encoded, start, end);
   }
 
   Inflated inflate() {
     Inflater inflater = new Inflater(/* nowrap= */ true);
     try {
-      inflater.setInput(encoded, deflatedAt, encoded.length - deflatedAt);
+      inflater.setInput(encoded, deflatedAt, end - deflatedAt);
       return new Inflated(inflate(inflater, claimBytes), inflate(inflater, entryBytes));
     } catch (DataFormatException e) {
       throw new MalformedException("a segment does not inflate: " + e.getMessage());

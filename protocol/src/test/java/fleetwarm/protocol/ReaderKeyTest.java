@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import fleetwarm.codec.ByteWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import javax.crypto.Cipher;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,11 +102,11 @@ class ReaderKeyTest {
     byte[] context = {Conversation.SEGMENT};
     byte[] forged = otherReader.seal(0, context, segment("evil").encoded());
     System.arraycopy(real, 9, forged, 9, Sealer.NONCE_BYTES);
-    Cipher cipher = new Xaes(otherReader.reader(0).secret).cipher(Cipher.ENCRYPT_MODE, forged, 9);
-    cipher.updateAAD(Arrays.copyOf(forged, 9));
-    cipher.updateAAD(context);
+    byte[] covered = new ByteWriter().raw(forged, 0, 9).raw(context).toByteArray();
     byte[] plain = segment("evil").encoded();
-    cipher.doFinal(plain, 0, plain.length, forged, 9 + Sealer.NONCE_BYTES);
+    new Xaes(otherReader.reader(0).secret)
+        .cipher(forged, 9)
+        .seal(Xaes.gcmNonce(forged, 9), covered, plain, forged, 9 + Sealer.NONCE_BYTES);
 
     assertThat(reader.open(context, forged)).as("by its tag alone").isEqualTo(plain);
     assertRefused(() -> request.openSegment(Sealer.nonce(real), forged));

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import javax.crypto.Cipher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,11 +33,13 @@ class SealerTest {
     byte[] secret = new byte[32];
     Arrays.fill(secret, keyByte);
     byte[] nonce = "ABCDEFGHIJKLMNOPQRSTUVWX".getBytes(ISO_8859_1);
-    Cipher cipher = new Xaes(secret).cipher(Cipher.ENCRYPT_MODE, nonce, 0);
-    cipher.updateAAD(data.getBytes(ISO_8859_1));
+    byte[] plain = "XAES-256-GCM".getBytes(ISO_8859_1);
+    byte[] sealed = new byte[plain.length + Crypto.TAG_BYTES];
+    new Xaes(secret)
+        .cipher(nonce, 0)
+        .seal(Xaes.gcmNonce(nonce, 0), data.getBytes(ISO_8859_1), plain, sealed, 0);
 
-    assertThat(HexFormat.of().formatHex(cipher.doFinal("XAES-256-GCM".getBytes(ISO_8859_1))))
-        .isEqualTo(expected);
+    assertThat(HexFormat.of().formatHex(sealed)).isEqualTo(expected);
   }
 
   @Test
