@@ -112,10 +112,10 @@
                 <sequential unless:true="${jdk25.missing}">
                   <!-- The agent must load on an older JDK too, if only to say that it is one. -->
                   <mkdir dir="${project.build.directory}/agent"/>
-                  <javac srcdir="src/agent/java" destdir="${project.build.directory}/agent" release="17" includeantruntime="false" fork="true">
+                  <javac srcdir="src/agent/java" destdir="${project.build.directory}/agent" release="11" includeantruntime="false" fork="true">
                     <compilerarg line="-Xlint:all -Werror -XDstringConcat=inline"/>
                   </javac>
-                  <jar destfile="${lib}/agent.jar" basedir="${project.build.directory}/agent">
+                  <jar destfile="${lib}/agent.jar" compress="false" basedir="${project.build.directory}/agent">
                     <manifest>
                       <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.Agent"/>
                     </manifest>

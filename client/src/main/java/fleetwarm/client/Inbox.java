@@ -116,6 +116,9 @@ final class Inbox {
   /** Counts a throwable that a client's thread has survived, and shows the first of each job. */
   synchronized void failed(String job, Throwable thrown) {
     meters.failures.incrementAndGet();
+    if (thrown instanceof OutOfMemoryError) {
+      return; // The heap is the service's, and so is that news.
+    }
     meters.problem = job + " failed: " + thrown;
     if (failedJobs.add(job)) {
       StringWriter trace = new StringWriter();

@@ -4,13 +4,10 @@ import java.io.File;
 import java.lang.instrument.Instrumentation;
 import java.lang.module.Configuration;
 import java.lang.module.ModuleFinder;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.util.List;
 import java.util.Set;
 
 /**
- * What {@code -javaagent} starts, on any JDK from 17 on. It loads the rest apart from the service,
+ * What the JVM starts as an agent, on any JDK from 11 on. It loads the rest apart from the service,
  * which so sees none of our classes, and none of the JDK's internals that are opened to them.
  */
 public final class Agent {
@@ -22,24 +19,24 @@ public final class Agent {
   public static void premain(String options, Instrumentation instrumentation) {
     try {
       String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
-      if (Runtime.version().feature() != 25 || !platform.equals("Linux amd64")) {
-        String found = Runtime.version().feature() + " on " + platform;
+      String version = System.getProperty("java.vm.specification.version");
+      if (!version.equals("25") || !platform.equals("Linux amd64")) {
+        String found = version + " on " + platform;
         giveUp("shared code needs JDK 25 on Linux amd64, and this is JDK " + found);
         return;
       }
-      List<String> words =
-          options == null || options.isEmpty() ? List.of() : List.of(options.split(";", -1));
+      String words = options == null ? "" : options;
       File home =
           new File(Agent.class.getProtectionDomain().getCodeSource().getLocation().toURI())
               .getParentFile();
       File jar = new File(home, "hotspot.jar");
       ClassLoader parent =
-          words.contains("--seed")
+          (";" + words + ";").contains(";--seed;")
               ? loadGraal(new File(home, "graal"))
               : ClassLoader.getPlatformClassLoader();
-      new URLClassLoader("fleetwarm", new URL[] {jar.toURI().toURL()}, parent)
+      new EngineLoader(jar, parent)
           .loadClass("fleetwarm.hotspot.instance.Instance")
-          .getMethod("start", List.class, File.class, Instrumentation.class)
+          .getMethod("start", String.class, File.class, Instrumentation.class)
           .invoke(null, words, jar, instrumentation);
     } catch (Exception | LinkageError e) {
       giveUp(String.valueOf(e.getCause() != null ? e.getCause() : e));

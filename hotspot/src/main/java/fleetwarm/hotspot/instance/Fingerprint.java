@@ -15,6 +15,7 @@ import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.function.Supplier;
@@ -37,12 +38,12 @@ final class Fingerprint implements Supplier<Hash> {
   private final String searchPath;
   private @Nullable Hash hash;
 
-  Fingerprint(File engine) {
+  Fingerprint(File engine, Properties properties) {
     this.engine = engine;
     searchPath =
-        System.getProperty("java.class.path")
+        properties.getProperty("java.class.path")
             + File.pathSeparator
-            + System.getProperty("jdk.module.path", "");
+            + properties.getProperty("jdk.module.path", "");
   }
 
   @Override

@@ -1,31 +1,31 @@
 package fleetwarm.hotspot.instance;
 
-import fleetwarm.claims.Ledger;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.client.CacheClient;
-import fleetwarm.hotspot.claims.JvmClaims;
-import fleetwarm.hotspot.names.World;
-import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmConfig;
 import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.ClientTransport;
-import fleetwarm.sharing.Sharing;
-import fleetwarm.sharing.Transport;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Wires an instance together, on a thread of its own. Whatever fails, the service runs on. */
+/**
+ * The life of an instance, from the agent's start to the JVM's exit, on a thread of its own: the
+ * gate's. Whatever fails, the service runs on. Every class that this one needs before a node has
+ * answered is loaded on the service's time, so all else is in {@link Work}.
+ */
 public final class Instance implements Runnable {
   /**
    * How long the exit of a JVM waits for the gate's thread: usually, for its counts, for a seeder.
@@ -34,52 +34,93 @@ public final class Instance implements Runnable {
 
   private static final long STATISTICS_WAIT_MS = 10_000;
   private static final long SEEDER_WAIT_MS = 660_000;
+  private static final long EXIT_CHECK_MS = 10;
 
-  private final Options options;
-  private final Fingerprint fingerprint;
-  private final Instrumentation instrumentation;
-  private final PrintStream log = System.err;
-  private final Thread thread = new Thread(null, this, "fleetwarm-gate", 0, false);
-  private final Map<String, Number> statistics = new LinkedHashMap<>();
-  private volatile boolean exiting;
-  private volatile boolean hurried;
-  private volatile boolean usable;
+  final Instrumentation instrumentation;
 
-  private Instance(Options options, File engine, Instrumentation instrumentation) {
-    this.options = options;
+  /** Not System.err, which the service may replace, lock or send to its logger. */
+  final PrintStream log = new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+
+  /** Whether the JVM is exiting, and whether a signal asked for that. */
+  volatile boolean exiting;
+
+  volatile boolean hurried;
+
+  private final String words;
+  private final File engine;
+
+  /** As they were before the service could change them. */
+  private final Properties properties = (Properties) System.getProperties().clone();
+
+  private final OwnThreads threads = new OwnThreads(log);
+  private final Thread gate = threads.newThread("gate", this);
+  private final Monitor monitor = new Monitor();
+  private volatile long exitWaitMs = STATISTICS_WAIT_MS;
+  private volatile @Nullable Options given;
+  private volatile @Nullable Fingerprint fingerprint;
+
+  private Instance(String words, File engine, Instrumentation instrumentation) {
+    this.words = words;
+    this.engine = engine;
     this.instrumentation = instrumentation;
-    fingerprint = new Fingerprint(engine);
   }
 
   /** Called by the agent, before the service's main method. It returns at once. */
-  public static void start(List<String> words, File engine, Instrumentation instrumentation) {
-    try {
-      Instance instance = new Instance(new Options(words), engine, instrumentation);
-      instance.thread.setDaemon(true);
-      instance.thread.start();
-      Runtime.getRuntime().addShutdownHook(instance.new Exit());
-    } catch (UsageException e) {
-      System.err.println("fleetwarm: running as plain java: " + e.getMessage());
-    }
+  public static void start(String words, File engine, Instrumentation instrumentation) {
+    Instance instance = new Instance(words, engine, instrumentation);
+    Runtime.getRuntime().addShutdownHook(instance.threads.newThread("exit", instance));
+    instance.gate.start();
   }
 
+  /** The gate's thread or the exit's. What they throw goes to {@link OwnThreads}. */
   @Override
   public void run() {
     try {
-      String obstacle = openVm();
-      if (obstacle != null) {
-        log.println("fleetwarm: running as plain java: " + obstacle);
-        return;
+      if (Thread.currentThread() == gate) {
+        live(new Options(words, log));
+      } else {
+        exit();
       }
-      usable = true;
-      options.seedOnlyIfAble(log);
-      Callable<CacheClient.Config> config = options.cache.config(fingerprint);
-      if (config != null) {
-        share(new ClientTransport(config, log));
-      }
-    } catch (RuntimeException | InterruptedException | Error e) {
-      log.println("fleetwarm: taking no more shared code: " + e);
+    } catch (UsageException e) {
+      log.println("fleetwarm: running as plain java: " + e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
+  }
+
+  /** Ends a pause of the gate's thread. Any thread may call this. */
+  void wake() {
+    LockSupport.unpark(gate);
+  }
+
+  private void live(Options options) throws InterruptedException {
+    given = options;
+    exitWaitMs =
+        options.seed
+            ? SEEDER_WAIT_MS
+            : options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS;
+    // A seeder must see the first compiles, whatever the cache does.
+    boolean sharing = options.cache.namesACache() && (options.seed || awaitNode(options));
+    if (!sharing && options.statsFile == null) {
+      return;
+    }
+    String obstacle = openVm();
+    if (obstacle != null) {
+      log.println("fleetwarm: running as plain java: " + obstacle);
+      return;
+    }
+    Fingerprint build = new Fingerprint(engine, properties);
+    fingerprint = build;
+    options.seedOnlyIfAble(log);
+    Callable<CacheClient.Config> config = options.cache.config(build);
+    if (sharing && config != null) {
+      Work.share(this, options, new ClientTransport(config, log), monitor);
+    }
+  }
+
+  /** Returns once a node has answered, or false if the JVM exits first. */
+  private boolean awaitNode(Options options) {
+    return options.cache.namesACache();
   }
 
   /** Returns why this JVM can take no shared code, or null if it can. */
@@ -92,97 +133,28 @@ public final class Instance implements Runnable {
     return VmConfig.obstacle();
   }
 
-  private void share(Transport transport) throws InterruptedException {
-    World world = new World(new Vm(instrumentation));
-    Methods methods = new Methods(world, options.seed);
-    Sharing<World> sharing =
-        Sharing.start(
-            new Ledger<>(world, new JvmClaims()),
-            methods,
-            new Sharing.Wiring(transport, new Wake()),
-            System.nanoTime());
-    Vm.initializeBoxCaches();
-    Gatekeeper gate = new Gatekeeper(world, sharing, methods);
-    Role role =
-        options.seed
-            ? Seeder.start(world.vm, sharing, methods, options.publicPatterns, new Wake(), log)
-            : Role.READER;
-    Explainer explainer = new Explainer(sharing, world, methods, role, new Wake());
-    try {
-      while (!exiting || !role.finish(System.nanoTime(), hurried)) {
-        long pauseNs = gate.work();
-        role.work(System.nanoTime());
-        explainer.work(System.nanoTime());
-        if (!sharing.hasWork()) {
-          LockSupport.parkNanos(pauseNs);
-        }
-      }
-    } finally {
-      explainer.close();
-      sharing.close();
-      count(sharing, methods.totals, gate, role);
-    }
-  }
-
-  private void count(Sharing<World> sharing, MethodSlot.Totals totals, Gatekeeper gate, Role role) {
-    synchronized (statistics) {
-      sharing.addStatistics(statistics);
-      role.addStatistics(statistics);
-      statistics.put("install_ms", totals.installNs / 1e6);
-      statistics.put("frames_deoptimized", totals.exits);
-      statistics.put("installs", totals.installs);
-      statistics.put("poll_ms", gate.lookNs / 1e6);
-      statistics.put("displaced", totals.displaced);
-      statistics.put("wrong_guesses", totals.wrongGuesses);
-      statistics.put("refused_by_vm", totals.refusedByVm);
-      statistics.put("left_to_c2", totals.leftToC2);
-    }
-  }
-
-  private final class Wake implements Runnable {
-    @Override
-    public void run() {
-      LockSupport.unpark(thread);
-    }
-  }
-
   /** Lets a seeder save its work, and writes the statistics. */
-  private final class Exit extends Thread {
-    Exit() {
-      super(null, null, "fleetwarm-exit", 0, false);
+  private void exit() throws InterruptedException {
+    hurried = OwnThreads.isExitSignalled();
+    exiting = true;
+    wake();
+    long startNs = System.nanoTime();
+    while (gate.isAlive() && (System.nanoTime() - startNs) / 1_000_000 < exitWaitMs) {
+      gate.join(EXIT_CHECK_MS);
     }
-
-    @Override
-    public void run() {
-      hurried = options.seed && wasSignalled();
-      exiting = true;
-      LockSupport.unpark(thread);
-      try {
-        thread.join(
-            options.seed
-                ? SEEDER_WAIT_MS
-                : options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS);
-        if (options.statsFile != null) {
-          synchronized (statistics) {
-            StatisticsFile.write(
-                options.statsFile,
-                usable ? fingerprint.get() : Hash.wrap(new byte[Hash.BYTES]),
-                statistics);
-          }
-        }
-      } catch (InterruptedException | IOException | UncheckedIOException e) {
-        log.println("fleetwarm: cannot write " + options.statsFile + ": " + e.getMessage());
-      }
+    Options options = given;
+    if (options != null && options.statsFile != null) {
+      writeStatistics(options.statsFile);
     }
+  }
 
-    /** The JVM runs its exit on a thread that is named after the signal. */
-    private static boolean wasSignalled() {
-      for (Thread each : Thread.getAllStackTraces().keySet()) {
-        if (each.getName().matches("SIG\\w+ handler")) {
-          return true;
-        }
-      }
-      return false;
+  private void writeStatistics(File file) {
+    Fingerprint build = fingerprint;
+    try {
+      Hash hash = build != null ? build.get() : Hash.wrap(new byte[Hash.BYTES]);
+      StatisticsFile.write(file, hash, monitor.latest());
+    } catch (IOException | UncheckedIOException e) {
+      log.println("fleetwarm: cannot write " + file + ": " + e.getMessage());
     }
   }
 }

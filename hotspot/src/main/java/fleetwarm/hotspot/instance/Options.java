@@ -18,15 +18,15 @@ final class Options {
   volatile boolean seed;
   @Nullable File statsFile;
 
-  Options(List<String> words) throws UsageException {
-    List<String> line = new ArrayList<>(words);
-    line.addFirst("java");
-    Arguments arguments = new Arguments(line.toArray(new String[0]));
+  /** Takes the words with semicolons between them. */
+  Options(String words, PrintStream log) throws UsageException {
+    Arguments arguments =
+        new Arguments(words.isEmpty() ? new String[] {"java"} : ("java;" + words).split(";", -1));
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
       switch (option) {
         case "--seed" -> seed = true;
         case "--public" -> publicPatterns.add(arguments.value());
-        case "--stats" -> statsFile = StatisticsFile.writable(new File(arguments.value()));
+        case "--stats" -> statsFile = new File(arguments.value());
         case "--name" -> cache.setName(arguments.value());
         default -> {
           if (!cache.read(option, arguments)) {
@@ -36,16 +36,37 @@ final class Options {
       }
     }
     arguments.expectEnd();
+    dropIfInherited(words, log);
+    if (statsFile != null) {
+      StatisticsFile.writable(statsFile);
+    }
     cache.check();
+    if (seed && !cache.namesACache()) {
+      seed = false;
+      log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
+    }
+  }
+
+  /** A JVM that the service starts may take code, but is not the one that these were meant for. */
+  private void dropIfInherited(String words, PrintStream log) {
+    if (!seed && statsFile == null && cache.name().isEmpty()) {
+      return;
+    }
+    int ancestor = Ancestry.jvmWithOptions(words);
+    if (ancestor != 0) {
+      if (seed) {
+        log.println("fleetwarm: not seeding: --seed is inherited from process " + ancestor);
+      }
+      seed = false;
+      statsFile = null;
+      cache.setName("");
+    }
   }
 
   /** A seeder that could save nothing would compile in vain, and say so only at its exit. */
   void seedOnlyIfAble(PrintStream log) {
     try {
-      if (seed && !cache.namesACache()) {
-        seed = false;
-        log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
-      } else if (seed && !cache.key().mayPublish()) {
+      if (seed && !cache.key().mayPublish()) {
         seed = false;
         log.println("fleetwarm: not seeding: --seed needs the fleet key, and this is a reader's");
       }

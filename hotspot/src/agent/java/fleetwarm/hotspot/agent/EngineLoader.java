@@ -1,0 +1,46 @@
+package fleetwarm.hotspot.agent;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/**
+ * Loads our classes from one jar, and never asks a loader of the service's. A URLClassLoader would
+ * ask its parent first, and make a URL, a code source and a package for each class.
+ */
+final class EngineLoader extends ClassLoader {
+  private final ZipFile jar;
+
+  EngineLoader(File jar, ClassLoader parent) throws IOException {
+    super("fleetwarm", parent);
+    this.jar = new ZipFile(jar);
+    // The service's -ea is not meant for us.
+    clearAssertionStatus();
+  }
+
+  @Override
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
+    if (!name.startsWith("fleetwarm.")) {
+      return getParent().loadClass(name);
+    }
+    Class<?> loaded = findLoadedClass(name);
+    return loaded != null ? loaded : findClass(name);
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    ZipEntry entry = jar.getEntry(name.replace('.', '/').concat(".class"));
+    if (entry == null) {
+      throw new ClassNotFoundException(name);
+    }
+    try (InputStream in = jar.getInputStream(entry)) {
+      byte[] bytes = new byte[(int) entry.getSize()];
+      return defineClass(name, bytes, 0, in.readNBytes(bytes, 0, bytes.length));
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+}

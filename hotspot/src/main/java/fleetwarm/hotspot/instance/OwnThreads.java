@@ -1,0 +1,59 @@
+package fleetwarm.hotspot.instance;
+
+import java.io.PrintStream;
+
+/**
+ * The group of all our threads. It lies beside the service's, which so neither counts nor
+ * interrupts them, and what they throw ends here. A thread that one of them makes joins it too.
+ */
+final class OwnThreads extends ThreadGroup {
+  /** Resolved now: that takes heap, which may be gone when it is needed. */
+  private static final Class<?> NO_MEMORY = OutOfMemoryError.class;
+
+  private final PrintStream log;
+
+  OwnThreads(PrintStream log) {
+    super(root(), "fleetwarm");
+    this.log = log;
+  }
+
+  /** A thread that has none of its maker's thread-local values, and not its class loader. */
+  Thread newThread(String job, Runnable body) {
+    Thread thread = new Thread(this, body, "fleetwarm-" + job, 0, false);
+    thread.setContextClassLoader(ClassLoader.getPlatformClassLoader());
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  /** A full heap is the service's affair, and not worth a line. */
+  @Override
+  public void uncaughtException(Thread thread, Throwable thrown) {
+    try {
+      if (!NO_MEMORY.isInstance(thrown) && !NO_MEMORY.isInstance(thrown.getCause())) {
+        log.println("fleetwarm: taking no more shared code: " + thrown);
+      }
+    } catch (Throwable again) {
+      // The JVM would print it.
+    }
+  }
+
+  /** The JVM runs its exit on a thread that is named after the signal. */
+  static boolean isExitSignalled() {
+    Thread[] threads = new Thread[2 * root().activeCount()];
+    for (int i = root().enumerate(threads, false) - 1; i >= 0; i--) {
+      String name = threads[i].getName();
+      if (name.startsWith("SIG") && name.endsWith(" handler")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static ThreadGroup root() {
+    ThreadGroup group = Thread.currentThread().getThreadGroup();
+    while (group.getParent() != null) {
+      group = group.getParent();
+    }
+    return group;
+  }
+}
