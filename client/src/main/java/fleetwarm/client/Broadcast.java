@@ -23,7 +23,7 @@ final class Broadcast {
   }
 
   void send(Link link, Request request) {
-    Call call = new Call(link, request, deadlineNs, Integer.MAX_VALUE, events);
+    Call call = new Call(link, request, deadlineNs, Call.UNRACED, events);
     calls.add(call);
     unfinished++;
     link.submit(call);

@@ -32,7 +32,7 @@ public final class CacheAdmin implements AutoCloseable {
   private final Network network;
   private final List<Link> links;
   private final long timeoutMs;
-  private int node;
+  private final Fetcher fetcher;
 
   public CacheAdmin(List<Address> addresses, FleetKey key, Duration timeout) {
     this.addresses = addresses;
@@ -41,7 +41,7 @@ public final class CacheAdmin implements AutoCloseable {
     network.sealer();
     links = network.newLinks();
     timeoutMs = timeout.toMillis();
-    node = ThreadLocalRandom.current().nextInt(links.size());
+    fetcher = new Fetcher(links, ThreadLocalRandom.current().nextInt(links.size()));
   }
 
   /** The entry of this name with its chunks, or no entry if it is not saved. */
@@ -128,14 +128,13 @@ public final class CacheAdmin implements AutoCloseable {
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff(); ; ) {
       try {
-        Call call =
-            new Race(links, node, links.size(), deadlineNs).run(request, Answer.Found.class);
-        node = call.link.index;
-        Answer.Found found = (Answer.Found) call.answer();
+        Answer.Found found = fetcher.fetch(request, Answer.Found.class, deadlineNs);
         found.check(fingerprint);
         return found;
       } catch (IOException | MalformedException e) {
-        node = (node + 1) % links.size();
+        if (e instanceof MalformedException) {
+          fetcher.moveOn();
+        }
         int pauseMs = Math.min(backoff.nextMs(), 200);
         if (pauseMs >= Clock.msUntil(deadlineNs)) {
           throw new IOException("no node could answer (" + e.getMessage() + ")", e);

@@ -33,6 +33,9 @@ final class Call implements Runnable {
 
   record Event(Call call, Kind kind) {}
 
+  /** The patience of a call that is in no race, and so reads even a large answer by itself. */
+  static final int UNRACED = Integer.MAX_VALUE;
+
   /** However patient the owner is with a node that has the request. */
   private static final int CONNECT_MS = 3_000;
 
@@ -41,7 +44,6 @@ final class Call implements Runnable {
   private final Request request;
   private final int silenceMs;
   private final Queue<Event> events;
-  private final long madeNs = System.nanoTime();
   private volatile long deadlineNs;
   private volatile long readyNs = System.nanoTime();
   private volatile boolean queued;
@@ -55,6 +57,7 @@ final class Call implements Runnable {
   private long heldNs;
   private @Nullable Connection connection;
   private @Nullable Outgoing outgoing;
+  private @Nullable Frames frames;
   private @Nullable Answer answer;
 
   /** A call that reports silence after {@code silenceMs}, and keeps waiting. */
@@ -104,15 +107,9 @@ final class Call implements Runnable {
     queued = false;
     Kind outcome = Kind.FAILED;
     try {
-      answer = exchange();
+      exchange();
       link.failures = 0;
       link.network.markAnswered();
-      if (answer instanceof Answer.Refused refused) {
-        note(refused.message());
-      }
-      if (!(answer instanceof Answer.Segments)) {
-        release();
-      }
       outcome = Kind.ANSWERED;
     } catch (IOException | MalformedException | SealException e) {
       link.failures = Math.max(1, link.failures + 1);
@@ -124,29 +121,47 @@ final class Call implements Runnable {
     }
   }
 
-  /** The answer, once {@link Kind#ANSWERED} was posted. */
+  /** After {@link Kind#ANSWERED}, false means that a large answer awaits a {@link Download}. */
+  boolean hasAnswer() {
+    return answer != null;
+  }
+
   Answer answer() {
     return Objects.requireNonNull(answer);
   }
 
-  /** Reads the next frame after an {@link Answer.Segments}, on the owner's thread. */
-  byte[] readFrame(long frameDeadlineNs) throws IOException {
-    return Objects.requireNonNull(connection).readFrame(frameDeadlineNs);
+  /** The rest of the response. After {@link Kind#ANSWERED} it belongs to the owner's thread. */
+  Frames frames() {
+    return Objects.requireNonNull(frames);
   }
 
-  Segment openSegment(byte[] nonce, byte[] frame) {
-    return Objects.requireNonNull(outgoing).openSegment(nonce, frame);
+  /** Takes the response's first frame, which is whole. As the first it fills its buffer. */
+  void openAnswer() {
+    answer = Objects.requireNonNull(outgoing).openAnswer(frames().take());
+    if (answer instanceof Answer.Refused refused) {
+      note(refused.message());
+    }
+    if (!(answer instanceof Answer.Segments)) {
+      release();
+    }
+  }
+
+  /** Takes a later frame. The segment is valid until the next is read. */
+  Segment openSegment(byte[] nonce) {
+    int length = frames().length();
+    return Objects.requireNonNull(outgoing).openSegmentInPlace(nonce, frames().take(), length);
   }
 
   /** Hands the connection back to the link, once the whole response was read. */
   void release() {
     Connection used = Objects.requireNonNull(connection);
-    if (!used.atEndOfResponse()) {
+    if (used.bodyLeft() > 0) {
       throw new MalformedException("the answer is longer than its frames");
     }
     synchronized (this) {
       socket = null;
     }
+    frames = null; // The link remembers its latest call.
     link.keepIdle(used);
   }
 
@@ -193,11 +208,6 @@ final class Call implements Runnable {
     return lookingUp || queued;
   }
 
-  /** How long ago it was made. */
-  long ageMs() {
-    return Clock.msSince(madeNs);
-  }
-
   boolean sealing() {
     return sealing;
   }
@@ -210,7 +220,7 @@ final class Call implements Runnable {
     return !finished && Clock.msUntil(deadlineNs) == 0;
   }
 
-  private Answer exchange() throws IOException {
+  private void exchange() throws IOException {
     for (int keysLeft = link.network.sealer().keys(); ; ) {
       Connection current = connectAndSend();
       while (takeHeartbeat(current)) {
@@ -218,7 +228,9 @@ final class Call implements Runnable {
       }
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
-        return Objects.requireNonNull(outgoing).openAnswer(current.readFrame(deadlineNs));
+        frames = new Frames(current);
+        readAnswerUnlessLarge();
+        return;
       }
       if (status != Connection.HTTP_UNAUTHORIZED) {
         throw new IOException("it answers with HTTP status " + status);
@@ -229,6 +241,17 @@ final class Call implements Runnable {
       }
       closeConnection();
     }
+  }
+
+  private void readAnswerUnlessLarge() throws IOException {
+    if (silenceMs != UNRACED
+        && frames().pollLength(deadlineNs)
+        && frames().length() > Connection.PEEK_BYTES) {
+      return;
+    } else if (!frames().poll(deadlineNs)) {
+      throw Frames.timeout();
+    }
+    openAnswer();
   }
 
   /** A kept connection that turns out to be closed says nothing about the node: try a new one. */
@@ -264,7 +287,10 @@ final class Call implements Runnable {
       lookingUp = false;
     }
     try {
-      return connect(first, target, Math.min(silenceMs, connectMs()));
+      long startNs = System.nanoTime();
+      Connection made = connect(first, target, Math.min(silenceMs, connectMs()));
+      link.network.meters.addRoundTrip(System.nanoTime() - startNs);
+      return made;
     } catch (SocketTimeoutException silence) {
       // A connect that timed out has spent its socket.
       if (silenceMs >= CONNECT_MS) {

@@ -11,7 +11,6 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.util.Arrays;
 
 /**
  * The little of HTTP/1.1 that the cache needs: post a frame, read frames. The JDK's own clients
@@ -21,8 +20,10 @@ final class Connection {
   static final int HTTP_OK = 200;
   static final int HTTP_UNAUTHORIZED = 401;
 
+  /** So much of a frame shows that a response has started. */
+  static final int PEEK_BYTES = 4_096;
+
   private static final int MAX_HEAD_BYTES = 8_192;
-  private static final int PEEK_BYTES = 4_096;
   private static final String STATUS_LINE = "HTTP/1.1 ";
   private static final String CONTENT_LENGTH = "content-length:";
 
@@ -94,17 +95,27 @@ final class Connection {
     return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
   }
 
-  byte[] readFrame(long deadlineNs) throws IOException {
+  /** Reads the body into a range until that is full or the time is up. Returns how much came. */
+  int readSome(byte[] bytes, int offset, int end, long deadlineNs) throws IOException {
     timed.setDeadline(deadlineNs);
-    byte[] start = new byte[Sealer.LENGTH_BYTES];
-    readBody(start, 0);
-    byte[] frame = Arrays.copyOf(start, Sealer.frameLength(start));
-    readBody(frame, start.length);
-    return frame;
+    int filled = offset;
+    try {
+      while (filled < end) {
+        int count = in.read(bytes, filled, end - filled);
+        if (count < 0) {
+          throw new EOFException("the connection ended in the middle of an answer");
+        }
+        filled += count;
+        bodyLeft -= count;
+      }
+    } catch (SocketTimeoutException timeIsUp) {
+      // The connection is still good.
+    }
+    return filled - offset;
   }
 
-  boolean atEndOfResponse() {
-    return bodyLeft == 0;
+  long bodyLeft() {
+    return bodyLeft;
   }
 
   Socket socket() {

@@ -10,7 +10,6 @@ import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
 import java.io.IOException;
-import java.net.SocketTimeoutException;
 import java.util.List;
 
 /**
@@ -43,7 +42,6 @@ final class Follower implements Runnable {
   private final Backoff backoff = new Backoff();
   private final Patience patience = new Patience(ANSWER_MS);
   private final Pace pace;
-  private final SegmentTimeout segmentTimeout;
   private byte[] position = Cursor.START.position();
   private int node;
   private int failures;
@@ -51,7 +49,6 @@ final class Follower implements Runnable {
   private boolean connected;
   private boolean justBooted;
   private boolean movedForSpeed;
-  private boolean stays;
   private volatile boolean closed;
 
   Follower(CacheClient.Config config, Network network, Desk desk) {
@@ -61,7 +58,6 @@ final class Follower implements Runnable {
     this.reports = desk.reports;
     this.links = network.newShuffledLinks();
     this.pace = new Pace(links.size());
-    this.segmentTimeout = new SegmentTimeout(links.size());
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
   }
 
@@ -107,21 +103,20 @@ final class Follower implements Runnable {
       return moveOn(PROBE_WIDTH);
     }
     node = call.link.index;
-    Answer.Segments answer = (Answer.Segments) call.answer();
+    Answer.Segments answer;
     try {
-      if (!download(call, answer)) {
-        connected = false;
-        return 0;
-      }
+      answer = download(call);
+    } catch (Download.Outpaced slow) {
+      node = slow.fasterNode;
+      movedForSpeed = true;
+      connected = false;
+      return 0;
     } catch (IOException | MalformedException | SealException e) {
       call.fail(e);
-      boolean hurry =
-          e instanceof SocketTimeoutException && segmentTimeout.expired(position.length > 0);
       if (failures >= links.size()) {
         inbox.reachable(false);
       }
-      int pauseMs = moveOn(1);
-      return hurry ? 0 : pauseMs;
+      return moveOn(1);
     } finally {
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
@@ -129,11 +124,9 @@ final class Follower implements Runnable {
     position = answer.position();
     emptyAnswers = answer.nonces().isEmpty() ? emptyAnswers + 1 : 0;
     reports.oneIn = Math.max(1, answer.reportOneIn());
-    connected = node == call.link.index;
+    connected = true;
     failures = 0;
     movedForSpeed = false;
-    stays = false;
-    segmentTimeout.reset();
     backoff.reset();
     inbox.reachable(true);
     if (position.length == 0) {
@@ -168,31 +161,22 @@ final class Follower implements Runnable {
     return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs);
   }
 
-  /** Returns false if the rest is to come from a faster node, which is then {@link #node}. */
-  private boolean download(Call call, Answer.Segments answer) throws IOException {
-    long deadlineNs = Clock.after(DOWNLOAD_MS);
-    // A long poll's age says nothing of the link.
-    long answerMs = connected ? 0 : call.ageMs();
-    pace.begin(answerMs);
-    long segmentMs = segmentTimeout.ms(answerMs);
+  private Answer.Segments download(Call call) throws IOException {
+    Download download = new Download(call, pace, Clock.after(DOWNLOAD_MS));
+    Answer.Segments answer = download.answer(Answer.Segments.class);
     for (byte[] nonce : answer.nonces()) {
       if (closed) {
         throw new IOException("the client is closed");
-      } else if (node != call.link.index) {
-        movedForSpeed = true;
-        return false;
       }
-      long startNs = System.nanoTime();
-      byte[] frame = call.readFrame(Clock.earlier(Clock.after(segmentMs), deadlineNs));
-      int faster = pace.next(node, frame.length, System.nanoTime() - startNs);
-      Segment segment = call.openSegment(nonce, frame);
-      // Nodes whose packs differ each start again, and a client that kept moving would never end.
-      stays |= movedForSpeed && segment.previous() == 0;
-      node = stays ? node : faster;
+      Segment segment = download.segment(nonce);
+      if (movedForSpeed && segment.previous() == 0 && reader.chain() != 0) {
+        pace.startedOver();
+      }
       take(segment);
     }
     call.release();
-    return true;
+    pace.end();
+    return answer;
   }
 
   private void take(Segment segment) {

@@ -17,12 +17,22 @@ final class Meters {
   final AtomicLong publishNs = new AtomicLong();
   volatile long queued;
   volatile boolean reachable;
+  private volatile long roundTripNs;
   volatile boolean full;
   volatile String problem = "";
   volatile long bootNs;
 
   /** Empty, or the complaint. It outranks every other problem. */
   volatile String minority = "";
+
+  void addRoundTrip(long ns) {
+    roundTripNs = roundTripNs == 0 ? ns : Math.min(roundTripNs, ns);
+  }
+
+  /** The least time that it took to connect to any node, so that no slow one can raise it. */
+  long roundTripNs() {
+    return roundTripNs;
+  }
 
   Counters snapshot() {
     return new Counters(

@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Gets one request answered by any node. It asks one at a time, and adds the next when that one
  * fails, refuses or stays silent. A silent node stays in the race, so when all nodes are merely
- * slow no work is thrown away. It is used once, by one thread.
+ * slow no work is thrown away. It ends where a {@link Download} begins. It is used once, by one
+ * thread.
  */
 final class Race {
   private static final int FIRST_SILENCE_MS = 100;
@@ -55,7 +56,7 @@ final class Race {
     return heldNs;
   }
 
-  /** Returns the first call whose answer is of the wanted kind, and aborts all others. */
+  /** Returns the first call with the wanted answer or a large one, and aborts all others. */
   Call run(Request request, Class<? extends Answer> wanted)
       throws IOException, InterruptedException {
     Call winner = null;
@@ -94,7 +95,7 @@ final class Race {
           break;
         }
         askNext = latest.stalled();
-      } else if (event.kind() == Call.Kind.ANSWERED && wanted.isInstance(event.call().answer())) {
+      } else if (event.kind() == Call.Kind.ANSWERED && mayBe(wanted, event.call())) {
         return event.call();
       } else {
         ended += event.kind() == Call.Kind.SILENT ? 0 : 1;
@@ -106,6 +107,11 @@ final class Race {
       problems.add(call.problem());
     }
     throw new IOException(String.join("; ", problems));
+  }
+
+  /** A refusal is never large. */
+  private static boolean mayBe(Class<? extends Answer> wanted, Call call) {
+    return !call.hasAnswer() || wanted.isInstance(call.answer());
   }
 
   /** Every other call keeps its own deadline, and may only be waiting for a core. */

@@ -24,8 +24,8 @@ final class VariantFetcher implements Runnable {
   private final Inbox inbox;
   private final SegmentReader reader;
   private final List<Link> links;
+  private final Fetcher fetcher;
   private final Queue<String> routines = new ArrayDeque<>();
-  private int node;
   private boolean hasThread;
   private boolean closed;
 
@@ -35,6 +35,7 @@ final class VariantFetcher implements Runnable {
     this.inbox = desk.inbox;
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.budgetBytes);
     this.links = network.newShuffledLinks();
+    this.fetcher = new Fetcher(links, 0);
   }
 
   synchronized void request(String routine) {
@@ -81,18 +82,15 @@ final class VariantFetcher implements Runnable {
     Request request =
         new Request.FetchRoutine(config.fingerprint(), routine, config.cohort(), VARIANTS);
     try {
-      Call call =
-          new Race(links, node, links.size(), Clock.after(Patience.MAX_MS))
-              .run(request, Answer.Found.class);
-      node = call.link.index;
+      Answer.Found found = fetcher.fetch(request, Answer.Found.class, Clock.after(Patience.MAX_MS));
       long leftBefore = reader.left();
-      inbox.deliver(((Answer.Found) call.answer()).toReceived(config.fingerprint(), reader));
+      inbox.deliver(found.toReceived(config.fingerprint(), reader));
       meters.left.addAndGet(reader.left() - leftBefore);
     } catch (IOException nobodyAnswered) {
-      node = (node + 1) % links.size();
+      // The routine is being compiled.
     } catch (MalformedException e) {
       meters.malformed.incrementAndGet();
-      node = (node + 1) % links.size();
+      fetcher.moveOn();
     } catch (RuntimeException | Error e) {
       inbox.failed("fetching variants", e);
     }

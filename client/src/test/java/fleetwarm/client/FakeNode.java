@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A node on loopback that keeps one build in memory, and misbehaves on request. */
@@ -58,14 +59,22 @@ final class FakeNode implements AutoCloseable {
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final AtomicInteger connections = new AtomicInteger();
+  final AtomicInteger sentBytes = new AtomicInteger();
   volatile Fault fault = Fault.NONE;
   volatile long epoch;
+  volatile Consumer<Request> onRequest = request -> {};
 
   /** Before each answer. */
   volatile int delayMs;
 
   /** After each 4 KiB of an answer. */
   volatile int throttleMs;
+
+  /** So much of an answer is not throttled. */
+  volatile int firstBytes;
+
+  /** An answer stops for good after so many bytes, rounded up to 4 KiB. */
+  volatile int stallsAfter = Integer.MAX_VALUE;
 
   /** If positive, a long poll gets so many heartbeats, and then silence. */
   volatile int heartbeats;
@@ -193,6 +202,7 @@ final class FakeNode implements AutoCloseable {
       return response(401, new byte[0]);
     }
     requests.add(incoming.request());
+    onRequest.accept(incoming.request());
     if (heartbeats > 0 && Heartbeat.mostFor(incoming.request()) > 0) {
       for (int i = 0; i < heartbeats; i++) {
         Thread.sleep(Heartbeat.INTERVAL_MS);
@@ -299,9 +309,11 @@ final class FakeNode implements AutoCloseable {
       }
       default -> {
         Thread.sleep(delayMs);
-        for (int at = 0; at < response.length; at += 4_096) {
-          out.write(response, at, Math.min(4_096, response.length - at));
-          Thread.sleep(throttleMs);
+        for (int at = 0; at < Math.min(response.length, stallsAfter); at += 4_096) {
+          int count = Math.min(4_096, response.length - at);
+          out.write(response, at, count);
+          sentBytes.addAndGet(count);
+          Thread.sleep(at + count < firstBytes ? 0 : throttleMs);
         }
       }
     }

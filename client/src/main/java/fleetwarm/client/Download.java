@@ -1,0 +1,83 @@
+package fleetwarm.client;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Segment;
+import java.io.IOException;
+
+/**
+ * Reads the rest of the response that won a {@link Race}, on the owner's thread, for as long as its
+ * node keeps up the {@link Pace}.
+ */
+final class Download {
+  /** The rest is better asked of another node. The caller aborts the call. */
+  static final class Outpaced extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final int fasterNode;
+
+    Outpaced(Link slow, int fasterNode) {
+      super(slow.address + ": its answer comes too slowly");
+      this.fasterNode = fasterNode;
+    }
+  }
+
+  /** A node that sends nothing for so long has failed, even if no other promises more. */
+  private static final int STALL_MS = 3_000;
+
+  private final Call call;
+  private final Pace pace;
+  private final long deadlineNs;
+
+  Download(Call call, Pace pace, long deadlineNs) {
+    this.call = call;
+    this.pace = pace;
+    this.deadlineNs = deadlineNs;
+    pace.begin(call.link.index, call.link.network.meters.roundTripNs());
+  }
+
+  /** The response's first frame. */
+  <T extends Answer> T answer(Class<T> wanted) throws IOException {
+    if (!call.hasAnswer()) {
+      readFrame();
+      call.openAnswer();
+    }
+    if (!wanted.isInstance(call.answer())) {
+      throw new MalformedException("the answer is of another kind than the request");
+    }
+    return wanted.cast(call.answer());
+  }
+
+  /** The next frame after an {@link Answer.Segments}. It is valid until the next is read. */
+  Segment segment(byte[] nonce) throws IOException {
+    readFrame();
+    return call.openSegment(nonce);
+  }
+
+  private void readFrame() throws IOException {
+    Frames frames = call.frames();
+    long spentNs = 0;
+    long quietNs = 0;
+    while (true) {
+      int faster = pace.next(frames.frameLeft(), spentNs, frames.bodyLeft());
+      if (faster != call.link.index) {
+        throw new Outpaced(call.link, faster);
+      }
+      long before = frames.bodyLeft();
+      long startNs = System.nanoTime();
+      long tickNs = pace.tickLeftNs();
+      boolean isWhole = frames.poll(Clock.earlier(startNs + tickNs, deadlineNs));
+      // What it took beyond the timeout, this process spent waiting for a core.
+      long waitedNs = Math.min(System.nanoTime() - startNs, tickNs);
+      pace.add(before - frames.bodyLeft(), waitedNs);
+      if (isWhole) {
+        return;
+      }
+      spentNs += waitedNs;
+      quietNs = before == frames.bodyLeft() ? quietNs + waitedNs : 0;
+      if (quietNs >= STALL_MS * 1_000_000L || Clock.msUntil(deadlineNs) == 0) {
+        throw Frames.timeout();
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package fleetwarm.client;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.SealException;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Gets answers of one frame from any node, and stays with a node while it serves well. It belongs
+ * to one thread at a time.
+ */
+final class Fetcher {
+  private final List<Link> links;
+  private final Pace pace;
+  private int node;
+
+  Fetcher(List<Link> links, int first) {
+    this.links = links;
+    pace = new Pace(links.size());
+    node = first;
+  }
+
+  /** Throws if every node has failed or refused, or the time is up. */
+  <T extends Answer> T fetch(Request request, Class<T> wanted, long deadlineNs)
+      throws IOException, InterruptedException {
+    for (int failures = 0; ; ) {
+      Race race = new Race(links, node, links.size(), deadlineNs);
+      moveOn(); // For the case that nobody answers.
+      Call call = race.run(request, wanted);
+      node = call.link.index;
+      try {
+        T answer = new Download(call, pace, deadlineNs).answer(wanted);
+        pace.end();
+        return answer;
+      } catch (Download.Outpaced slow) {
+        node = slow.fasterNode;
+      } catch (IOException | MalformedException | SealException e) {
+        call.fail(e);
+        moveOn();
+        if (++failures == links.size() || Clock.msUntil(deadlineNs) == 0) {
+          throw new IOException(call.problem(), e);
+        }
+      } finally {
+        call.abort(); // Closes the connection, unless the whole answer was read.
+      }
+    }
+  }
+
+  /** Has the next fetch begin at another node. */
+  void moveOn() {
+    node = (node + 1) % links.size();
+  }
+}
