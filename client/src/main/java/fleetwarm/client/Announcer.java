@@ -1,14 +1,15 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Traits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Decides which notes an instance with a name still owes the cache: that name, and its seeded
- * share. What the pack or the feed shows is not sent again, so a crowd says each thing about once.
- * Any thread may call it.
+ * Decides which notes an instance still owes the cache: its name and its seeded share if it has a
+ * name, and its traits once it has saved code. What the pack or the feed shows is not sent again,
+ * so a crowd says each thing about once. Any thread may call it.
  */
 final class Announcer {
   /** Notes wait for up to twice this, for the feed to bring somebody else's. */
@@ -19,14 +20,18 @@ final class Announcer {
 
   private String name = "";
   private boolean nameStored;
+  private Traits traits = Traits.NONE;
+  private boolean traitsStored;
+  private boolean savedCode;
   private int percent;
   private long storedPercent;
   private long firstEpoch = UNKNOWN;
   private long epoch = UNKNOWN;
   private long dueNs;
 
-  synchronized void start(String buildName) {
+  synchronized void start(String buildName, Traits buildTraits) {
     name = buildName;
+    traits = buildTraits;
     postpone();
   }
 
@@ -35,21 +40,28 @@ final class Announcer {
     percent = Math.max(percent, now < Note.SEEDED_PERCENT ? now - now % PERCENT_STEP : now);
   }
 
+  synchronized void savedCode() {
+    savedCode = true;
+  }
+
   /** Takes a note that the cache has. */
   synchronized void saw(Note note) {
     if (note.kind() == Note.Kind.NAME) {
       nameStored |= note.text().equals(name);
     } else if (note.kind() == Note.Kind.SEEDED) {
       storedPercent = Math.max(storedPercent, note.number());
+    } else if (note.kind() == Note.Kind.TRAITS) {
+      traitsStored = true;
     }
   }
 
-  /** A new epoch has dropped the name, and the code that this instance took for saved. */
+  /** A new epoch has dropped the notes, and the code that this instance took for saved. */
   synchronized void learnEpoch(long now) {
     if (firstEpoch == UNKNOWN) {
       firstEpoch = now;
     } else if (now != epoch) {
       nameStored = false;
+      traitsStored = false;
     }
     epoch = now;
   }
@@ -59,7 +71,7 @@ final class Announcer {
   }
 
   synchronized boolean hasNews() {
-    return !name.isEmpty() && (!nameStored || owesShare());
+    return owesName() || owesShare() || owesTraits();
   }
 
   /** The epoch is asked for early even with nothing to say: a later one may not be the pack's. */
@@ -75,16 +87,27 @@ final class Announcer {
 
   synchronized List<Note> news() {
     List<Note> notes = new ArrayList<>();
-    if (!nameStored) {
+    if (owesName()) {
       notes.add(new Note(Note.Kind.NAME, name, System.currentTimeMillis() / 1_000));
     }
     if (owesShare()) {
       notes.add(Note.seeded(percent));
     }
+    if (owesTraits()) {
+      notes.add(new Note(Note.Kind.TRAITS, traits.text(), 0));
+    }
     return notes;
   }
 
+  private boolean owesName() {
+    return !name.isEmpty() && !nameStored;
+  }
+
+  private boolean owesTraits() {
+    return savedCode && !traitsStored && !traits.isEmpty();
+  }
+
   private boolean owesShare() {
-    return percent > storedPercent && epoch == firstEpoch;
+    return !name.isEmpty() && percent > storedPercent && epoch == firstEpoch;
   }
 }

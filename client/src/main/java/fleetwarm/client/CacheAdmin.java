@@ -2,6 +2,7 @@ package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
@@ -72,6 +73,19 @@ public final class CacheAdmin implements AutoCloseable {
       answers.add(new NodeAnswer(call.link.address, status, status == null ? call.problem() : ""));
     }
     return answers;
+  }
+
+  /** Asks these addresses who follows there. Those that do not answer are left out. */
+  public List<Census> census(List<Address> asked) throws InterruptedException {
+    List<Link> chosen = links.stream().filter(link -> asked.contains(link.address)).toList();
+    Broadcast broadcast = new Broadcast(chosen, new Request.TakeCensus(), Clock.after(timeoutMs));
+    List<Census> censuses = new ArrayList<>();
+    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
+      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Census told) {
+        censuses.add(told);
+      }
+    }
+    return censuses;
   }
 
   /**

@@ -3,11 +3,13 @@ package fleetwarm.client;
 import fleetwarm.client.Publication.State;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Catalog;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Traits;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -28,12 +30,24 @@ public final class CacheClient implements AutoCloseable {
    * @param fingerprint covers everything that cached code relies on without a claim
    * @param cohort the expected traffic mix, or the empty string; a hint for choosing variants
    * @param name what operators call the build, or the empty string
+   * @param traits the fingerprint's parts in public words, for {@link Receiver#unseeded}
    */
   public record Config(
-      List<Address> addresses, FleetKey key, Hash fingerprint, String cohort, String name) {
+      List<Address> addresses,
+      FleetKey key,
+      Hash fingerprint,
+      String cohort,
+      String name,
+      Traits traits) {
     public Config {
       Label.checkCohort(cohort);
       Note.checkName(name);
+    }
+
+    /** For a build with no traits. */
+    public Config(
+        List<Address> addresses, FleetKey key, Hash fingerprint, String cohort, String name) {
+      this(addresses, key, fingerprint, cohort, name, Traits.NONE);
     }
 
     /** For a build with no name. */
@@ -158,7 +172,21 @@ public final class CacheClient implements AutoCloseable {
    */
   public void reportSeeded(double share) {
     desk.announcer.seeded(share);
+    desk.warmth.seeded(share);
     desk.outbox.wake();
+  }
+
+  /** Has {@code status} count this instance as warm. Until it says, its seeded share decides. */
+  public void reportWarm() {
+    desk.warmth.tell(Census.WARM);
+  }
+
+  /**
+   * Tells {@code status} why this instance is not warm. Everybody with a key can read the reason,
+   * and instances are grouped by it, so it should be one of a few short phrases.
+   */
+  public void reportCold(String reason) {
+    desk.warmth.tell(reason);
   }
 
   public Counters counters() {
@@ -234,7 +262,7 @@ public final class CacheClient implements AutoCloseable {
     if (now.queued() > 0) {
       return now.queued() + " of " + (now.queued() + now.saved()) + " publishes are not saved";
     } else if (desk.announcer.hasNews()) {
-      return "the build's name and seeded share are not saved";
+      return "the build's name, traits or seeded share are not saved";
     }
     return now.bootNs() == 0 && now.saved() == 0 ? "the cache has not answered" : "";
   }

@@ -15,6 +15,7 @@ final class Desk {
 
   final Meters meters = new Meters();
   final Catalog catalog = new Catalog();
+  final Warmth warmth = new Warmth(meters);
   final Outbox outbox;
   final Reports reports;
   final Announcer announcer;

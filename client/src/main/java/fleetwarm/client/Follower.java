@@ -35,6 +35,7 @@ final class Follower implements Runnable {
 
   private final CacheClient.Config config;
   private final Network network;
+  private final Desk desk;
   private final Inbox inbox;
   private final Reports reports;
   private final List<Link> links;
@@ -54,6 +55,7 @@ final class Follower implements Runnable {
   Follower(CacheClient.Config config, Network network, Desk desk) {
     this.config = config;
     this.network = network;
+    this.desk = desk;
     this.inbox = desk.inbox;
     this.reports = desk.reports;
     this.links = network.newShuffledLinks();
@@ -132,11 +134,20 @@ final class Follower implements Runnable {
     if (position.length == 0) {
       return 0; // A large pack comes in several answers.
     }
-    inbox.booted();
+    if (network.meters.bootNs == 0) {
+      boot();
+    }
     // The others are spread over all nodes.
     inbox.crowd((int) Math.min(1 + (answer.crowd() - 1L) * links.size(), Integer.MAX_VALUE));
     int gapMs = Math.max(answer.pollGapMs(), answer.nonces().isEmpty() ? EMPTY_POLL_MS : 0);
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
+  }
+
+  private void boot() {
+    inbox.booted();
+    if (desk.warmth.isUnseeded() && !config.traits().isEmpty()) {
+      Network.startThread("comparison", new Comparison(config, network, desk));
+    }
   }
 
   private Call ask() throws IOException, InterruptedException {
@@ -158,7 +169,8 @@ final class Follower implements Runnable {
 
   private Request request(int waitMs) {
     Cursor cursor = new Cursor(reader.chain(), position);
-    return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs);
+    return new Request.Follow(
+        config.fingerprint(), config.cohort(), cursor, waitMs, desk.warmth.state());
   }
 
   private Answer.Segments download(Call call) throws IOException {

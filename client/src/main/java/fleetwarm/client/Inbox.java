@@ -96,6 +96,16 @@ final class Inbox {
     }
   }
 
+  synchronized void unseeded(String difference) {
+    try {
+      if (!closed) {
+        receiver.unseeded(difference);
+      }
+    } catch (Throwable thrown) {
+      failed("Receiver.unseeded", thrown);
+    }
+  }
+
   synchronized void unavailable(String why) {
     try {
       receiver.unavailable(why);

@@ -132,6 +132,7 @@ final class Publisher extends Thread {
     Courier.Outcome outcome = courier.deliver(parcel);
     if (outcome == Courier.Outcome.SAVED) {
       announcer.learnEpoch(courier.epoch());
+      announcer.savedCode();
       for (Publication publication : batch) {
         outbox.end(publication, Publication.State.SAVED, courier.epoch());
       }

@@ -20,6 +20,12 @@ public interface Receiver {
   default void booted() {}
 
   /**
+   * The boot pack had no entries, and this clause says how the configuration's traits differ from
+   * those of the nearest seeded build. Called at most once, and never without traits.
+   */
+  default void unseeded(String difference) {}
+
+  /**
    * Called after every answer from the cache, the boot pack first, with an estimate of how many
    * instances of this build and cohort are running. It is at least 1.
    */

@@ -17,6 +17,8 @@ public sealed interface Answer
         Answer.Segments,
         Answer.Found,
         Answer.Acknowledged,
+        Answer.Nearest,
+        Census,
         Receipt,
         NodeStatus {
   void write(ByteWriter out);
@@ -34,6 +36,8 @@ public sealed interface Answer
           case Acknowledged.KIND -> new Acknowledged(Member.read(in), in.unsigned());
           case Receipt.KIND -> Receipt.read(in);
           case NodeStatus.KIND -> NodeStatus.read(in);
+          case Nearest.KIND -> new Nearest(Hash.read(in), in.string(), Traits.parse(in.string()));
+          case Census.KIND -> Census.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
     in.expectEnd();
@@ -184,6 +188,21 @@ public sealed interface Answer
       Fields.writeEntries(out.u8(KIND), entries);
       Fields.writeChunks(out, chunks);
       Fields.writeFlag(out, truncated);
+    }
+  }
+
+  /**
+   * A seeded build, or none if {@code traits} is empty.
+   *
+   * @param name its latest name, or the empty string
+   */
+  record Nearest(Hash fingerprint, String name, Traits traits) implements Answer {
+    static final int KIND = 8;
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(name).string(traits.text());
     }
   }
 

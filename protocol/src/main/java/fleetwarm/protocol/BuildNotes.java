@@ -33,9 +33,9 @@ public record BuildNotes(List<Note> notes) {
     notes = List.copyOf(kept);
   }
 
-  /** How many notes of a kind, with different texts, can count. */
+  /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */
   public static int mostOf(Note.Kind kind) {
-    return kind == Note.Kind.NAME ? MAX_NAMES : 1;
+    return kind == Note.Kind.NAME ? MAX_NAMES : kind == Note.Kind.TRAITS ? 0 : 1;
   }
 
   public BuildNotes and(BuildNotes other) {

@@ -40,6 +40,8 @@ public final class Incoming {
         || request instanceof Request.FetchRoutine
         || request instanceof Request.FetchName
         || request instanceof Request.Report
+        || request instanceof Request.Nearest
+        || request instanceof Request.TakeCensus
         || request instanceof Request.Status;
   }
 

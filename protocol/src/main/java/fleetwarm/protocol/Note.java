@@ -27,7 +27,9 @@ public record Note(Kind kind, String text, long number) {
     /** Each pin or unpin raises the number. The build is pinned while it is odd. */
     PIN,
     /** An instance named no majority of the nodes, at that second of the epoch. */
-    MINORITY;
+    MINORITY,
+    /** The text is the {@link Traits} of an instance that saved code. */
+    TRAITS;
 
     public String routine() {
       return MARK + name();

@@ -29,6 +29,8 @@ public sealed interface Request {
           case Report.KIND -> Report.read(in);
           case Status.KIND -> new Status();
           case Retire.KIND -> new Retire(Hash.read(in), in.unsigned());
+          case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
+          case TakeCensus.KIND -> new TakeCensus();
           default -> throw new MalformedException("no request is of kind " + kind);
         };
     in.expectEnd();
@@ -69,22 +71,33 @@ public sealed interface Request {
    * Reads the boot pack (from {@link Cursor#START}) or the feed; answered by {@link
    * Answer.Segments}. A node with nothing new holds the request for up to {@code waitMs}; see
    * {@link Heartbeat}.
+   *
+   * @param state a {@link Phrase} for the {@link Census}, or the empty string
    */
-  record Follow(Hash fingerprint, String cohort, Cursor cursor, int waitMs) implements Request {
+  record Follow(Hash fingerprint, String cohort, Cursor cursor, int waitMs, String state)
+      implements Request {
     static final int KIND = 2;
+
+    public Follow(Hash fingerprint, String cohort, Cursor cursor, int waitMs) {
+      this(fingerprint, cohort, cursor, waitMs, "");
+    }
 
     static Follow read(ByteReader in) {
       return new Follow(
           Hash.read(in),
           Fields.readCohort(in),
           new Cursor(in.unsigned(), Fields.readPosition(in)),
-          in.below(Heartbeat.LONGEST_WAIT_MS + 1));
+          in.below(Heartbeat.LONGEST_WAIT_MS + 1),
+          in.remaining() == 0 ? "" : Phrase.of(in.string()));
     }
 
     @Override
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
       out.string(cohort).unsigned(cursor.chain()).bytes(cursor.position()).unsigned(waitMs);
+      if (!state.isEmpty()) {
+        out.string(state);
+      }
     }
   }
 
@@ -152,6 +165,27 @@ public sealed interface Request {
     @Override
     public void write(ByteWriter out) {
       out.u8(KIND);
+    }
+  }
+
+  /** Answered by {@link Census}, also by a node that is not ready. */
+  record TakeCensus() implements Request {
+    static final int KIND = 11;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND);
+    }
+  }
+
+  /** Asks which other seeded build is most like this one; answered by {@link Answer.Nearest}. */
+  record Nearest(Hash fingerprint, Traits traits) implements Request {
+    static final int KIND = 10;
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(traits.text());
     }
   }
 

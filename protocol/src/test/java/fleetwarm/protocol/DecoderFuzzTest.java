@@ -39,6 +39,9 @@ class DecoderFuzzTest {
             new Request.FetchRoutine(BUILD, "f", "mix", 16),
             new Request.FetchName(BUILD, entry.name()),
             new Request.Report(BUILD, "mix", List.of(new Request.Outcome(-3, true))),
+            new Request.Follow(BUILD, "", Cursor.START, 0, Census.WARM),
+            new Request.Nearest(BUILD, Traits.parse("heap\t2 GB\n")),
+            new Request.TakeCensus(),
             new Request.Status(),
             new Request.Retire(BUILD, 3))) {
       byte[] valid = bytes(request::write);
@@ -56,6 +59,8 @@ class DecoderFuzzTest {
             new Receipt(member, 1, List.of(5L << 32, 7L), true),
             new Answer.Segments(new byte[] {1}, 4, 60, List.of(new byte[Sealer.NONCE_BYTES])),
             new Answer.Found(List.of(entry), chunks, true),
+            new Answer.Nearest(BUILD, "v1", Traits.parse("heap\t2 GB\n")),
+            new Census(member, List.of(new Census.Group(BUILD, Census.WARM, 3))),
             new Answer.Acknowledged(member, 2))) {
       byte[] valid = bytes(answer::write);
       assertThat(bytes(Answer.decode(valid)::write)).isEqualTo(valid);

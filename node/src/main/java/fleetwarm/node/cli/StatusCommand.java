@@ -26,13 +26,15 @@ import picocli.CommandLine.Spec;
     name = "status",
     sortOptions = false,
     description = {
-      "Show the nodes of a cache and the builds that they hold.",
+      "Show the nodes of a cache, the builds that they hold, and how many instances are warm.",
       "LAG is how long ago a node last had all that its reachable peers had. SEEDED is the highest share of a named instance's work that ran in saved code. The exit status is 1 "
           + "unless a node is ready and in touch with a majority."
     },
     footerHeading = "%nExample:%n",
     footer = "  fleetwarm status --cache a:7400,b:7400,c:7400")
 final class StatusCommand implements Callable<Integer> {
+  private static final int MAIN_REASONS = 3;
+
   @Mixin CacheOptions cache = new CacheOptions();
 
   @Option(names = "--json", description = "Print one JSON object in place of tables.")
@@ -43,15 +45,18 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Survey survey;
+    List<Fleet> fleets;
     try (CacheAdmin admin = cache.connect()) {
       survey = new Survey(admin.status());
+      fleets = Fleet.of(admin.census(survey.answering()));
     }
     PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
     if (json) {
-      out.println(new GsonBuilder().setPrettyPrinting().create().toJson(toJson(survey)));
+      out.println(new GsonBuilder().setPrettyPrinting().create().toJson(toJson(survey, fleets)));
     } else {
       printNodes(survey, out);
       printBuilds(survey.builds(), out);
+      printFleets(fleets, survey, out);
       survey.warnings().forEach(warning -> out.println("Warning: " + warning + "."));
     }
     out.flush();
@@ -113,13 +118,48 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static JsonObject toJson(Survey survey) {
+  private static void printFleets(List<Fleet> fleets, Survey survey, PrintWriter out) {
+    if (!fleets.isEmpty()) {
+      out.println();
+    }
+    for (Fleet fleet : fleets) {
+      List<String> names = survey.find(fleet.fingerprint().toString()).notes().names();
+      out.printf(
+          "%.16s%s: %d of %d instances are warm%n",
+          fleet.fingerprint(),
+          names.isEmpty() ? "" : " (" + names.get(0) + ")",
+          fleet.warm(),
+          fleet.instances());
+      long left = fleet.instances() - fleet.warm();
+      for (Fleet.Reason main : fleet.reasons().stream().limit(MAIN_REASONS).toList()) {
+        out.printf("%7d  %s%n", main.instances(), main.reason());
+        left -= main.instances();
+      }
+      if (left > 0) {
+        out.printf("%7d  other reasons, which --json lists%n", left);
+      }
+    }
+  }
+
+  private static JsonObject toJson(Fleet fleet) {
+    JsonObject json = new JsonObject();
+    json.addProperty("fingerprint", fleet.fingerprint().toString());
+    json.addProperty("instances", fleet.instances());
+    json.addProperty("warm", fleet.warm());
+    json.add("cold", new Gson().toJsonTree(fleet.reasons()));
+    return json;
+  }
+
+  private static JsonObject toJson(Survey survey, List<Fleet> fleets) {
     JsonObject json = new JsonObject();
     json.addProperty("serving", survey.isServing());
     JsonArray nodes = new JsonArray();
     survey.answers().forEach(answer -> nodes.add(toJson(answer)));
     json.add("nodes", nodes);
     json.add("builds", toJson(survey.builds()));
+    JsonArray running = new JsonArray();
+    fleets.forEach(fleet -> running.add(toJson(fleet)));
+    json.add("running", running);
     json.add("warnings", new Gson().toJsonTree(survey.warnings()));
     return json;
   }

@@ -1,5 +1,6 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
 import fleetwarm.protocol.BuildNotes;
@@ -49,6 +50,10 @@ record Survey(List<NodeAnswer> answers) {
 
   List<NodeStatus> statuses() {
     return answers.stream().map(NodeAnswer::status).filter(Objects::nonNull).toList();
+  }
+
+  List<Address> answering() {
+    return answers.stream().filter(each -> each.status() != null).map(NodeAnswer::address).toList();
   }
 
   /** Whether some ready node is in touch with a majority of its cluster, counting itself. */

@@ -5,6 +5,7 @@ import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Sealer;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Seals and counts the answer to one request of a client, if there is memory for it. */
@@ -45,6 +46,11 @@ final class ClientReply implements Reply {
   @Override
   public void countIn(AtomicInteger open) {
     responder.countIn(open);
+  }
+
+  @Override
+  public <T> void listIn(Map<Object, T> open, T value) {
+    responder.listIn(open, value);
   }
 
   @Override

@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,6 +59,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   // Guarded by this.
   private @Nullable AtomicInteger countedIn;
+  private @Nullable Map<Object, ?> listedIn;
 
   Connection(
       SocketChannel socket,
@@ -174,6 +176,20 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     }
   }
 
+  @Override
+  public synchronized <T> void listIn(Map<Object, T> open, T value) {
+    if (socket.isOpen()) {
+      listedIn = open;
+      open.put(this, value);
+    }
+  }
+
+  private synchronized void unlist() {
+    if (listedIn != null) {
+      listedIn.remove(this);
+    }
+  }
+
   private synchronized void uncount() {
     if (countedIn != null) {
       countedIn.decrementAndGet();
@@ -243,6 +259,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     uncount();
+    unlist();
     // A request that is being worked on holds its memory until it is answered.
     if (!answering) {
       release();

@@ -2,6 +2,7 @@ package fleetwarm.node.http;
 
 import fleetwarm.node.serve.Stretch;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,4 +27,7 @@ interface Responder {
 
   /** See {@link fleetwarm.node.serve.Reply#countIn}. */
   void countIn(AtomicInteger open);
+
+  /** See {@link fleetwarm.node.serve.Reply#listIn}. */
+  <T> void listIn(Map<Object, T> open, T value);
 }

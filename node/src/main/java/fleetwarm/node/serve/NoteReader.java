@@ -11,6 +11,7 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Traits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ import java.util.Set;
  * has changed. It belongs to one thread.
  */
 final class NoteReader {
-  private record Reading(Holding build, long noteEntries, BuildNotes notes) {}
+  private record Reading(Holding build, long noteEntries, BuildNotes notes, Traits traits) {}
 
   private final Shelf shelf;
   private final Map<Hash, Reading> readings = new HashMap<>();
@@ -35,10 +36,7 @@ final class NoteReader {
 
   NodeStatus.Build status(Holding build, long lastUsedMs, long lastSeenInUseMs) {
     BuildId id = build.id();
-    Reading reading =
-        readings.compute(
-            id.fingerprint(),
-            (fingerprint, last) -> last != null && last.build().equals(build) ? last : read(build));
+    Reading reading = readingOf(build);
     long entries = Math.max(0, build.entries() - reading.noteEntries());
     return new NodeStatus.Build(
         id.fingerprint(),
@@ -48,6 +46,16 @@ final class NoteReader {
         lastUsedMs,
         lastSeenInUseMs,
         reading.notes());
+  }
+
+  SeededBuild seeded(Holding build) {
+    return new SeededBuild(status(build, 0, 0), readingOf(build).traits());
+  }
+
+  private Reading readingOf(Holding build) {
+    return readings.compute(
+        build.id().fingerprint(),
+        (fingerprint, last) -> last != null && last.build().equals(build) ? last : read(build));
   }
 
   private Reading read(Holding build) {
@@ -60,10 +68,16 @@ final class NoteReader {
       listings.stream()
           .sorted(Comparator.comparingLong(Listing::hotness).reversed())
           .filter(listing -> variants.add(listing.variant()))
-          .limit(BuildNotes.mostOf(kind))
+          .limit(Math.max(1, BuildNotes.mostOf(kind)))
           .forEach(listing -> add(build.id(), kind, listing, notes));
     }
-    return new Reading(build, count, new BuildNotes(notes));
+    Traits traits =
+        notes.stream()
+            .filter(note -> note.kind() == Note.Kind.TRAITS)
+            .map(note -> Traits.parse(note.text()))
+            .findFirst()
+            .orElse(Traits.NONE);
+    return new Reading(build, count, new BuildNotes(notes), traits);
   }
 
   /** A note whose build is being retired is left out. */

@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Answer;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The way back to a client. End it once, from any thread, by {@link #answer} or {@link #send}. */
@@ -16,6 +17,9 @@ public interface Reply {
 
   /** Counts the client's connection once in {@code open}, until it closes or counts elsewhere. */
   void countIn(AtomicInteger open);
+
+  /** Maps the client's connection to a value, until it closes. A node has one such map. */
+  <T> void listIn(Map<Object, T> open, T value);
 
   /** Tells a follower, before the end, that its poll is still being held. */
   void heartbeat();

@@ -8,6 +8,7 @@ import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
@@ -36,6 +37,7 @@ public final class Service {
   private final Usage usage;
   private final WarmUp warmUp;
   private final NoteReader notes;
+  private final Attendance attendance = new Attendance();
   private final AtomicInteger fetches = new AtomicInteger();
   private long beats;
   private String loggedFullness = "";
@@ -85,6 +87,9 @@ public final class Service {
     try {
       if (request instanceof Request.Status) {
         status(reply::answer);
+      } else if (request instanceof Request.TakeCensus) {
+        List<Census.Group> groups = attendance.groups();
+        shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
       } else if (!now.serves()) {
         reply.answer(now.refusal());
       } else {
@@ -103,6 +108,7 @@ public final class Service {
       // Polls are looked at once a beat, and must be answered within their wait.
       long deadlineMs = shop.nowMs() + follow.waitMs() - BEAT_MS;
       usage.touch(follow.fingerprint(), follow.cohort());
+      attendance.note(follow, reply);
       channels.follow(new Poll(follow, bookmark, deadlineMs, reply));
     } else if (request instanceof Request.FetchName fetch) {
       fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), reply);
@@ -111,6 +117,8 @@ public final class Service {
       fetch(() -> byRoutine(fetch), reply);
     } else if (request instanceof Request.Report report) {
       report(report, reply);
+    } else if (request instanceof Request.Nearest nearest) {
+      findNearest(nearest, reply);
     } else if (request instanceof Request.Retire retire) {
       shop.replica().withReplica(replica -> replica.retire(retire, reply::answer));
     }
@@ -169,6 +177,16 @@ public final class Service {
         .withReplica(
             replica ->
                 reply.answer(new Answer.Acknowledged(replica.member(), channel.build.epoch())));
+  }
+
+  /** It is a hint, so it waits for no peer. */
+  private void findNearest(Request.Nearest request, Reply reply) {
+    shop.replica()
+        .withReplica(
+            replica -> {
+              List<SeededBuild> builds = shop.shelf().builds().stream().map(notes::seeded).toList();
+              shop.workers().execute(() -> reply.answer(SeededBuild.nearest(request, builds)));
+            });
   }
 
   public Standing standing() {

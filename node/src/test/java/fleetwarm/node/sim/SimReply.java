@@ -5,6 +5,7 @@ import static fleetwarm.node.sim.Promises.check;
 import fleetwarm.node.serve.Reply;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
@@ -43,6 +44,10 @@ final class SimReply implements Reply {
   public void countIn(AtomicInteger open) {
     open.incrementAndGet();
   }
+
+  /** No simulated client takes a census. */
+  @Override
+  public <T> void listIn(Map<Object, T> open, T value) {}
 
   @Override
   public void heartbeat() {

@@ -1,0 +1,92 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Phrase;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Traits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The thread that finds out, once, how a build with no entries differs from the nearest seeded. */
+final class Comparison implements Runnable {
+  private static final int TRIES = 8;
+  private static final int MOST_SHOWN = 4;
+  private static final int FINGERPRINT_DIGITS = 16;
+
+  private final CacheClient.Config config;
+  private final List<Link> links;
+  private final Desk desk;
+
+  Comparison(CacheClient.Config config, Network network, Desk desk) {
+    this.config = config;
+    this.links = network.newShuffledLinks();
+    this.desk = desk;
+  }
+
+  @Override
+  public void run() {
+    try {
+      Backoff backoff = new Backoff();
+      for (int tries = 1; !compare() && tries < TRIES; tries++) {
+        Thread.sleep(backoff.nextMs());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (RuntimeException | Error e) {
+      desk.inbox.failed("finding the nearest build", e);
+    } finally {
+      for (Link link : links) {
+        link.close();
+      }
+    }
+  }
+
+  private boolean compare() throws InterruptedException {
+    Request request = new Request.Nearest(config.fingerprint(), config.traits());
+    try {
+      tell(
+          new Fetcher(links, 0).fetch(request, Answer.Nearest.class, Clock.after(Patience.MAX_MS)));
+      return true;
+    } catch (IOException nobodyAnswered) {
+      return false;
+    }
+  }
+
+  private void tell(Answer.Nearest nearest) {
+    if (nearest.traits().isEmpty()) {
+      desk.inbox.unseeded("no other build is seeded");
+      return;
+    }
+    String digits = nearest.fingerprint().toString().substring(0, FINGERPRINT_DIGITS);
+    String name = nearest.name().isEmpty() ? digits : "'" + Phrase.of(nearest.name()) + "'";
+    List<String> differing = config.traits().differences(nearest.traits());
+    if (!differing.isEmpty()) {
+      desk.warmth.explainUnseeded(
+          "no entries; differs from " + name + " in " + String.join(", ", differing));
+    }
+    String title = nearest.name().isEmpty() ? name : name + " (" + digits + ")";
+    desk.inbox.unseeded(
+        "the nearest seeded build, " + title + ", differs" + inWords(differing, nearest.traits()));
+  }
+
+  private String inWords(List<String> differing, Traits theirs) {
+    List<String> clauses = new ArrayList<>();
+    for (String name : differing.subList(0, Math.min(differing.size(), MOST_SHOWN))) {
+      clauses.add(
+          (name + " is " + shown(config.traits(), name) + " here and ")
+              + (shown(theirs, name) + " there"));
+    }
+    if (differing.size() > MOST_SHOWN) {
+      clauses.add("and " + (differing.size() - MOST_SHOWN) + " more");
+    }
+    return clauses.isEmpty()
+        ? " in something that is not public"
+        : ": " + String.join("; ", clauses);
+  }
+
+  private static String shown(Traits traits, String name) {
+    String value = traits.get(name);
+    return value == null ? "absent" : value.isEmpty() ? "empty" : value;
+  }
+}

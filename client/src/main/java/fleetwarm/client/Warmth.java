@@ -1,0 +1,45 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Phrase;
+
+/** The state that an instance's polls name, for {@code status}. Any thread may call it. */
+final class Warmth {
+  private final Meters meters;
+  private volatile String told = "";
+  private volatile String byShare = "";
+  private volatile String whileUnseeded = "the build has no entries";
+
+  Warmth(Meters meters) {
+    this.meters = meters;
+  }
+
+  /** Takes the runtime's own word, which outranks its share. */
+  void tell(String state) {
+    told = state;
+  }
+
+  void seeded(double share) {
+    byShare =
+        100 * share >= Note.SEEDED_PERCENT ? Census.WARM : "some work runs outside saved code";
+  }
+
+  /** Takes a better reason than that the build has no entries. */
+  void explainUnseeded(String reason) {
+    whileUnseeded = reason;
+  }
+
+  /** Whether the pack is here, and neither the cache nor this instance has had any code. */
+  boolean isUnseeded() {
+    return meters.bootNs != 0
+        && meters.received.get() + meters.left.get() + meters.saved.get() == 0;
+  }
+
+  String state() {
+    if (meters.bootNs == 0) {
+      return "downloading the pack";
+    }
+    return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);
+  }
+}

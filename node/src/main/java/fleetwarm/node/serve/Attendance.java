@@ -1,0 +1,45 @@
+package fleetwarm.node.serve;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The state that each follower's last poll named. It is kept with the follower's connection, so the
+ * limit on connections bounds it, and an instance that ends or moves is gone at once. Any thread
+ * may call it.
+ */
+final class Attendance {
+  /** Past so many groups an answer leaves out the smallest. */
+  private static final int MAX_GROUPS = 1_024;
+
+  private record Follower(Hash fingerprint, String state) {}
+
+  private final Map<Object, Follower> byConnection = new ConcurrentHashMap<>();
+
+  void note(Request.Follow follow, Reply reply) {
+    reply.listIn(byConnection, new Follower(follow.fingerprint(), follow.state()));
+  }
+
+  List<Census.Group> groups() {
+    return byConnection.values().stream()
+        .collect(groupingBy(follower -> follower, counting()))
+        .entrySet()
+        .stream()
+        .sorted(Map.Entry.<Follower, Long>comparingByValue().reversed())
+        .limit(MAX_GROUPS)
+        .map(
+            group ->
+                new Census.Group(
+                    group.getKey().fingerprint(),
+                    group.getKey().state(),
+                    group.getValue().intValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,147 @@
+package fleetwarm.node.cli;
+
+import static fleetwarm.node.TestInstance.BUILD;
+import static fleetwarm.node.TestInstance.OTHER_BUILD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import fleetwarm.client.CacheClient;
+import fleetwarm.client.Receiver;
+import fleetwarm.node.LocalCluster;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Traits;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator and a cold instance learn of who is warm, and why not. */
+class WarmthTest {
+  private static final int PATIENCE_MS = 30_000;
+  private static final Hash UNSEEDED = Hash.of(new byte[] {77});
+
+  @TempDir Path folder;
+  private LocalCluster cluster;
+  private final List<CacheClient> clients = new ArrayList<>();
+  private final BlockingQueue<String> differences = new LinkedBlockingQueue<>();
+
+  @BeforeEach
+  void create() throws Exception {
+    cluster = new LocalCluster(folder, 3);
+    cluster.key.create(folder.resolve("key"));
+    cluster.startAll();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    clients.forEach(CacheClient::close);
+    cluster.close();
+  }
+
+  @Test
+  void status_instancesInSeveralStates_countsEachOnceWhileItRuns() throws Exception {
+    seed(BUILD, "v1", "");
+    start(BUILD, "").reportWarm();
+    start(BUILD, "").reportSeeded(0.99);
+    CacheClient ending = start(BUILD, "");
+    ending.reportWarm();
+    start(BUILD, "").reportCold("waiting for classes");
+    start(BUILD, "").reportCold("waiting for classes");
+    start(BUILD, "").reportCold("100%s\n\u001b[2J");
+    String title = "%.16s (v1): ".formatted(BUILD);
+    String reasons = "      2  waiting for classes\n      1  100%s  [2J\n";
+    awaitStatus(title + "3 of 6 instances are warm\n" + reasons);
+
+    ending.close();
+    cluster.stop(0);
+    awaitStatus(title + "2 of 5 instances are warm\n" + reasons);
+    JsonObject json = JsonParser.parseString(status("--json")).getAsJsonObject();
+    assertThat(json.getAsJsonArray("running").toString())
+        .contains("\"warm\":2", "{\"reason\":\"waiting for classes\",\"instances\":2}");
+  }
+
+  @Test
+  void unseeded_readerWithAnotherHeap_learnsThatAndSoDoesStatus() throws Exception {
+    seed(BUILD, "pay-1", "code\tpay\nheap\t2048 MB\nagent\tx\n");
+    seed(OTHER_BUILD, "search-1", "code\tsearch\nheap\t2560 MB\n");
+    cluster.stop(0, 1, 2);
+    cluster.startAll();
+    start(UNSEEDED, "code\tpay\nheap\t2560 MB\n");
+
+    assertThat(differences.poll(PATIENCE_MS, TimeUnit.MILLISECONDS))
+        .isEqualTo(
+            "the nearest seeded build, 'pay-1' (%.16s), differs: heap is 2560 MB here and 2048 MB"
+                    .formatted(BUILD)
+                + " there; agent is absent here and x there");
+    awaitStatus(
+        "%.16s: 0 of 1 instances are warm\n".formatted(UNSEEDED)
+            + "      1  no entries; differs from 'pay-1' in heap, agent\n");
+    assertThat(status()).containsPattern(BUILD + " +0 +1 ");
+  }
+
+  @Test
+  void unseeded_onlyBuildWasRetired_saysThatNoneIsSeeded() throws Exception {
+    seed(BUILD, "pay-1", "code\tpay\n");
+    assertThat(run("retire", "pay-1").status()).isZero();
+    LocalCluster.await("no entries", () -> !status("--json").contains("\"entries\": 1"));
+    start(UNSEEDED, "code\tpay\n");
+
+    assertThat(differences.poll(PATIENCE_MS, TimeUnit.MILLISECONDS))
+        .isEqualTo("no other build is seeded");
+  }
+
+  /** Returns once every node has it, since each answers from its own store. */
+  private void seed(Hash build, String name, String traits) throws Exception {
+    try (CacheClient seeder =
+        CacheClient.startWithoutReceiving(config(build, cluster.key, name, traits))) {
+      seeder.publish("r", 1, new byte[1], List.of());
+      assertThat(seeder.save(PATIENCE_MS)).isEmpty();
+    }
+    LocalCluster.await("all nodes", () -> status("--json").split('"' + name + '"').length == 5);
+  }
+
+  private CacheClient start(Hash build, String traits) {
+    Receiver receiver =
+        new Receiver() {
+          @Override
+          public void received(List<Received> entries) {}
+
+          @Override
+          public void unseeded(String difference) {
+            differences.add(difference);
+          }
+        };
+    clients.add(CacheClient.start(config(build, cluster.key.forReaders(), "", traits), receiver));
+    return clients.get(clients.size() - 1);
+  }
+
+  private CacheClient.Config config(Hash build, FleetKey key, String name, String traits) {
+    return new CacheClient.Config(cluster.addresses(), key, build, "", name, Traits.parse(traits));
+  }
+
+  private void awaitStatus(String text) throws Exception {
+    LocalCluster.await(text, () -> status().contains(text));
+  }
+
+  private String status(String... options) {
+    List<String> words = new ArrayList<>(List.of("status"));
+    words.addAll(List.of(options));
+    return run(words.toArray(String[]::new)).out();
+  }
+
+  private CommandsTest.Result run(String... words) {
+    List<String> line = new ArrayList<>(List.of(words));
+    line.add("--cache=" + String.join(",", cluster.names));
+    line.add("--key-file=" + folder.resolve("key"));
+    return CommandsTest.run(line.toArray(String[]::new));
+  }
+}

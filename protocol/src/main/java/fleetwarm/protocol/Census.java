@@ -1,0 +1,38 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The instances that follow at one node, by build and by the state that their last poll named. Each
+ * follows at one node, so the nodes' counts add up.
+ */
+public record Census(Member member, List<Group> groups) implements Answer {
+  /** Any other state is the reason why an instance is not warm. */
+  public static final String WARM = "warm";
+
+  static final int KIND = 9;
+
+  /** The state is empty for instances that name none. */
+  public record Group(Hash fingerprint, String state, int instances) {}
+
+  static Census read(ByteReader in) {
+    Census census = new Census(Member.read(in), new ArrayList<>());
+    for (int left = in.count(); left > 0; left--) {
+      census.groups.add(new Group(Hash.read(in), Phrase.of(in.string()), Fields.readInt(in)));
+    }
+    return census;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    member.write(out.u8(KIND));
+    out.unsigned(groups.size());
+    for (Group group : groups) {
+      group.fingerprint().write(out);
+      out.string(group.state()).unsigned(group.instances());
+    }
+  }
+}
