@@ -1,0 +1,181 @@
+package fleetwarm.hotspot.machine;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+import jdk.internal.loader.BootLoader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls C functions and the kernel at the cost of a JNI call, with no library of ours. The thread
+ * is in native state meanwhile, so collections go on.
+ *
+ * <p>The native methods here are bound by hand to a few instructions that move the arguments into
+ * place. {@code java.lang.foreign} would cost a new process over 100 ms.
+ */
+public final class Native {
+  public static final int PAGE = 4096;
+  public static final int READ = 1;
+  public static final int WRITE = 2;
+  public static final int EXECUTE = 4;
+
+  private Native() {}
+
+  /** Calls a C function that takes up to six integers or pointers. */
+  public static long call(long function, long a, long b, long c, long d, long e, long f) {
+    return Bound.call(function, a, b, c, d, e, f);
+  }
+
+  public static long call(long function, long a, long b, long c) {
+    return Bound.call(function, a, b, c, 0, 0, 0);
+  }
+
+  /** Makes a system call. A failure gives the negated {@code errno}. */
+  public static long syscall(long number, long a, long b, long c, long d, long e, long f) {
+    return Bound.syscall(number, a, b, c, d, e, f);
+  }
+
+  /** Runs a procedure that takes {@code (env, class, procedure, one, other, a, b)} as from JNI. */
+  public static long run(
+      long procedure, @Nullable Object one, @Nullable Object other, long a, long b) {
+    return Bound.run(procedure, one, other, a, b);
+  }
+
+  /** The same for one that gives a JNI handle. */
+  public static @Nullable Object fetch(
+      long procedure, @Nullable Object one, @Nullable Object other, long a, long b) {
+    return Bound.fetch(procedure, one, other, a, b);
+  }
+
+  /** The address of something that the C library or the JVM exports. */
+  public static long function(String name) {
+    long address = BootLoader.getNativeLibraries().find(name);
+    if (address == 0) {
+      throw new UnsupportedJvm("neither this JVM nor its C library exports " + name);
+    }
+    return address;
+  }
+
+  /** Copies machine code to where it can run, for good, and returns its address. */
+  public static long place(byte[] code) {
+    return Bound.place(code);
+  }
+
+  static long exported(String variable) {
+    return Raw.word(function(variable));
+  }
+
+  private static final class Bound {
+    /** From JNI's registers and stack to C's registers: all but the fourth argument. */
+    private static final String SHIFT =
+        "4889cf" + "4c89c6" + "4c89ca" + "4c8b442410" + "4c8b4c2418";
+
+    /** {@code mov r11, rdx}; shift; {@code mov rcx, [rsp+8]; xor eax, eax; jmp r11}. */
+    private static final String CALL = "4989d3" + SHIFT + "488b4c2408" + "31c0" + "41ffe3";
+
+    /** {@code mov rax, rdx}; shift; {@code mov r10, [rsp+8]; syscall; ret}. */
+    private static final String SYSCALL = "4889d0" + SHIFT + "4c8b542408" + "0f05" + "c3";
+
+    /** {@code jmp rdx}. */
+    private static final String RUN = "ffe2";
+
+    private static final int REGION = 16 * PAGE;
+    private static final int PRIVATE_ANONYMOUS = 0x22;
+    private static final int FIRST_BYTES = 64;
+
+    private static long free;
+    private static long end;
+
+    static {
+      long first = spareCode();
+      Raw.put(first, HexFormat.of().parseHex(CALL));
+      bind("call", first);
+      bind("syscall", place(HexFormat.of().parseHex(SYSCALL)));
+      long run = place(HexFormat.of().parseHex(RUN));
+      bind("run", run);
+      bind("fetch", run);
+    }
+
+    private Bound() {}
+
+    static native long call(long function, long a, long b, long c, long d, long e, long f);
+
+    static native long syscall(long number, long a, long b, long c, long d, long e, long f);
+
+    static native long run(long code, @Nullable Object one, @Nullable Object other, long a, long b);
+
+    static native @Nullable Object fetch(
+        long code, @Nullable Object one, @Nullable Object other, long a, long b);
+
+    static synchronized long place(byte[] code) {
+      if (free + code.length > end) {
+        long size = Math.max(REGION, code.length);
+        long region =
+            call(function("mmap"), 0, size, READ | WRITE | EXECUTE, PRIVATE_ANONYMOUS, -1, 0);
+        if (region == -1) {
+          throw new UnsupportedJvm("the system refuses executable memory");
+        }
+        free = region;
+        end = region + size;
+      }
+      long address = free;
+      Raw.put(address, code);
+      free += (code.length + 15) & ~15;
+      return address;
+    }
+
+    /** Room for the first call. HotSpot leaves the end of its first blob of stubs unused. */
+    private static long spareCode() {
+      long stub = Raw.word(VmTables.offset("StubRoutines::_call_stub_return_address"));
+      long blob = blobAround(stub);
+      long spare = blob + Raw.i4(blob + VmTables.offset("CodeBlob::_data_offset")) - FIRST_BYTES;
+      for (int at = -FIRST_BYTES; at < FIRST_BYTES; at += Long.BYTES) {
+        if (Raw.word(spare + at) != 0) {
+          throw new UnsupportedJvm("its stubs leave no room, or fleetwarm's agent is given twice");
+        }
+      }
+      return spare;
+    }
+
+    private static long blobAround(long address) {
+      long heaps = Raw.word(VmTables.offset("CodeCache::_heaps"));
+      long memory = VmTables.offset("CodeHeap::_memory");
+      for (int i = 0; i < Raw.i4(heaps); i++) {
+        long heap = Raw.word(Raw.word(heaps + Long.BYTES) + (long) i * Long.BYTES);
+        long block = Raw.word(heap + memory + VmTables.offset("VirtualSpace::_low"));
+        long high = Raw.word(heap + memory + VmTables.offset("VirtualSpace::_high"));
+        int shift = Raw.i4(heap + VmTables.offset("CodeHeap::_log2_segment_size"));
+        for (long next; block <= address && address < high; block = next) {
+          next = block + ((long) Raw.i4(block) << shift);
+          if (address < next) {
+            return block + VmTables.sizeOf("HeapBlock");
+          }
+        }
+      }
+      throw new UnsupportedJvm("its stubs are not in its code cache");
+    }
+
+    /** A native method's function stands right behind the method. */
+    private static void bind(String name, long code) {
+      long klassAt = Raw.i4(VmTables.offset("java_lang_Class::_klass_offset"));
+      long klass = Raw.UNSAFE.getLong(Bound.class, klassAt);
+      long methods = Raw.word(klass + VmTables.offset("InstanceKlass::_methods"));
+      long entries =
+          Raw.word(klass + VmTables.offset("InstanceKlass::_constants"))
+              + VmTables.sizeOf("ConstantPool");
+      long bodyAt = VmTables.offset("Method::_constMethod");
+      long nameAt = VmTables.offset("ConstMethod::_name_index");
+      long lengthAt = VmTables.offset("Symbol::_length");
+      long textAt = VmTables.offset("Symbol::_body");
+      byte[] wanted = name.getBytes(StandardCharsets.ISO_8859_1);
+      for (int i = 1; i <= Raw.i4(methods); i++) {
+        long method = Raw.word(methods + (long) i * Long.BYTES);
+        long symbol =
+            Raw.word(entries + (long) Long.BYTES * Raw.u2(Raw.word(method + bodyAt) + nameAt));
+        if (Arrays.equals(wanted, Raw.bytes(symbol + textAt, Raw.u2(symbol + lengthAt)))) {
+          Raw.UNSAFE.putLongVolatile(null, method + VmTables.sizeOf("Method"), code);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,291 @@
+package fleetwarm.hotspot.machine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Assembles a small C function for x86-64, for what Java cannot do: run on the VM's own threads, or
+ * with no safepoint between two steps. Every value is a 64-bit {@link Word} in the stack frame.
+ */
+public final class Procedure {
+  private static final int RAX = 0;
+  private static final int RCX = 1;
+  private static final int RDX = 2;
+  private static final int[] ARGUMENTS = {7, 6, RDX, RCX, 8, 9};
+  private static final int WIDE = 0x48;
+
+  /** A constant, or a place in the frame. */
+  public static final class Word {
+    public static final Word ZERO = of(0);
+    public static final Word ONE = of(1);
+
+    private final boolean constant;
+    private final long value;
+
+    private Word(boolean constant, long value) {
+      this.constant = constant;
+      this.value = value;
+    }
+
+    public static Word of(long constant) {
+      return new Word(true, constant);
+    }
+  }
+
+  /** A place in the code. */
+  public static final class Label {
+    private int at = -1;
+    private final List<Integer> uses = new ArrayList<>();
+  }
+
+  /** Comparisons of unsigned words, by their x86 codes. */
+  public static final class Test {
+    public static final int BELOW = 2;
+    public static final int NOT_BELOW = 3;
+    public static final int EQUAL = 4;
+    public static final int UNEQUAL = 5;
+
+    private Test() {}
+  }
+
+  private final List<Label> labels = new ArrayList<>();
+  private final Word[] arguments = new Word[ARGUMENTS.length];
+  private final int frameSizeAt;
+  private byte[] code = new byte[512];
+  private int size;
+  private int frame;
+
+  public Procedure() {
+    emit(0x55, 1); // push rbp
+    emit(0xE58948, 3); // mov rbp, rsp
+    emit(0xEC8148, 3); // sub rsp, ...
+    frameSizeAt = size;
+    emit(0, 4);
+    for (int i = 0; i < arguments.length; i++) {
+      arguments[i] = result(ARGUMENTS[i]);
+    }
+  }
+
+  /** It can be {@link #set}. */
+  public Word argument(int index) {
+    return index < arguments.length
+        ? arguments[index]
+        : new Word(false, 16 + (long) Long.BYTES * (index - arguments.length));
+  }
+
+  /** A copy that can be {@link #set}. */
+  public Word variable(Word initial) {
+    fetch(RAX, initial);
+    return result(RAX);
+  }
+
+  public void set(Word variable, Word value) {
+    fetch(RAX, value);
+    inFrame(0x89, RAX, variable.value);
+  }
+
+  /** The address of so many bytes in the frame. */
+  public Word buffer(int bytes) {
+    frame = (frame + bytes + 15) & ~15;
+    inFrame(0x8D, RAX, -frame);
+    return result(RAX);
+  }
+
+  public Word load(Word base, long offset) {
+    return load(base, offset, Long.BYTES);
+  }
+
+  /** Reads 1, 2, 4 or 8 bytes, without a sign. */
+  public Word load(Word base, long offset, int bytes) {
+    fetch(RAX, base);
+    emit(bytes == 1 ? 0xB60F : bytes == 2 ? 0xB70F : bytes == 4 ? 0x8B40 : 0x8B48, 2);
+    atRax(RAX, offset);
+    return result(RAX);
+  }
+
+  public void store(Word base, long offset, Word value) {
+    store(base, offset, value, Long.BYTES);
+  }
+
+  public void store(Word base, long offset, Word value, int bytes) {
+    fetch(RAX, base);
+    fetch(RCX, value);
+    emit(bytes == 1 ? 0x8840 : bytes == 2 ? 0x8966 : bytes == 4 ? 0x8940 : 0x8948, 2);
+    atRax(RCX, offset);
+  }
+
+  /** Atomically replaces four bytes if they are as expected. Gives what they were. */
+  public Word exchange(Word base, long offset, Word expected, Word value) {
+    fetch(RDX, base);
+    fetch(RAX, expected);
+    fetch(RCX, value);
+    emit(0x8AB10FF0L, 4); // lock cmpxchg [rdx + ...], ecx
+    emit(offset, 4);
+    return low(result(RAX), 4);
+  }
+
+  /** Atomically sets or clears bits of four bytes. */
+  public void setBits(Word base, long offset, int bits, boolean on) {
+    fetch(RAX, base);
+    emit(0x81F0, 2); // lock or, lock and
+    atRax(on ? 1 : 4, offset);
+    emit(on ? bits : ~bits, 4);
+  }
+
+  public void fence() {
+    emit(0x00240483F0L, 5); // lock add [rsp], 0
+  }
+
+  public Word add(Word one, Word other) {
+    return combine(0x01, one, other);
+  }
+
+  public Word add(Word one, long constant) {
+    return add(one, Word.of(constant));
+  }
+
+  public Word subtract(Word one, Word other) {
+    return combine(0x29, one, other);
+  }
+
+  public Word or(Word one, Word other) {
+    return combine(0x09, one, other);
+  }
+
+  public Word and(Word one, long mask) {
+    return combine(0x21, one, Word.of(mask));
+  }
+
+  /** The low bytes, which are all that counts of a C function's {@code bool} or {@code int}. */
+  public Word low(Word value, int bytes) {
+    return and(value, (1L << (Byte.SIZE * bytes)) - 1);
+  }
+
+  /** An {@code int} as a word. */
+  public Word withSign(Word value) {
+    fetch(RAX, value);
+    emit(0x9848, 2); // cdqe
+    return result(RAX);
+  }
+
+  /** Shifts left, or right by a negative number of bits. */
+  public Word shift(Word value, int bits) {
+    fetch(RAX, value);
+    emit(bits < 0 ? 0xE8C148 : 0xE0C148, 3);
+    emit(Math.abs(bits), 1);
+    return result(RAX);
+  }
+
+  public Word call(long function, Word... values) {
+    for (int i = 0; i < values.length; i++) {
+      fetch(ARGUMENTS[i], values[i]);
+    }
+    fetch(11, Word.of(function));
+    emit(0xD3FF41C031L, 5); // xor eax, eax; call r11
+    return result(RAX);
+  }
+
+  public void give(Word value) {
+    fetch(RAX, value);
+    emit(0xC3C9, 2); // leave; ret
+  }
+
+  public Label label() {
+    Label label = new Label();
+    labels.add(label);
+    return label;
+  }
+
+  public void mark(Label label) {
+    label.at = size;
+  }
+
+  public Label here() {
+    Label label = label();
+    mark(label);
+    return label;
+  }
+
+  public void jump(Label target) {
+    emit(0xE9, 1);
+    refer(target);
+  }
+
+  /** The test is one of {@link Test}. */
+  public void jumpIf(Word one, int test, Word other, Label target) {
+    fetch(RAX, one);
+    fetch(RCX, other);
+    emit(0xC83948, 3); // cmp rax, rcx
+    emit(0x800F | test << 8, 2);
+    refer(target);
+  }
+
+  public void jumpIfZero(Word value, Label target) {
+    jumpIf(value, Test.EQUAL, Word.ZERO, target);
+  }
+
+  public void jumpUnlessZero(Word value, Label target) {
+    jumpIf(value, Test.UNEQUAL, Word.ZERO, target);
+  }
+
+  /** Returns the address at which it can be called from now on. */
+  public long finish() {
+    Raw.UNSAFE.putInt(code, Raw.BYTES + frameSizeAt, (frame + 15) & ~15);
+    for (Label label : labels) {
+      for (int use : label.uses) {
+        if (label.at < 0) {
+          throw new IllegalStateException("a label was never marked");
+        }
+        Raw.UNSAFE.putInt(code, Raw.BYTES + use, label.at - use - Integer.BYTES);
+      }
+    }
+    return Native.place(Arrays.copyOf(code, size));
+  }
+
+  private Word combine(int opcode, Word one, Word other) {
+    fetch(RAX, one);
+    fetch(RCX, other);
+    emit(0xC80000 | opcode << 8 | WIDE, 3);
+    return result(RAX);
+  }
+
+  private void fetch(int register, Word word) {
+    if (word.constant) {
+      emit((0xB8 | (register & 7)) << 8 | WIDE | register >> 3, 2);
+      emit(word.value, Long.BYTES);
+    } else {
+      inFrame(0x8B, register, word.value);
+    }
+  }
+
+  private Word result(int register) {
+    frame += Long.BYTES;
+    inFrame(0x89, register, -frame);
+    return new Word(false, -frame);
+  }
+
+  private void inFrame(int opcode, int register, long offset) {
+    int instruction =
+        (0x85 | (register & 7) << 3) << 16 | opcode << 8 | WIDE | (register >> 3) << 2;
+    emit(offset << 24 | instruction, 7);
+  }
+
+  private void atRax(int register, long offset) {
+    emit(offset << 8 | 0x80 | register << 3, 5);
+  }
+
+  private void refer(Label target) {
+    target.uses.add(size);
+    emit(0, 4);
+  }
+
+  /** Appends the low bytes of a number, the lowest first. */
+  private void emit(long bytes, int count) {
+    if (size + Long.BYTES > code.length) {
+      code = Arrays.copyOf(code, 2 * code.length);
+    }
+    Raw.UNSAFE.putLong(code, Raw.BYTES + size, bytes);
+    size += count;
+  }
+}

@@ -1,0 +1,64 @@
+package fleetwarm.hotspot.machine;
+
+import java.nio.charset.StandardCharsets;
+import jdk.internal.misc.Unsafe;
+
+/** Reads and writes memory by address. Nothing is checked. */
+public final class Raw {
+  public static final Unsafe UNSAFE = Unsafe.getUnsafe();
+
+  /** Where the first element of a {@code byte[]} is. */
+  public static final long BYTES = Unsafe.ARRAY_BYTE_BASE_OFFSET;
+
+  private Raw() {}
+
+  public static int u1(long address) {
+    return UNSAFE.getByte(null, address) & 0xFF;
+  }
+
+  public static int u2(long address) {
+    return UNSAFE.getChar(null, address);
+  }
+
+  public static int i4(long address) {
+    return UNSAFE.getInt(null, address);
+  }
+
+  public static long word(long address) {
+    return UNSAFE.getLong(null, address);
+  }
+
+  public static byte[] bytes(long address, int length) {
+    byte[] bytes = new byte[length];
+    UNSAFE.copyMemory(null, address, bytes, BYTES, length);
+    return bytes;
+  }
+
+  public static void put(long address, byte[] bytes) {
+    UNSAFE.copyMemory(bytes, BYTES, null, address, bytes.length);
+  }
+
+  /** Zeroed memory, which the caller frees with {@link Unsafe#freeMemory}. */
+  public static long allocate(long size) {
+    long address = UNSAFE.allocateMemory(size);
+    UNSAFE.setMemory(address, size, (byte) 0);
+    return address;
+  }
+
+  /** The text of a string in C's form. */
+  public static String text(long address) {
+    int length = 0;
+    while (u1(address + length) != 0) {
+      length++;
+    }
+    return new String(bytes(address, length), StandardCharsets.UTF_8);
+  }
+
+  /** A string in C's form, which the caller frees. */
+  public static long allocate(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    long address = allocate(bytes.length + 1L);
+    put(address, bytes);
+    return address;
+  }
+}

@@ -1,0 +1,112 @@
+package fleetwarm.hotspot.machine;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * The tables in which HotSpot describes its own structures, for debuggers and for JVMCI. A row is
+ * found by the first bytes of its name, as reading all names would cost a start milliseconds.
+ */
+public final class VmTables {
+  private static final long FIELD_ROW = Native.exported("gHotSpotVMStructEntryArrayStride");
+  private static final long TYPE = Native.exported("gHotSpotVMStructEntryTypeNameOffset");
+  private static final long NAME = Native.exported("gHotSpotVMStructEntryFieldNameOffset");
+  private static final long IS_STATIC = Native.exported("gHotSpotVMStructEntryIsStaticOffset");
+  private static final long OFFSET = Native.exported("gHotSpotVMStructEntryOffsetOffset");
+  private static final long ADDRESS = Native.exported("gHotSpotVMStructEntryAddressOffset");
+  private static final Table FIELDS =
+      new Table(Native.exported("gHotSpotVMStructs"), FIELD_ROW, NAME);
+  private static final Table TYPES =
+      new Table(
+          Native.exported("gHotSpotVMTypes"), Native.exported("gHotSpotVMTypeEntryArrayStride"), 0);
+
+  private VmTables() {}
+
+  /** The offset of a field such as {@code Klass::_name}; for a static, its address. */
+  public static long offset(String field) {
+    int colons = field.lastIndexOf("::");
+    String type = field.substring(0, colons);
+    String name = field.substring(colons + 2);
+    long row = FIELDS.find(name, type);
+    row = row != 0 ? row : More.FIELDS.find(name, type);
+    return Raw.word(require(row, field) + (Raw.i4(row + IS_STATIC) == 0 ? OFFSET : ADDRESS));
+  }
+
+  public static int sizeOf(String type) {
+    long size = Native.exported("gHotSpotVMTypeEntrySizeOffset");
+    return Raw.i4(require(TYPES.find(type, type), type) + size);
+  }
+
+  public static int constant(String name) {
+    long row = More.CONSTANTS.find(name, name);
+    row = row != 0 ? row : More.JVMCI_CONSTANTS.find(name, name);
+    return Raw.i4(require(row, name) + Long.BYTES);
+  }
+
+  private static long require(long row, String name) {
+    if (row == 0) {
+      throw new UnsupportedJvm("this JVM's tables do not describe " + name);
+    }
+    return row;
+  }
+
+  /** Those that are not needed to call C. JVMCI's tables are there even while it is off. */
+  private static final class More {
+    static final long CONSTANT_ROW = Native.exported("gHotSpotVMIntConstantEntryArrayStride");
+    static final Table CONSTANTS =
+        new Table(Native.exported("gHotSpotVMIntConstants"), CONSTANT_ROW, 0);
+    static final Table JVMCI_CONSTANTS =
+        new Table(
+            Libjvm.symbol("_ZN14JVMCIVMStructs26localHotSpotVMIntConstantsE"), CONSTANT_ROW, 0);
+    static final Table FIELDS =
+        new Table(Libjvm.symbol("_ZN14JVMCIVMStructs21localHotSpotVMStructsE"), FIELD_ROW, NAME);
+
+    private More() {}
+  }
+
+  private static final class Table {
+    private final long start;
+    private final long stride;
+    private final long nameAt;
+    private int[] heads = new int[1024];
+    private int rows;
+
+    Table(long start, long stride, long nameAt) {
+      this.start = start;
+      this.stride = stride;
+      this.nameAt = nameAt;
+      for (long name; (name = Raw.UNSAFE.getLong(null, start + rows * stride + nameAt)) != 0; ) {
+        heads = rows < heads.length ? heads : Arrays.copyOf(heads, 2 * rows);
+        heads[rows++] = Raw.UNSAFE.getInt(null, name);
+      }
+    }
+
+    /** The row with a name of three letters or more, and with this in its first column; or 0. */
+    long find(String name, String first) {
+      byte[] wanted = terminated(name);
+      int head = Raw.UNSAFE.getInt(wanted, Raw.BYTES);
+      for (int i = 0; i < rows; i++) {
+        long row = start + i * stride;
+        if (heads[i] == head
+            && stands(wanted, Raw.word(row + nameAt))
+            && stands(terminated(first), Raw.word(row + TYPE))) {
+          return row;
+        }
+      }
+      return 0;
+    }
+
+    private static byte[] terminated(String name) {
+      return Arrays.copyOf(name.getBytes(StandardCharsets.ISO_8859_1), name.length() + 1);
+    }
+
+    private static boolean stands(byte[] name, long address) {
+      for (int i = 0; i < name.length; i++) {
+        if (Raw.UNSAFE.getByte(null, address + i) != name[i]) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+}
