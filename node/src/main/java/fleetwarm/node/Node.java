@@ -98,7 +98,7 @@ public final class Node implements AutoCloseable {
   private void tick(Replica replica) {
     replica.tick();
     Standing now = replica.standing();
-    if (now != standing && now.serves()) {
+    if (now != standing && (now.serves() || now == Standing.LOST)) {
       logChange(now);
     }
     if (now == Standing.READY) {

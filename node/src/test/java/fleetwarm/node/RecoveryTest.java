@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -266,6 +267,65 @@ class RecoveryTest {
     cluster.start(1);
     cluster.awaitReady(0, 1);
     cluster.stop(2);
+    assertHolds(0, saved);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "3, 1", "1, 1"})
+  void damage_noStoreIsLeft_waitsForAnOperator(int size, int damaged) throws Exception {
+    cluster = new LocalCluster(folder, size).startAll();
+    Entry saved = seed(cluster, "r", 10).get(0);
+    int[] all = IntStream.range(0, size).toArray();
+    int last = size - 1;
+    cluster.stop(all);
+    for (int member : all) {
+      if (member < size - damaged) {
+        cluster.wipe(member);
+      } else {
+        damage(largest(cluster.data(member), "MANIFEST"), "delete");
+      }
+    }
+    cluster.start(all);
+
+    cluster.awaitLog("state: waiting for an operator");
+    assertThat(cluster.settledStanding(last)).isEqualTo(Standing.LOST);
+    assertThat(Wire.get(cluster.address(last), "/ready")).contains(" 503 ", "--accept-loss");
+    try (CacheAdmin admin = cluster.admin(last)) {
+      assertThat(admin.status().get(0).status().state()).startsWith("waiting for an operator");
+    }
+
+    cluster.stop(all);
+    for (int member = size - damaged; member < size; member++) {
+      Files.move(cluster.data(member).resolve("damaged"), folder.resolve("looked at " + member));
+    }
+    cluster.start(all);
+    assertThat(cluster.settledStanding(last)).isEqualTo(Standing.LOST);
+    for (int member : all) {
+      assertNotReady(member, saved);
+    }
+
+    cluster.stop(all);
+    cluster.acceptLoss = true;
+    cluster.startAll().stop(all);
+    cluster.acceptLoss = false;
+    assertHolds(last, seed(cluster.startAll(), "anew", 1));
+  }
+
+  @Test
+  void damage_oneStoreIsLeft_bringsItsEntriesBackOnceTheLossIsAccepted() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    List<Entry> saved = seed(cluster, "r", 10);
+    assertHolds(2, saved);
+    cluster.stop(0, 1);
+    damage(largest(cluster.data(0), "MANIFEST"), "delete");
+    damage(largest(cluster.data(1), "MANIFEST"), "delete");
+    cluster.start(0, 1);
+    cluster.awaitStanding(0, Standing.LOST);
+
+    cluster.stop(0, 1);
+    cluster.acceptLoss = true;
+    cluster.start(0, 1);
+    cluster.awaitReady(0, 1);
     assertHolds(0, saved);
   }
 

@@ -80,8 +80,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--accept-loss",
       description =
-          "Only after a majority has lost its disks: once every member answers, go on with what "
-              + "they have left. Saved entries may be gone.")
+          "Only after a majority has lost its disks, or all are damaged: once every member answers, "
+              + "go on with what they have left. Saved entries may be gone.")
   boolean acceptLoss;
 
   /** How {@code cluster} ties a child to itself: the pipe closes however the parent ends. */

@@ -31,9 +31,14 @@ final class DataFolder implements AutoCloseable {
     return root.resolve("store");
   }
 
+  /** Where the last damaged store is, if there was one. */
+  Path aside() {
+    return root.resolve("damaged");
+  }
+
   /** Moves the store aside, in place of the last damaged one, and returns where to. */
   Path setStoreAside() throws IOException {
-    Path aside = root.resolve("damaged");
+    Path aside = aside();
     if (Files.exists(aside)) {
       try (Stream<Path> files = Files.walk(aside)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {

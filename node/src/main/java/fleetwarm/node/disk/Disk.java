@@ -29,6 +29,11 @@ public interface Disk {
   /** A number that stays the same for these files, and most likely differs for a copy of them. */
   long placeId();
 
+  /** Whether this store is known to stand in for one that was damaged. */
+  default boolean replacesDamaged() {
+    return false;
+  }
+
   /** The room that the file system has left. */
   long freeBytes();
 }

@@ -1,6 +1,7 @@
 package fleetwarm.node.disk;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -238,6 +239,11 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public long placeId() {
     return placeId;
+  }
+
+  @Override
+  public boolean replacesDamaged() {
+    return Files.exists(folder.aside());
   }
 
   @Override

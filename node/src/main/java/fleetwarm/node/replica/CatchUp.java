@@ -49,6 +49,11 @@ final class CatchUp {
     }
   }
 
+  /** See {@link Formation#needsOperator}. */
+  boolean needsOperator() {
+    return formation.needsOperator();
+  }
+
   private long witnesses(Predicate<Round> counts) {
     return rounds.since(0).filter(this::knewThisIncarnation).filter(counts).count();
   }

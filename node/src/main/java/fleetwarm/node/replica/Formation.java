@@ -7,7 +7,8 @@ import java.util.Objects;
  * Gives a blank node its cluster. The first member proposes a random id. The others pledge to it,
  * durably, but only while every member says that it has no cluster. Once all have pledged, the
  * first member forms the cluster and the others follow. A blank node that finds a cluster to which
- * it did not pledge has lost its disk, and joins as one that lost data.
+ * it did not pledge has lost its disk, and joins as one that lost data. One whose store was damaged
+ * founds nothing until an operator accepts the loss, and so no other member can either.
  */
 final class Formation {
   private static final int PROPOSER = 0;
@@ -16,6 +17,7 @@ final class Formation {
   private final List<Peer> peers;
   private final Host host;
   private final boolean acceptLoss;
+  private boolean needsOperator;
 
   Formation(Self self, List<Peer> peers, Host host, boolean acceptLoss) {
     this.self = self;
@@ -30,13 +32,20 @@ final class Formation {
     List<Long> clusters =
         heard.stream().map(Greeting::cluster).filter(id -> id != Identity.NONE).toList();
     boolean heardAll = heard.size() == peers.size();
+    boolean mayFound = acceptLoss || !self.wasDamaged();
     if (!clusters.isEmpty()) {
       join(clusters, heardAll);
-    } else if (heardAll && isProposer()) {
+    } else if (mayFound && heardAll && isProposer()) {
       propose(heard);
-    } else if (heardAll) {
+    } else if (mayFound && heardAll) {
       pledge(heard.get(PROPOSER).pledge());
     }
+    needsOperator = !mayFound && heardAll && clusters.size() < self.members().majority();
+  }
+
+  /** Whether its store was damaged, and all members have shown that no majority has one left. */
+  boolean needsOperator() {
+    return needsOperator && !self.identity().isFormed();
   }
 
   private void join(List<Long> clusters, boolean heardAll) {

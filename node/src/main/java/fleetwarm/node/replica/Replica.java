@@ -58,7 +58,7 @@ public final class Replica {
   }
 
   public Standing standing() {
-    Standing standing = self.standing();
+    Standing standing = catchUp.needsOperator() ? Standing.LOST : self.standing();
     return standing.serves() && pulse.isCutOff() ? Standing.CUT_OFF : standing;
   }
 

@@ -12,6 +12,9 @@ final class Self {
   /** Where the store was when it was last trusted; empty while it is in doubt. */
   private static final String PLACE_NOTE = "place";
 
+  /** Says that there was a store before this one, also once that has been deleted. */
+  private static final String DAMAGE_NOTE = "damage";
+
   /** Long enough for peers to drop their connections, and to look the member's name up again. */
   private static final long STAND_ASIDE_MS = 3_000;
 
@@ -20,6 +23,7 @@ final class Self {
   private final long membersDigest;
   private final Register register;
   private final boolean wasFormed;
+  private final boolean wasDamaged;
   private Identity identity;
   private Identity durable;
   private boolean started;
@@ -38,6 +42,10 @@ final class Self {
     identity = saved == null ? Identity.blank(members, run) : resume(saved, members, run, store);
     durable = identity;
     wasFormed = identity.isFormed();
+    wasDamaged = store.replacesDamaged() || store.shelf().note(DAMAGE_NOTE) != null;
+    if (wasDamaged && !wasFormed) {
+      store.writeNote(DAMAGE_NOTE, new byte[] {1});
+    }
     register = new Register(members, wasFormed, store, host.random());
     byte[] place = store.shelf().note(PLACE_NOTE);
     inDoubt = wasFormed && place != null && !Arrays.equals(place, place());
@@ -76,6 +84,11 @@ final class Self {
 
   Register register() {
     return register;
+  }
+
+  /** Whether its folder had a store before, so that being blank is no sign of a new cluster. */
+  boolean wasDamaged() {
+    return wasDamaged;
   }
 
   /** Whether this run is on the disk. */

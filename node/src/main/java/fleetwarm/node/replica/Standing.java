@@ -13,7 +13,11 @@ public enum Standing {
   UNCONFIRMED("serving, unconfirmed: cannot rule out an old disk until more members are up"),
   READY("ready"),
   /** Serving, but its reads fail. Peers are told the standing that it has otherwise. */
-  CUT_OFF("cut off: does not hear from a serving majority in time");
+  CUT_OFF("cut off: does not hear from a serving majority in time"),
+  /** Peers are told {@link #FORMING}. */
+  LOST(
+      "waiting for an operator: its store was damaged, and no majority has one left; to go on"
+          + " without the lost entries, restart it with --accept-loss");
 
   private final String words;
 
@@ -42,7 +46,7 @@ public enum Standing {
 
   /** Whether it is known to. */
   boolean hasLostData() {
-    return this == FORMING || this == RECOVERING;
+    return this == FORMING || this == RECOVERING || this == LOST;
   }
 
   /** What a node tells an instance whose request it cannot answer in this standing. */

@@ -80,6 +80,11 @@ public final class Store {
     return disk.placeId();
   }
 
+  /** See {@link Disk#replacesDamaged}. */
+  public boolean replacesDamaged() {
+    return disk.replacesDamaged();
+  }
+
   public long freeBytes() {
     return disk.freeBytes();
   }
