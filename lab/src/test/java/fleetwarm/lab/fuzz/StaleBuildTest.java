@@ -2,6 +2,7 @@ package fleetwarm.lab.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.process.Pack;
 import fleetwarm.lab.fuzz.process.Stress;
 import fleetwarm.lab.fuzz.process.Stress.Compiles;
@@ -62,5 +63,30 @@ class StaleBuildTest {
     reference.check(Stress.calm(Compiles.NEVER), Pack.offers(entries));
 
     assertThat(reference.expected().out().lines()).contains("! java.lang.VerifyError");
+    checkAsAPlugin(build);
+  }
+
+  /** B is a plugin, which is still an A in one edition. Code from there reaches the other too. */
+  private static void checkAsAPlugin(String build) {
+    String plugins =
+        """
+        public class B__stale { public int g = 7; public static B__stale[] two() { return new B__stale[] {new B__stale(), new B__stale()}; } }
+        public class B__sound extends A { public static B__sound[] two() { return new B__sound[] {new B__sound(), new B__sound()}; } }
+        """;
+    Trap trap =
+        new Trap(
+            SERVICE, build.replace("%", "__old").replaceFirst("public class B \\{.*\n", plugins));
+    Reference sound = trap.reference("@sound hot*40 stale hot*40");
+    Reference stale = trap.reference("@stale hot*40 stale hot*40");
+
+    var entries = sound.check(Stress.calm(Compiles.AT_ONCE), List.of()).published();
+    Outcome warm = sound.check(Stress.calm(Compiles.NEVER), Pack.offers(entries));
+    stale.check(Stress.calm(Compiles.NEVER), List.of());
+    stale.check(Stress.calm(Compiles.AT_ONCE), List.of());
+    stale.check(Stress.calm(Compiles.NEVER), Pack.offers(entries));
+
+    assertThat(warm.count("installed_from_cache")).isPositive();
+    assertThat(sound.expected().out()).doesNotContain("!");
+    assertThat(stale.expected().out().lines()).contains("! java.lang.VerifyError");
   }
 }

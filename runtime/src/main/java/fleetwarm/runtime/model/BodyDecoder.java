@@ -26,7 +26,10 @@ final class BodyDecoder {
   /** From the order int, long, float, double, reference to the opcode that moves that size. */
   private static final int[] BY_SIZE = {0, 1, 0, 1, 4};
 
-  /** Room above the operands for a swap, and for reading the absent operand of a negation. */
+  /**
+   * Room above the operands for a swap or a conversion, and for reading the absent operand of a
+   * negation.
+   */
   private static final int SPARE_SLOTS = 1;
 
   private final Routine routine;
@@ -36,6 +39,7 @@ final class BodyDecoder {
   private final List<JumpTable> tables = new ArrayList<>();
   private int[] out = {};
   private int size;
+  private int inserted;
   private int at;
   private boolean branches;
 
@@ -48,35 +52,62 @@ final class BodyDecoder {
 
   Body decode() {
     try {
-      int length = routine.bytecodeSize();
-      if (length > Character.MAX_VALUE) {
-        throw damaged();
+      Body body = decode(List.of());
+      if (routine.module.isLibrary() || routine.module.needsVerification()) {
+        return body;
       }
-      out = new int[length];
-      int[] indexAt = new int[length + 1];
-      Arrays.fill(indexAt, -1);
-      for (at = start; at < start + length; ) {
-        indexAt[at - start] = size;
-        instruction(at - start, u8());
-      }
-      indexAt[length] = size;
-      retarget(indexAt);
-      int locals = reader.readUnsignedShort(attribute + 2);
-      Body body =
-          new Body(
-              Arrays.copyOf(out, size),
-              locals,
-              locals + reader.readUnsignedShort(attribute) + SPARE_SLOTS,
-              tables.toArray(new JumpTable[0]),
-              handlers(indexAt),
-              branches);
-      if (!routine.module.isLibrary() && !routine.module.needsVerification()) {
-        TypeFlow.check(routine, body);
-      }
-      return body;
+      List<Conversion> open = TypeFlow.check(routine, body);
+      return open.isEmpty() ? body : new BodyDecoder(routine, attribute).decode(open);
     } catch (IndexOutOfBoundsException | IllegalArgumentException | NegativeArraySizeException e) {
       throw damaged();
     }
+  }
+
+  private Body decode(List<Conversion> open) {
+    int length = routine.bytecodeSize();
+    if (length > Character.MAX_VALUE) {
+      throw damaged();
+    }
+    out = new int[length + 2 * open.size()];
+    int[] indexAt = new int[length + 1];
+    Arrays.fill(indexAt, -1);
+    boolean hasOpen = !open.isEmpty();
+    for (at = start; at < start + length; ) {
+      indexAt[at - start] = size;
+      if (hasOpen) {
+        checkConversions(open);
+      }
+      instruction(at - start, u8());
+    }
+    indexAt[length] = size;
+    retarget(indexAt);
+    int locals = reader.readUnsignedShort(attribute + 2);
+    return new Body(
+        Arrays.copyOf(out, size),
+        locals,
+        locals + reader.readUnsignedShort(attribute) + SPARE_SLOTS,
+        tables.toArray(new JumpTable[0]),
+        handlers(indexAt),
+        branches);
+  }
+
+  /** Loads and drops a constant for each conversion that the next instruction makes. */
+  private void checkConversions(List<Conversion> open) {
+    int pc = size - inserted;
+    for (Conversion conversion : open) {
+      if (conversion.pc == pc) {
+        emit(LDC, checked(routine.module.pool().operand(conversion)));
+        emit(POP, 0);
+        inserted += 2;
+      }
+    }
+  }
+
+  private static int checked(int operand) {
+    if (operand > MAX_OPERAND) {
+      throw LinkException.unsupported("a class file of more than 8 MB");
+    }
+    return operand;
   }
 
   private void instruction(int offset, int opcode) {
@@ -126,10 +157,7 @@ final class BodyDecoder {
         at += 2;
       }
       case INVOKESPECIAL, INVOKEDYNAMIC -> {
-        int operand = routine.module.pool().operand(start + offset);
-        if (operand > MAX_OPERAND) {
-          throw LinkException.unsupported("a class file of more than 8 MB");
-        }
+        int operand = checked(routine.module.pool().operand(start + offset));
         emit(opcode == INVOKESPECIAL ? opcode : INVOKESTATIC, operand);
         at += opcode == INVOKESPECIAL ? 2 : 4;
       }

@@ -4,8 +4,10 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +21,7 @@ import org.objectweb.asm.Opcodes;
  *
  * <p>Two kinds of instruction mean more than their entry says: a super call, and a site that makes
  * an object, as each such site has a class of its own. They get an index past the pool's end, made
- * from their offset in the class file.
+ * from their offset in the class file. After those come the indexes of {@link Conversion}s.
  */
 public final class ConstantPool {
   private static final int INTEGER = 3;
@@ -47,6 +49,8 @@ public final class ConstantPool {
   private final Map<Integer, Object> links = new ConcurrentHashMap<>();
 
   private final Map<String, Set<String>> classLists = new HashMap<>();
+
+  private final List<Conversion> conversions = new ArrayList<>(0);
 
   /** The offset of the class's own attributes, after its routines. */
   int attributesOffset;
@@ -82,6 +86,14 @@ public final class ConstantPool {
             ? text(nameAndType(index)).equals("<init>")
             : text(nameAndType(index) + 2).endsWith(")Ljava/lang/String;");
     return plain ? index : resolved.length + offset;
+  }
+
+  /** Returns a new index, whose entry is what the conversion resolves to. */
+  int operand(Conversion conversion) {
+    synchronized (module.modules) {
+      conversions.add(conversion);
+      return resolved.length + bytes.length + conversions.size() - 1;
+    }
   }
 
   /** Returns the index of the class file's entry that an {@link #operand} stands for. */
@@ -223,11 +235,19 @@ public final class ConstantPool {
         entry = read(index, reader.getItem(index));
         resolved[index] = entry;
       } else if (entry == null) {
-        entry = isSite(index) ? module.modules.library.linkSite(module, index) : superCall(index);
+        entry = link(index);
         links.put(index, entry);
       }
       return entry;
     }
+  }
+
+  private Object link(int index) {
+    int conversion = index - resolved.length - bytes.length;
+    if (conversion >= 0) {
+      return conversions.get(conversion).resolve();
+    }
+    return isSite(index) ? module.modules.library.linkSite(module, index) : superCall(index);
   }
 
   private Object read(int index, int offset) {

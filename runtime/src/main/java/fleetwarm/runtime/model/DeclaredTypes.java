@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * out the library's, whose supertypes no build can change, so null stands for nothing to check.
  */
 final class DeclaredTypes {
-  private final String name;
-  private final @Nullable DeclaredTypes rest;
+  final String name;
+  final @Nullable DeclaredTypes rest;
 
   private DeclaredTypes(String name, @Nullable DeclaredTypes rest) {
     this.name = name;
@@ -49,34 +49,5 @@ final class DeclaredTypes {
 
   static @Nullable DeclaredTypes elements(@Nullable DeclaredTypes arrays) {
     return arrays == null ? null : union(elements(arrays.rest), named(nameAt(arrays.name, 1)));
-  }
-
-  /** Returns one of these types that is not a {@code wanted}, or null. */
-  @Nullable String misfit(String wanted, Modules modules) {
-    for (DeclaredTypes each = this; each != null; each = each.rest) {
-      if (!fits(each.name, wanted, modules)) {
-        return each.name;
-      }
-    }
-    return null;
-  }
-
-  /** As on the stock JVM, anything passes for an interface: each call checks that for itself. */
-  private static boolean fits(String given, String wanted, Modules modules) {
-    if (given.equals(wanted) || wanted.equals("java/lang/Object")) {
-      return true;
-    }
-    if (given.startsWith("[") && wanted.startsWith("[")) {
-      return fits(nameAt(given, 1), nameAt(wanted, 1), modules);
-    }
-    GuestModule target = settled(wanted, modules);
-    GuestModule source = target == null || target.isInterface() ? null : settled(given, modules);
-    return target == null || source == null || source.isSubtypeOf(target);
-  }
-
-  /** Returns a module only if it is the same in every instance of the build, at any time. */
-  private static @Nullable GuestModule settled(String name, Modules modules) {
-    GuestModule module = modules.peek(name);
-    return module != null && module.plugins().isEmpty() ? module : null;
   }
 }

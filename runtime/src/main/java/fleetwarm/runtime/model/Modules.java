@@ -156,6 +156,20 @@ public final class Modules {
     }
   }
 
+  /** Tells whether a class would stop the guest that loads it, whatever plugins there are. */
+  synchronized boolean isUnsupported(String name) {
+    boolean wasPeeking = peeking;
+    peeking = true;
+    try {
+      require(name);
+      return false;
+    } catch (LinkException e) {
+      return e.error == null;
+    } finally {
+      peeking = wasPeeking;
+    }
+  }
+
   private synchronized @Nullable GuestModule define(String name) {
     GuestModule module = loaded.get(name);
     if (module != null) {

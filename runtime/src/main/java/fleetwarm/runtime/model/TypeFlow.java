@@ -4,8 +4,10 @@ import static org.objectweb.asm.Opcodes.*;
 
 import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.exec.OperandStack;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ final class TypeFlow {
 
   private final BitSet pending = new BitSet();
   private final @Nullable DeclaredTypes[] slots;
+  private final List<Conversion> open = new ArrayList<>();
+  private int pc;
   private int sp;
 
   private TypeFlow(Routine routine, Body body) {
@@ -33,14 +37,15 @@ final class TypeFlow {
     this.slots = new DeclaredTypes[body.slots];
   }
 
-  /** Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes. */
-  static void check(Routine routine, Body body) {
-    if (Mentions.areSeveral(routine, body)) {
-      new TypeFlow(routine, body).run();
-    }
+  /**
+   * Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes, and
+   * returns the places where that depends on a plugin. They are the same in every instance.
+   */
+  static List<Conversion> check(Routine routine, Body body) {
+    return Mentions.areSeveral(routine, body) ? new TypeFlow(routine, body).run() : List.of();
   }
 
-  private void run() {
+  private List<Conversion> run() {
     if (!routine.isStatic()) {
       slots[sp++] = DeclaredTypes.named(routine.module.name);
     }
@@ -50,17 +55,18 @@ final class TypeFlow {
     }
     sp = body.locals;
     follow(0);
-    for (int pc = pending.nextSetBit(0); pc >= 0; pc = pending.nextSetBit(0)) {
-      pending.clear(pc);
-      sp = atTargets[pc].length;
-      System.arraycopy(atTargets[pc], 0, slots, 0, sp);
-      follow(pc);
+    for (int target = pending.nextSetBit(0); target >= 0; target = pending.nextSetBit(0)) {
+      pending.clear(target);
+      sp = atTargets[target].length;
+      System.arraycopy(atTargets[target], 0, slots, 0, sp);
+      follow(target);
     }
+    return open;
   }
 
   /** Goes on to the end of a path, or to a target that some jump has reached before. */
   private void follow(int start) {
-    for (int pc = start; ; pc++) {
+    for (pc = start; ; pc++) {
       if (pc != start && atTargets[pc] != null) {
         reach(pc, slots, sp);
         return;
@@ -211,12 +217,40 @@ final class TypeFlow {
   }
 
   private void popAs(String wanted) {
-    DeclaredTypes given = slots[--sp];
-    String misfit = given == null ? null : given.misfit(wanted, routine.module.modules);
-    if (misfit != null) {
-      String confusion = (misfit + " for " + wanted).replace('/', '.');
-      throw new LinkException(
-          "VerifyError", routine + " fails verification: it takes " + confusion);
+    for (DeclaredTypes given = slots[--sp]; given != null; given = given.rest) {
+      convert(given.name, wanted);
     }
+  }
+
+  /** As on the stock JVM, anything passes for an interface: each call checks that for itself. */
+  private void convert(String given, String wanted) {
+    if (given.equals(wanted) || wanted.equals("java/lang/Object")) {
+      return;
+    } else if (given.startsWith("[") && wanted.startsWith("[")) {
+      convert(DeclaredTypes.nameAt(given, 1), DeclaredTypes.nameAt(wanted, 1));
+      return;
+    }
+    GuestModule target = settled(wanted);
+    GuestModule source = target == null || target.isInterface() ? target : settled(given);
+    if (target == null || source == null) {
+      leaveOpen(new Conversion(routine, pc, given, wanted));
+    } else if (!source.isSubtypeOf(target)) {
+      throw new Conversion(routine, pc, given, wanted).refusal();
+    }
+  }
+
+  /** Returns a module only if it is the same in every instance of the build, at any time. */
+  private @Nullable GuestModule settled(String name) {
+    GuestModule module = routine.module.modules.peek(name);
+    return module != null && module.plugins().isEmpty() ? module : null;
+  }
+
+  private void leaveOpen(Conversion conversion) {
+    for (Conversion known : open) {
+      if (known.isSameAs(conversion)) {
+        return;
+      }
+    }
+    open.add(conversion);
   }
 }
