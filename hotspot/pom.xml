@@ -27,6 +27,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-analysis</artifactId>
+      <version>9.11.1</version>
+    </dependency>
+    <dependency>
       <groupId>org.graalvm.compiler</groupId>
       <artifactId>compiler</artifactId>
       <version>25.0.4</version>
@@ -127,11 +132,17 @@
                         <zips>
                           <restrict>
                             <path refid="maven.runtime.classpath"/>
-                            <name name="*fleetwarm-*.jar"/>
+                            <or>
+                              <name name="*fleetwarm-*.jar"/>
+                              <name name="*/org/ow2/asm/*.jar"/>
+                            </or>
                           </restrict>
                         </zips>
                       </archives>
                       <name name="**/*.class"/>
+                      <not>
+                        <name name="module-info.class"/>
+                      </not>
                     </restrict>
                   </zip>
                   <copy todir="${lib}/graal" flatten="true">

@@ -1,0 +1,22 @@
+package fleetwarm.hotspot.secrets;
+
+import java.io.File;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that this package needs of the VM. */
+public interface ClassFiles {
+  /**
+   * The class file of a class as it is loaded, after agents, and of a hidden class too. It must
+   * keep the visible annotations of fields, since they tell which are {@code @Stable}.
+   */
+  byte[] bytesOf(Class<?> type);
+
+  /** What a name in the code of a class stands for, if that is loaded already. Never loads. */
+  @Nullable Class<?> resolve(Class<?> from, String internalName);
+
+  /** The jars of the other agents, whose helpers and advice count as the build's. */
+  default List<File> agentJars() {
+    return List.of();
+  }
+}

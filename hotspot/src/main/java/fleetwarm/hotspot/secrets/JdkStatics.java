@@ -1,0 +1,85 @@
+package fleetwarm.hotspot.secrets;
+
+import fleetwarm.hotspot.secrets.ParsedClass.Member;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The static finals whose kind is known without their initializers: the VM sets them, they come
+ * from its archive of classes, or they are the JDK's own machinery.
+ */
+final class JdkStatics {
+  /** Every static final of these is public. The caches of boxes differ only by a flag of the VM. */
+  private static final Set<String> PUBLIC_CLASSES =
+      Set.of(
+          "java.lang.Byte$ByteCache",
+          "java.lang.Character$CharacterCache",
+          "java.lang.Integer$IntegerCache",
+          "java.lang.Long$LongCache",
+          "java.lang.Short$ShortCache",
+          "java.nio.charset.StandardCharsets",
+          "jdk.internal.misc.UnsafeConstants",
+          "sun.invoke.util.Wrapper");
+
+  /** Every static final of these that has its own class as its type is public. */
+  private static final Set<String> PUBLIC_INSTANCES =
+      Set.of(
+          "java.lang.Boolean",
+          "java.math.BigDecimal",
+          "java.math.BigInteger",
+          "java.util.Locale",
+          "sun.nio.cs.ISO_8859_1",
+          "sun.nio.cs.US_ASCII",
+          "sun.nio.cs.UTF_8");
+
+  private JdkStatics() {}
+
+  /** Null where the initializer must tell. */
+  static @Nullable Kind kindOf(Class<?> holder, Member field) {
+    String descriptor = field.descriptor();
+    if (Library.isUnsafe(descriptor)) {
+      return Kind.SEALED;
+    }
+    if (!isJdk(holder)) {
+      return null;
+    }
+    String name = holder.getName();
+    if (name.startsWith("java.lang.invoke.")) {
+      return holder.isHidden() ? ofLambdaForm(descriptor) : deep(descriptor);
+    }
+    if (descriptor.startsWith("Ljdk/internal/access/")) {
+      return Kind.SEALED;
+    }
+    if (PUBLIC_CLASSES.contains(name)) {
+      return descriptor.equals("Ljava/nio/charset/Charset;") ? Kind.SEALED : deep(descriptor);
+    }
+    if (PUBLIC_INSTANCES.contains(name) && descriptor.equals(holder.descriptorString())) {
+      return Library.isText(descriptor) ? Kind.TEXT : Kind.SEALED;
+    }
+    if (name.equals("java.util.ImmutableCollections") && field.name().startsWith("EMPTY")) {
+      return Kind.FIRM;
+    }
+    return null;
+  }
+
+  /** A form that was customized for one handle holds that handle, with all that is bound to it. */
+  private static Kind ofLambdaForm(String descriptor) {
+    return switch (descriptor) {
+      case "Ljava/lang/Class;" -> Kind.SEALED;
+      case "Ljava/lang/invoke/MethodHandle;", "Ljava/lang/invoke/LambdaForm;" -> Kind.BARE;
+      default -> Kind.PRIVATE;
+    };
+  }
+
+  /** The kind of a value that is public through and through. */
+  static Kind deep(String descriptor) {
+    return descriptor.startsWith("[") ? Kind.FIRM_TABLE : Kind.ofFirm(descriptor);
+  }
+
+  /** Tells whether a class is in one of the JDK's own modules, which reflection may not enter. */
+  static boolean isJdk(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return type.getModule().getLayer() == ModuleLayer.boot()
+        && (loader == null || loader == ClassLoader.getPlatformClassLoader());
+  }
+}

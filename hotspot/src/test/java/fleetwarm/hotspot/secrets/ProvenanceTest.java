@@ -1,0 +1,319 @@
+package fleetwarm.hotspot.secrets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.hotspot.secrets.Publicity.Level;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+class ProvenanceTest {
+  /** What the generated classes are named after, and extend. */
+  public static class Host {
+    public static String run() {
+      return "a literal of the build";
+    }
+  }
+
+  /** Computed, since this class's literals would vouch for those of classes named after it. */
+  private static final String SECRET =
+      "2retnuh".transform(text -> new StringBuilder(text).reverse().toString());
+
+  private static final String HOST = Type.getInternalName(Host.class);
+  private static final String PROXY = HOST + "$$SpringCGLIB$$0";
+  private static final byte[] PLUGIN = new Rule("plug/In").loading("run", "the plugin's").bytes();
+
+  @TempDir Path folder;
+  private final KnownFiles files = new KnownFiles();
+  private final Publicity publicity = new Publicity(files, List.of());
+  private final Provenance provenance = publicity.provenance();
+
+  private static byte[] zip(Map<String, byte[]> entries) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+      for (Map.Entry<String, byte[]> content : entries.entrySet()) {
+        ZipEntry entry = new ZipEntry(content.getKey());
+        if (content.getKey().endsWith(".jar")) {
+          CRC32 checksum = new CRC32();
+          checksum.update(content.getValue());
+          entry.setMethod(ZipEntry.STORED);
+          entry.setSize(content.getValue().length);
+          entry.setCrc(checksum.getValue());
+        }
+        zip.putNextEntry(entry);
+        zip.write(content.getValue());
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  private URL jar(Map<String, byte[]> entries) throws IOException {
+    return Files.write(folder.resolve("my plugin+1.jar"), zip(entries)).toUri().toURL();
+  }
+
+  private boolean runTravels(Class<?> type) {
+    return provenance.mayTravel(type, "run", "()V");
+  }
+
+  @Test
+  void mayTravel_ofTheJdkOrTheClassPath_isTrue() {
+    assertThat(List.of(String.class, java.sql.Date.class, int[][].class, Host.class, Test.class))
+        .allMatch(provenance::mayTravel);
+    assertThat(provenance.mayTravel(HashMap.class, "resize", "()[Ljava/util/HashMap$Node;"))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plug/In.class", "META-INF/versions/21/plug/In.class"})
+  void mayTravel_inAPluginsJar_isTrue(String entry) throws IOException {
+    assertThat(runTravels(files.define(PLUGIN, jar(Map.of(entry, PLUGIN))))).isTrue();
+  }
+
+  @Test
+  void mayTravel_inAJarWithMoreThan65535Entries_isTrue() throws IOException {
+    Map<String, byte[]> entries = new HashMap<>(Map.of("plug/In.class", PLUGIN));
+    for (int i = 0; i < 66_000; i++) {
+      entries.put(i + "/", new byte[0]);
+    }
+    assertThat(runTravels(files.define(PLUGIN, jar(entries)))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jar:nested:JAR/!BOOT-INF/lib/in.jar!/",
+        "jar:nested:JAR/!BOOT-INF/classes/!/",
+        "jar:file:JAR!/BOOT-INF/lib/in.jar!/",
+        "jar:file:JAR!/BOOT-INF/classes!/"
+      })
+  void mayTravel_inAnExecutableBootJar_isTrueWithoutItsHandler(String location) throws IOException {
+    Path jar = Files.writeString(folder.resolve("app.jar"), "#!/bin/sh\nexit\n");
+    Map<String, byte[]> entries =
+        location.contains("/lib/")
+            ? Map.of("BOOT-INF/lib/in.jar", zip(Map.of("plug/In.class", PLUGIN)))
+            : Map.of("BOOT-INF/classes/plug/In.class", PLUGIN);
+    Files.write(jar, zip(entries), StandardOpenOption.APPEND);
+    URLStreamHandler handler =
+        new URLStreamHandler() {
+          @Override
+          protected URLConnection openConnection(URL url) {
+            throw new AssertionError("the service's handler was called");
+          }
+        };
+    URL url = URL.of(URI.create(location.replace("JAR", jar.toString())), handler);
+
+    assertThat(runTravels(files.define(PLUGIN, url))).isTrue();
+  }
+
+  @Test
+  void mayTravel_inAFolder_onlyIfOlderThanTheProcess() throws IOException {
+    Path file =
+        Files.write(Files.createDirectory(folder.resolve("plug")).resolve("In.class"), PLUGIN);
+    assertThat(runTravels(files.define(PLUGIN, folder.toUri().toURL()))).isFalse();
+
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+    assertThat(runTravels(files.define(PLUGIN, folder.toUri().toURL()))).isTrue();
+  }
+
+  @Test
+  void mayTravel_whereTheCodeSourceLacksItOrIsDamaged_isFalse() throws IOException {
+    URL jar = jar(Map.of("plug/Other.class", PLUGIN));
+    assertThat(provenance.mayTravel(files.define(PLUGIN, jar))).isFalse();
+    assertThat(provenance.mayTravel(files.define(PLUGIN, null))).isFalse();
+
+    byte[] whole = zip(Map.of("plug/In.class", PLUGIN));
+    for (int at = 0; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= (byte) 0xc1;
+      Path file = Files.write(folder.resolve(at + ".jar"), damaged);
+      byte[] loaded = new Rule("plug/In").loading("run", SECRET).bytes();
+      assertThat(runTravels(files.define(loaded, file.toUri().toURL()))).isFalse();
+    }
+  }
+
+  static Stream<Named<Consumer<MethodVisitor>>> secrets() {
+    Label end = new Label();
+    return Stream.of(
+        Named.of("a string", code -> code.visitLdcInsn(SECRET)),
+        Named.of("a long", code -> code.visitLdcInsn(0x5ec2e7L)),
+        Named.of("a double", code -> code.visitLdcInsn(0.19)),
+        Named.of("a short", code -> code.visitIntInsn(Opcodes.SIPUSH, 4711)),
+        Named.of("a byte", code -> code.visitIntInsn(Opcodes.BIPUSH, 42)),
+        Named.of("a digit", code -> code.visitInsn(Opcodes.ICONST_4)),
+        Named.of("a class", code -> code.visitLdcInsn(Type.getObjectType(SECRET))),
+        Named.of("an array", code -> code.visitLdcInsn(Type.getType("[L" + SECRET + ";"))),
+        Named.of("a field", code -> code.visitFieldInsn(Opcodes.GETSTATIC, HOST, SECRET, "I")),
+        Named.of(
+            "a key of a switch",
+            code -> {
+              code.visitInsn(Opcodes.ICONST_0);
+              code.visitLookupSwitchInsn(end, new int[] {4711}, new Label[] {end});
+              code.visitLabel(end);
+            }));
+  }
+
+  @ParameterizedTest
+  @MethodSource("secrets")
+  void mayTravel_generatedMethodWithASecret_isFalseForItAlone(Consumer<MethodVisitor> secret) {
+    Rule proxy = new Rule(PROXY, HOST, Opcodes.V17).method("run", secret);
+    Class<?> type =
+        files.define(proxy.loading("CGLIB$run$0", "a literal of the build").bytes(), null);
+
+    assertThat(runTravels(type)).isFalse();
+    assertThat(provenance.mayTravel(type, "CGLIB$run$0", "()V")).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("secrets")
+  void mayTravel_wovenMethodWithASecret_isFalseForItAlone(Consumer<MethodVisitor> secret)
+      throws IOException {
+    Consumer<MethodVisitor> kept = code -> code.visitIntInsn(Opcodes.SIPUSH, 999);
+    byte[] original = new Rule("plug/In").method("kept", kept).loading("run", 1).bytes();
+    byte[] woven = new Rule("plug/In").method("kept", kept).method("run", secret).bytes();
+    Class<?> type = files.define(woven, jar(Map.of("plug/In.class", original)));
+
+    assertThat(runTravels(type)).isFalse();
+    assertThat(provenance.mayTravel(type, "kept", "()V")).isTrue();
+  }
+
+  @Test
+  void mayTravel_afterARedefinition_judgesAnew() throws IOException {
+    Class<?> type = files.define(PLUGIN, jar(Map.of("plug/In.class", PLUGIN)));
+    assertThat(runTravels(type)).isTrue();
+
+    files.redefine(type, new Rule("plug/In").loading("run", SECRET).bytes());
+    provenance.forget(type);
+    assertThat(runTravels(type)).isFalse();
+  }
+
+  @Test
+  void mayTravel_withASecretInAName_isFalse() throws IllegalAccessException {
+    assertThat(
+            List.of(
+                files.define(new Rule(SECRET).bytes(), null),
+                files.define(new Rule(HOST + "$" + SECRET).bytes(), null),
+                files.define(new Rule(HOST + "$4711").bytes(), null),
+                files.define(new Rule(PROXY).constant(SECRET, 0).bytes(), null),
+                files.defineHidden(new Rule(HOST + "$$Lambda").loading(SECRET, 0).bytes())))
+        .noneMatch(provenance::mayTravel);
+  }
+
+  @Test
+  void mayTravel_hiddenClassNamedLikeALambda_isJudgedByItsLiterals() throws IllegalAccessException {
+    Rule lambda = new Rule(HOST + "$$Lambda").loading("run", SECRET).loading("get", 1);
+    Class<?> type = files.defineHidden(lambda.bytes());
+
+    assertThat(runTravels(type)).isFalse();
+    assertThat(provenance.mayTravel(type, "get", "()V")).isTrue();
+  }
+
+  @Test
+  void mayTravel_proxyOfTheJdk_isTrue() {
+    Object proxy =
+        Proxy.newProxyInstance(
+            null, new Class<?>[] {Supplier.class}, (self, method, arguments) -> null);
+
+    assertThat(provenance.mayTravel(proxy.getClass(), "get", "()Ljava/lang/Object;")).isTrue();
+  }
+
+  @Test
+  void mayTravel_whatAnAgentInjectsAndWeaves_isTrueIfItsJarIsKnown() throws IOException {
+    byte[] helper = new Rule("agent/Helper").loading("run", 4711).bytes();
+    byte[] advice = new Rule("agent/RunAdvice").loading("enter", "the agent's").bytes();
+    Map<String, byte[]> agent =
+        Map.of("inst/agent/Helper.classdata", helper, "agent/RunAdvice.class", advice);
+    byte[] woven = new Rule("plug/In").loading("run", "the agent's").bytes();
+    List<Class<?>> types =
+        List.of(
+            files.define(helper, null), files.define(woven, jar(Map.of("plug/In.class", PLUGIN))));
+    assertThat(types).noneMatch(this::runTravels);
+
+    files.agents.add(Files.write(folder.resolve("agent.jar"), zip(agent)).toFile());
+    Provenance told = new Provenance(files);
+    assertThat(types).allMatch(type -> told.mayTravel(type, "run", "()V"));
+  }
+
+  @Test
+  void mayTravel_namedByTheOperator_isTrue() {
+    Class<?> type = files.define(new Rule("rules/R17").loading("run", SECRET).bytes(), null);
+
+    assertThat(new Publicity(files, List.of("rules.*")).provenance().mayTravel(type, "run", "()V"))
+        .isTrue();
+  }
+
+  private static Consumer<MethodVisitor> assigning(String owner, String field, int value) {
+    return code -> {
+      code.visitLdcInsn(value);
+      code.visitFieldInsn(Opcodes.PUTSTATIC, owner, field, "I");
+    };
+  }
+
+  @Test
+  void publicity_ofAGeneratedClass_isPrivate() {
+    Rule rule = new Rule(PROXY).constant("DATA", 4711).constant("BOUND", null);
+    Class<?> type =
+        files.define(rule.method("<clinit>", assigning(PROXY, "BOUND", 4711)).bytes(), null);
+
+    assertThat(provenance.mayTravel(type)).isTrue();
+    assertThat(publicity.of(type, "DATA")).isEqualTo(Level.PRIVATE);
+    assertThat(publicity.of(type, "BOUND")).isEqualTo(Level.PRIVATE);
+  }
+
+  @Test
+  void publicity_ofAFinalThatAnOldClassAssignsAgain_isPrivate() throws IOException {
+    Rule old =
+        new Rule("plug/In", "java/lang/Object", Opcodes.V1_8).constant("A", 1).constant("B", 2);
+    byte[] bytes = old.method("run", assigning("plug/In", "A", 3)).bytes();
+    Class<?> type = files.define(bytes, jar(Map.of("plug/In.class", bytes)));
+
+    assertThat(publicity.of(type, "A")).isEqualTo(Level.PRIVATE);
+    assertThat(publicity.of(type, "B")).isEqualTo(Level.DEEP);
+  }
+
+  @Test
+  void verdicts_keepNoClassFromBeingUnloaded() throws IOException {
+    WeakReference<Class<?>> type = judgedPlugin();
+    for (int i = 0; i < 10 && type.get() != null; i++) {
+      System.gc();
+    }
+
+    assertThat(type.get()).isNull();
+    assertThat(provenance.mayTravel(Host.class)).isTrue();
+  }
+
+  private WeakReference<Class<?>> judgedPlugin() throws IOException {
+    Rule rule = new Rule("plug/In").constant("A", null).loading("run", 1);
+    byte[] bytes = rule.method("<clinit>", assigning("plug/In", "A", 3)).bytes();
+    Class<?> type = files.define(bytes, jar(Map.of("plug/In.class", bytes)));
+    assertThat(publicity.of(type, "A")).isEqualTo(Level.DEEP);
+    return new WeakReference<>(type);
+  }
+}

@@ -1,0 +1,145 @@
+package fleetwarm.hotspot.secrets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.hotspot.secrets.Publicity.Level;
+import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The cases are in the resources {@code Leaks.java} and {@code Constants.java}. */
+class PublicityTest {
+  private static final Map<String, URLClassLoader> BY_CONCATENATION = new TreeMap<>();
+
+  private final Publicity publicity = new Publicity(new KnownFiles(), List.of());
+
+  @BeforeAll
+  static void compile(@TempDir Path folder) throws Exception {
+    Path sources = Path.of(PublicityTest.class.getResource("/secrets").toURI());
+    for (String concatenation : List.of("inline", "indyWithConstants")) {
+      Path classes = folder.resolve(concatenation);
+      int status =
+          ToolProvider.getSystemJavaCompiler()
+              .run(
+                  null,
+                  null,
+                  null,
+                  "-nowarn",
+                  "-Xlint:-removal",
+                  "-XDignore.symbol.file",
+                  "-XDstringConcat=" + concatenation,
+                  "-d",
+                  classes.toString(),
+                  sources.resolve("Leaks.java").toString(),
+                  sources.resolve("Constants.java").toString());
+      assertThat(status).isZero();
+      for (File file : classes.toFile().listFiles()) {
+        assertThat(file.setLastModified(1_000_000)).isTrue();
+      }
+      BY_CONCATENATION.put(concatenation, new URLClassLoader(new URL[] {classes.toUri().toURL()}));
+    }
+  }
+
+  @AfterAll
+  static void close() throws IOException {
+    for (URLClassLoader loader : BY_CONCATENATION.values()) {
+      loader.close();
+    }
+  }
+
+  private static Class<?> load(String name) throws ClassNotFoundException {
+    return Class.forName(name, false, BY_CONCATENATION.get("inline"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Leaks, inline",
+    "Leaks, indyWithConstants",
+    "Constants, inline",
+    "Constants, indyWithConstants"
+  })
+  void of_eachCase_isTheLevelInItsName(String cases, String concatenation) throws Exception {
+    List<String> wrong = new ArrayList<>();
+    int checked = 0;
+    for (Class<?> holder :
+        BY_CONCATENATION.get(concatenation).loadClass(cases).getDeclaredClasses()) {
+      for (Field field : holder.getDeclaredFields()) {
+        if (field.getName().matches("(PRIVATE|LENGTH|VALUE|DEEP)_.*")) {
+          Level level = publicity.of(holder, field.getName());
+          if (!field.getName().startsWith(level.name())) {
+            wrong.add(holder.getName() + "." + field.getName() + " is " + level);
+          }
+          checked++;
+        }
+      }
+    }
+    assertThat(wrong).isEmpty();
+    assertThat(checked).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Constants, $assertionsDisabled, DEEP",
+    "Constants$Feature, $VALUES, DEEP",
+    "Leaks$Tariff, $VALUES, VALUE",
+    "Constants$1, $SwitchMap$java$util$concurrent$TimeUnit, LENGTH",
+    "Constants, absent, PRIVATE",
+    "java.lang.String, COMPACT_STRINGS, DEEP",
+    "java.lang.Integer$IntegerCache, cache, DEEP",
+    "java.lang.Integer$IntegerCache, high, DEEP",
+    "java.lang.Long$LongCache, cache, DEEP",
+    "java.lang.Boolean, TRUE, DEEP",
+    "java.lang.CharacterDataLatin1, A, DEEP",
+    "java.lang.CharacterDataLatin1, instance, DEEP",
+    "java.lang.StringUTF16, HI_BYTE_SHIFT, DEEP",
+    "java.lang.invoke.MethodHandleStatics, CUSTOMIZE_THRESHOLD, DEEP",
+    "java.lang.invoke.MethodHandleImpl, HANDLES, DEEP",
+    "java.nio.ByteOrder, NATIVE_ORDER, DEEP",
+    "java.util.ArrayList, DEFAULTCAPACITY_EMPTY_ELEMENTDATA, LENGTH",
+    "java.util.HashSet, PRESENT, DEEP",
+    "java.util.Optional, EMPTY, DEEP",
+    "java.util.concurrent.ConcurrentHashMap, ASHIFT, DEEP",
+    "java.util.concurrent.ConcurrentHashMap, SIZECTL, DEEP",
+    "java.util.concurrent.FutureTask, STATE, DEEP",
+    "java.util.concurrent.TimeUnit, SECONDS, DEEP",
+    "java.util.concurrent.atomic.AtomicReference, VALUE, DEEP",
+    "jdk.internal.misc.Unsafe, ARRAY_BYTE_BASE_OFFSET, DEEP",
+    "jdk.internal.util.ByteArray, LONG, DEEP",
+    "jdk.internal.util.DecimalDigits, DIGITS, DEEP",
+    "java.io.File, separator, PRIVATE",
+    "java.lang.System, out, PRIVATE",
+    "java.lang.Thread$ThreadIdentifiers, NEXT_TID_OFFSET, PRIVATE",
+    "java.util.ImmutableCollections, SALT32L, PRIVATE",
+    "java.util.ImmutableCollections, REVERSE, PRIVATE",
+    "java.util.concurrent.ConcurrentHashMap, NCPU, PRIVATE",
+  })
+  void of_staticOfJavacOrTheJdk_hasItsLevel(String holder, String field, Level level)
+      throws Exception {
+    assertThat(publicity.of(load(holder), field)).isEqualTo(level);
+  }
+
+  @Test
+  void of_namedByTheOperator_isPublicWithWhatFollowsFromIt() throws Exception {
+    Publicity told =
+        new Publicity(new KnownFiles(), List.of("Leaks$Sources.*_SETTING", "L*$Control"));
+
+    assertThat(told.of(load("Leaks$Sources"), "PRIVATE_SETTING")).isEqualTo(Level.DEEP);
+    assertThat(told.of(load("Leaks$Derived"), "PRIVATE_PRODUCT")).isEqualTo(Level.DEEP);
+    assertThat(told.of(load("Leaks$Control"), "PRIVATE_EITHER")).isEqualTo(Level.DEEP);
+    assertThat(told.of(load("Leaks$Sources"), "PRIVATE_CLOCK")).isEqualTo(Level.PRIVATE);
+  }
+}
