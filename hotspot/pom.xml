@@ -58,6 +58,7 @@
             <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.runtime=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
+            <arg>--add-exports=java.base/sun.security.ec=ALL-UNNAMED</arg>
             <!-- For the linter, as in .mvn/jvm.config. -->
             <arg>-J--sun-misc-unsafe-memory-access=allow</arg>
             <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
@@ -94,6 +95,8 @@
             --add-modules=jdk.internal.vm.ci
             --add-exports=java.base/jdk.internal.loader=ALL-UNNAMED
             --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
+            --add-exports=java.base/sun.security.ec=ALL-UNNAMED
+            --add-opens=java.base/com.sun.crypto.provider=ALL-UNNAMED
             --add-opens=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED
             --add-exports=jdk.internal.vm.ci/jdk.vm.ci.runtime=ALL-UNNAMED
             --add-exports=jdk.internal.vm.ci/jdk.vm.ci.code=ALL-UNNAMED

@@ -2,6 +2,7 @@ package fleetwarm.protocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringTokenizer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,23 +57,32 @@ public final class FleetKey {
    * fleetwarm/fleet.key} in the user's configuration folder.
    */
   public static Path locate(@Nullable String option) {
-    String named = option != null ? option : environment("FLEETWARM_KEY_FILE");
-    if (named != null) {
-      return Path.of(named);
+    return locate(option, new Variables()).toPath();
+  }
+
+  /** Does the same with a source of environment variables, which gives "" for one that is unset. */
+  public static File locate(@Nullable String option, UnaryOperator<String> environment) {
+    String named = option != null ? option : environment.apply("FLEETWARM_KEY_FILE");
+    if (option != null || !named.isEmpty()) {
+      return new File(named);
     }
-    String config = environment("XDG_CONFIG_HOME");
-    if (config != null) {
-      return Path.of(config, "fleetwarm", "fleet.key");
+    String config = environment.apply("XDG_CONFIG_HOME");
+    if (config.isEmpty()) {
+      String home = environment.apply("HOME");
+      config = (home.isEmpty() ? System.getProperty("user.home") : home) + "/.config";
     }
-    String home = environment("HOME");
-    return Path.of(
-        home != null ? home : System.getProperty("user.home"), ".config", "fleetwarm", "fleet.key");
+    return new File(config, "fleetwarm/fleet.key");
   }
 
   /** Reads a key file. The message of a failure names the file and the cause, never a key. */
   public static FleetKey read(Path file) throws IOException {
+    return read(file.toFile());
+  }
+
+  /** Does the same, and starts nothing of {@code java.nio.file}. */
+  public static FleetKey read(File file) throws IOException {
     byte[] content;
-    try (InputStream in = new FileInputStream(file.toFile())) {
+    try (InputStream in = new FileInputStream(file)) {
       content = in.readNBytes(MAX_FILE_BYTES + 1);
     }
     if (content.length > MAX_FILE_BYTES) {
@@ -192,7 +203,7 @@ public final class FleetKey {
     return secrets;
   }
 
-  private static Secret parseLine(String line, Path file) throws IOException {
+  private static Secret parseLine(String line, File file) throws IOException {
     if (!line.startsWith(READER)) {
       return new Secret(parse(line, file), null);
     }
@@ -204,7 +215,7 @@ public final class FleetKey {
     return new Secret(secret, new ReaderKey(secret, parse(words.nextToken(), file)));
   }
 
-  private static byte[] parse(String line, Path file) throws IOException {
+  private static byte[] parse(String line, File file) throws IOException {
     boolean valid = line.length() == 2 * KEY_BYTES;
     for (int i = 0; valid && i < line.length(); i++) {
       valid = HexFormat.isHexDigit(line.charAt(i));
@@ -213,10 +224,5 @@ public final class FleetKey {
       throw new IOException(file + " is no key file: each key must be a line of 64 hex digits");
     }
     return HexFormat.of().parseHex(line);
-  }
-
-  private static @Nullable String environment(String name) {
-    String value = System.getenv(name);
-    return value == null || value.isEmpty() ? null : value;
   }
 }

@@ -1,18 +1,16 @@
 package fleetwarm.hotspot.instance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.client.Socket;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.wire.Linux;
+import fleetwarm.hotspot.wire.Listener;
 import fleetwarm.sharing.Explanation;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.ExplainSocket;
+import java.io.File;
 import java.io.IOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
-import java.nio.channels.Channels;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -23,11 +21,12 @@ import org.jspecify.annotations.Nullable;
  * Answers {@code fleetwarm explain --pid}, on a socket in the temporary folder that only the
  * service's user can reach. A question is the filter; the answer is text.
  */
-final class Explainer {
-  /** The socket's classes are loaded only once the service's own start has had its turn. */
+final class Explainer implements Runnable {
+  /** The socket opens only once the service's own start has had its turn. */
   private static final long DELAY_NS = 3_000_000_000L;
 
   private static final int MAX_FILTER_BYTES = 4096;
+  private static final int QUESTION_MS = 5_000;
 
   private final Sharing<World> sharing;
   private final World world;
@@ -35,8 +34,9 @@ final class Explainer {
   private final Runnable wake;
   private final long openNs = System.nanoTime() + DELAY_NS;
   private final Queue<Runnable> questions = new ConcurrentLinkedQueue<>();
-  private @Nullable Path socket;
-  private @Nullable Thread listener;
+  private final File path = new File(ExplainSocket.path(Linux.pid()));
+  private boolean triedToOpen;
+  private volatile @Nullable Listener listener;
 
   Explainer(Sharing<World> sharing, World world, Methods methods, Role role, Runnable wake) {
     this.sharing = sharing;
@@ -47,58 +47,75 @@ final class Explainer {
 
   /** On the gate's thread. */
   void work(long nowNs) {
-    if (socket == null && nowNs - openNs >= 0) {
-      Path path = ExplainSocket.of(ProcessHandle.current().pid()).getPath();
-      socket = path;
-      listener = Thread.ofPlatform().name("fleetwarm-explain").daemon().start(() -> listen(path));
+    if (!triedToOpen && nowNs - openNs >= 0) {
+      triedToOpen = true;
+      open();
     }
     for (Runnable question = questions.poll(); question != null; question = questions.poll()) {
       question.run();
     }
   }
 
-  /** The JVM's exit would wait for a thread that is in a system call. */
+  /** On the gate's thread. */
   void close() {
-    if (socket != null && listener != null) {
-      listener.interrupt();
-      remove(socket);
+    Listener open = listener;
+    if (open != null) {
+      open.close();
+      remove();
     }
   }
 
-  private static void remove(Path socket) {
-    if (socket.toFile().delete()) {
-      socket.toFile().getParentFile().delete();
-    }
-  }
-
-  private void listen(Path path) {
-    remove(path);
-    try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
-      Files.createDirectory(
-          path.getParent(),
-          java.nio.file.attribute.PosixFilePermissions.asFileAttribute(
-              java.nio.file.attribute.PosixFilePermissions.fromString("rwx------")));
-      server.bind(UnixDomainSocketAddress.of(path));
-      while (true) {
-        answer(server.accept());
-      }
+  private void open() {
+    remove(); // Of an earlier process with this number.
+    try {
+      listener = Listener.inNewFolder(path.getPath());
+      Thread thread = new Thread(null, this, "fleetwarm-explain", 0, false);
+      thread.setDaemon(true);
+      thread.start();
     } catch (IOException noSuchFolder) {
       // The service needs no explanations. The command says that nobody answers.
     }
   }
 
-  private void answer(SocketChannel client) {
-    try (client) {
-      String filter =
-          new String(
-              Channels.newInputStream(client).readNBytes(MAX_FILTER_BYTES), StandardCharsets.UTF_8);
+  private void remove() {
+    if (path.delete()) {
+      path.getParentFile().delete();
+    }
+  }
+
+  /** The socket's thread. */
+  @Override
+  public void run() {
+    try {
+      for (Listener open = listener; open != null; ) {
+        answer(open.accept());
+      }
+    } catch (IOException closed) {
+      // The JVM exits.
+    }
+  }
+
+  private void answer(Socket client) {
+    try {
+      String filter = readFilter(client);
       FutureTask<String> question =
           new FutureTask<>(() -> Explanation.of(sharing, world, words, filter));
       questions.add(question);
       wake.run();
-      Channels.newOutputStream(client).write(question.get().getBytes(StandardCharsets.UTF_8));
+      client.write(question.get().getBytes(UTF_8));
     } catch (IOException | InterruptedException | ExecutionException e) {
       // The one who asked sees the connection end.
+    } finally {
+      client.close();
     }
+  }
+
+  private static String readFilter(Socket client) throws IOException {
+    byte[] filter = new byte[MAX_FILTER_BYTES];
+    int filled = 0;
+    for (int count = 0; count >= 0 && (filled += count) < filter.length; ) {
+      count = client.read(filter, filled, filter.length - filled, QUESTION_MS);
+    }
+    return new String(filter, 0, filled, UTF_8);
   }
 }

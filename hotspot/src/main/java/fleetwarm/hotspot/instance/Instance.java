@@ -3,8 +3,11 @@ package fleetwarm.hotspot.instance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.CacheClient;
+import fleetwarm.client.SignOfLife;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmConfig;
+import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.ClientTransport;
 import fleetwarm.sharing.cli.StatisticsFile;
@@ -57,6 +60,7 @@ public final class Instance implements Runnable {
   private final Monitor monitor = new Monitor();
   private volatile long exitWaitMs = STATISTICS_WAIT_MS;
   private volatile @Nullable Options given;
+  private volatile @Nullable SignOfLife awaited;
   private volatile @Nullable Fingerprint fingerprint;
 
   private Instance(String words, File engine, Instrumentation instrumentation) {
@@ -77,12 +81,19 @@ public final class Instance implements Runnable {
   public void run() {
     try {
       if (Thread.currentThread() == gate) {
+        Wire.useSockets(instrumentation);
         live(new Options(words, log));
       } else {
         exit();
       }
     } catch (UsageException e) {
       log.println("fleetwarm: running as plain java: " + e.getMessage());
+    } catch (RuntimeException | LinkageError e) {
+      UnsupportedJvm unsupported = UnsupportedJvm.behind(e);
+      if (unsupported == null) {
+        throw e;
+      }
+      log.println("fleetwarm: running as plain java: " + unsupported.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -109,6 +120,7 @@ public final class Instance implements Runnable {
       log.println("fleetwarm: running as plain java: " + obstacle);
       return;
     }
+    Wire.useCrypto(instrumentation);
     Fingerprint build = new Fingerprint(engine, properties);
     fingerprint = build;
     options.seedOnlyIfAble(log);
@@ -119,8 +131,10 @@ public final class Instance implements Runnable {
   }
 
   /** Returns once a node has answered, or false if the JVM exits first. */
-  private boolean awaitNode(Options options) {
-    return options.cache.namesACache();
+  private boolean awaitNode(Options options) throws InterruptedException {
+    SignOfLife life = new SignOfLife(options.cache.addresses(), log);
+    awaited = life;
+    return !exiting && life.await();
   }
 
   /** Returns why this JVM can take no shared code, or null if it can. */
@@ -137,6 +151,10 @@ public final class Instance implements Runnable {
   private void exit() throws InterruptedException {
     hurried = OwnThreads.isExitSignalled();
     exiting = true;
+    SignOfLife life = awaited;
+    if (life != null) {
+      life.close();
+    }
     wake();
     long startNs = System.nanoTime();
     while (gate.isAlive() && (System.nanoTime() - startNs) / 1_000_000 < exitWaitMs) {

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.StatisticsFile;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The options of {@code fleetwarm java}. */
 final class Options {
-  final CacheOptions cache = new CacheOptions();
+  final CacheOptions cache = new CacheOptions(new Environment());
   final List<String> publicPatterns = new ArrayList<>();
   volatile boolean seed;
   @Nullable File statsFile;

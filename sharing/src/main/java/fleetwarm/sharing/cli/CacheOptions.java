@@ -8,22 +8,35 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Variables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The options that say how to reach the cache, with their defaults from the environment. */
 public final class CacheOptions {
   private static final int TOOL_TIMEOUT_S = 5;
 
-  private @Nullable String cache = System.getenv("FLEETWARM_CACHE");
+  private final UnaryOperator<String> environment;
+  private String cache;
   private @Nullable String keyFile;
   private List<Address> addresses = List.of();
   private String cohort = "";
   private String name = "";
+
+  public CacheOptions() {
+    this(new Variables());
+  }
+
+  /** {@code environment} gives a variable's value, or the empty string. */
+  public CacheOptions(UnaryOperator<String> environment) {
+    this.environment = environment;
+    cache = environment.apply("FLEETWARM_CACHE");
+  }
 
   /** Takes {@code option} and its value, or returns false if it is none of these. */
   public boolean read(String option, Arguments arguments) throws UsageException {
@@ -42,13 +55,17 @@ public final class CacheOptions {
   public void check() throws UsageException {
     try {
       Note.checkName(name);
-      if (cache != null && !cache.isBlank()) {
+      if (!cache.isBlank()) {
         addresses = Address.parseList(cache);
         Label.checkCohort(cohort);
       }
     } catch (IllegalArgumentException | MalformedException e) {
       throw new UsageException(String.valueOf(e.getMessage()));
     }
+  }
+
+  public List<Address> addresses() {
+    return addresses;
   }
 
   public boolean namesACache() {
@@ -70,7 +87,7 @@ public final class CacheOptions {
 
   public FleetKey key() throws IOException {
     try {
-      return FleetKey.read(FleetKey.locate(keyFile));
+      return FleetKey.read(FleetKey.locate(keyFile, environment));
     } catch (IOException e) {
       String advice = ". Name it with --key-file or FLEETWARM_KEY_FILE.";
       throw new IOException("cannot read the fleet key: " + e.getMessage() + advice, e);

@@ -1,0 +1,203 @@
+package fleetwarm.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until any node answers at all, so that an instance can put off what is costly while the
+ * cache is away. It needs no key, and a false answer can only start that work too early. It uses as
+ * few classes as it can: each one takes a cold JVM about a millisecond. Any thread may call it.
+ */
+public final class SignOfLife implements Runnable {
+  /** One more node is asked after each of these, and at once when a node fails. */
+  private static final int STAGGER_MS = 30;
+
+  private static final int ANSWER_MS = 3_000;
+
+  /** In an outage, all nodes together are asked as often as this many would be. */
+  private static final int PROBE_WIDTH = 2;
+
+  private static final String STATUS_LINE = "HTTP/1.1 ";
+
+  private final List<Address> addresses;
+  private final PrintStream log;
+  private final int first;
+  private final List<Socket> open = new ArrayList<>();
+  private final List<String> problems = new ArrayList<>();
+  private final Resolver resolver = new Resolver();
+  private int asked;
+  private boolean alive;
+  private boolean over;
+
+  /** {@code log} gets a line once every node has failed, and another if one answers after that. */
+  public SignOfLife(List<Address> addresses, PrintStream log) {
+    this.addresses = addresses;
+    this.log = log;
+    first = ThreadLocalRandom.current().nextInt(addresses.size());
+  }
+
+  /** Called once. Returns true when a node has answered, and false after {@link #close}. */
+  public boolean await() throws InterruptedException {
+    try {
+      if (!awaitAnswerOrFailures()) {
+        log.println("fleetwarm: the cache is away, so code is compiled here for now: " + problem());
+        if (awaitAnswer()) {
+          log.println("fleetwarm: the cache is back");
+        }
+      }
+      return awaitAnswer();
+    } finally {
+      close();
+    }
+  }
+
+  /** Why each node that has failed did so at first, in words for the user. */
+  public synchronized String problem() {
+    return problems.isEmpty() ? "no node has answered" : String.join("; ", problems);
+  }
+
+  /** Stops asking. */
+  public synchronized void close() {
+    over = true;
+    for (Socket socket : open) {
+      socket.close();
+    }
+    resolver.close();
+    notifyAll();
+  }
+
+  /** Returns false if every node has failed, or has had its time. */
+  private synchronized boolean awaitAnswerOrFailures() throws InterruptedException {
+    for (int i = 0; i < addresses.size() && !over; i++) {
+      Thread thread = new Thread(null, this, "fleetwarm-probe", 0, false);
+      thread.setDaemon(true);
+      thread.start();
+      wait(STAGGER_MS);
+    }
+    // A lookup can hang for longer.
+    long endNs = Clock.after(2 * ANSWER_MS);
+    while (!over && problems.size() < addresses.size() && Clock.msUntil(endNs) > 0) {
+      wait(Clock.msUntil(endNs) + 1L);
+    }
+    return over;
+  }
+
+  private synchronized boolean awaitAnswer() throws InterruptedException {
+    while (!over) {
+      wait();
+    }
+    return alive;
+  }
+
+  /** Each of its threads asks one node until it is over. */
+  @Override
+  public void run() {
+    Address address = nextAddress();
+    try {
+      String problem = ask(address, 0);
+      noteFirstAnswer(address, problem);
+      if (problem != null) {
+        keepAsking(address);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized Address nextAddress() {
+    return addresses.get((first + asked++) % addresses.size());
+  }
+
+  private synchronized void noteFirstAnswer(Address address, @Nullable String problem) {
+    if (problem != null) {
+      problems.add(address + ": " + problem);
+      notifyAll();
+    }
+  }
+
+  private void keepAsking(Address address) throws InterruptedException {
+    Backoff backoff = new Backoff();
+    int share = Math.max(1, addresses.size() / PROBE_WIDTH);
+    for (int tries = 1; pause(share * backoff.nextMs()); tries++) {
+      ask(address, tries & Integer.MAX_VALUE);
+    }
+  }
+
+  /** Returns false if it is over. */
+  private synchronized boolean pause(int ms) throws InterruptedException {
+    long endNs = Clock.after(ms);
+    for (int leftMs = ms; leftMs > 0 && !over; leftMs = Clock.msUntil(endNs)) {
+      wait(leftMs);
+    }
+    return !over;
+  }
+
+  /** Returns what went wrong, or null. A name with several addresses gives them in turn. */
+  private @Nullable String ask(Address address, int tries) {
+    Socket socket = null;
+    try {
+      socket = own(Sockets.current().tcp());
+      List<String> literals = resolver.resolve(address.host());
+      socket.connect(literals.get(tries % literals.size()), address.port(), ANSWER_MS);
+      socket.write(("GET /live HTTP/1.1\r\nHost: " + address + "\r\n\r\n").getBytes(ISO_8859_1));
+      String status = readStatus(socket);
+      // A proxy in front of a dead node says 5xx. One that passes only the cache's path says 4xx.
+      if (status.charAt(0) == '5') {
+        return "it answers with HTTP status " + status;
+      }
+      markAlive();
+      return null;
+    } catch (IOException e) {
+      return e instanceof UnknownHostException ? "the name does not resolve" : e.getMessage() + "";
+    } catch (OutOfMemoryError e) {
+      return "the heap is full";
+    } finally {
+      disown(socket);
+    }
+  }
+
+  private static String readStatus(Socket socket) throws IOException {
+    byte[] start = new byte[STATUS_LINE.length() + 3];
+    long deadlineNs = Clock.after(ANSWER_MS);
+    for (int filled = 0; filled < start.length; ) {
+      int waitMs = Math.max(1, Clock.msUntil(deadlineNs));
+      int count = socket.read(start, filled, start.length - filled, waitMs);
+      if (count < 0) {
+        throw new IOException("the node closed the connection");
+      }
+      filled += count;
+    }
+    String line = new String(start, ISO_8859_1);
+    if (!line.startsWith(STATUS_LINE)) {
+      throw new IOException("the answer is not HTTP/1.1");
+    }
+    return line.substring(STATUS_LINE.length());
+  }
+
+  private synchronized void markAlive() {
+    alive |= !over;
+    close();
+  }
+
+  private synchronized Socket own(Socket socket) {
+    open.add(socket);
+    if (over) {
+      socket.close();
+    }
+    return socket;
+  }
+
+  private synchronized void disown(@Nullable Socket socket) {
+    if (socket != null) {
+      socket.close();
+      open.remove(socket);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package fleetwarm.hotspot.wire;
+
+import fleetwarm.client.Sockets;
+import fleetwarm.protocol.Crypto;
+import java.lang.instrument.Instrumentation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Puts this package's sockets and cryptography in the place of the JDK's. */
+public final class Wire {
+  private Wire() {}
+
+  /** Call it before all else here. It is cheap, and fails if this JVM cannot call C. */
+  public static void useSockets(Instrumentation instrumentation) {
+    open(instrumentation, "jdk.internal.misc", "jdk.internal.loader");
+    var unused = Linux.pid();
+    Sockets.use(new SystemSockets());
+  }
+
+  /** Call it after that and before the first hash or seal, and only in a JVM that has C2. */
+  public static void useCrypto(Instrumentation instrumentation) {
+    open(instrumentation, "com.sun.crypto.provider", "sun.security.ec");
+    Crypto.use(StubCrypto.create());
+  }
+
+  private static void open(Instrumentation instrumentation, String... packages) {
+    Map<String, Set<Module>> opens = new HashMap<>();
+    for (String name : packages) {
+      opens.put(name, Set.of(Wire.class.getModule()));
+    }
+    instrumentation.redefineModule(
+        Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
+  }
+}
