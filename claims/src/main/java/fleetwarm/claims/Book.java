@@ -1,14 +1,15 @@
 package fleetwarm.claims;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts on the claims and parts of one table, kept up to date as facts change.
+ * The verdicts on the claims and parts of one table, kept up to date as facts change. A claim that
+ * holds and watches nothing is <em>final</em>, and so is a part of such claims. Each is one byte.
  *
  * <p>There are no edges from a claim to the parts that contain it: they would be as many as the
  * references, and are needed only when a claim breaks. Instead:
@@ -19,27 +20,43 @@ import org.jspecify.annotations.Nullable;
  *   <li>When claims break, one sweep over the parts finds those that contain any of them. A 64-bit
  *       signature lets it pass over most parts without reading their claims.
  * </ul>
+ *
+ * <p>Where claims are {@linkplain Ledger#ofLastingClaims lasting}, those behind the one that a part
+ * waits for are left unchecked, and no sweep is needed.
  */
 final class Book<W> {
   // The bitwise "and" of some states is the worst of them.
-  private static final byte UNSEEN = 0b000;
-  private static final byte BROKEN = 0b001;
-  private static final byte NOT_YET = 0b011;
-  private static final byte HOLDS = 0b111;
+  private static final byte UNSEEN = 0b0000;
+  private static final byte BROKEN = 0b0001;
+  private static final byte NOT_YET = 0b0011;
+  private static final byte HOLDS = 0b0111;
+  private static final byte FINAL = 0b1111;
 
   final Ledger<W> ledger;
+  final boolean lasting;
+  final Origin<W> origin;
   private final W world;
-  private final Origin<W> origin;
   private final List<Cell<W>> stale = new ArrayList<>();
-  private final List<@Nullable Cell<W>> cells = new ArrayList<>();
+  private final ArrayDeque<Ticket<W>> resuming = new ArrayDeque<>();
+
+  /** The claims that are checked and not final. */
+  private final Sparse<Cell<W>> cells = new Sparse<>();
+
+  /** The parts whose verdict can still change. */
+  private final Sparse<Part> parts = new Sparse<>();
+
   private byte[] states = new byte[0];
-  private @Nullable Part[] parts = new Part[0];
+
+  /** Final or broken. For all other parts it says unseen. */
+  private byte[] partStates = new byte[0];
+
   private int claimCount;
 
-  Book(Ledger<W> ledger, W world, Origin<W> origin) {
+  Book(Ledger<W> ledger, W world, Origin<W> origin, boolean lasting) {
     this.ledger = ledger;
     this.world = world;
     this.origin = origin;
+    this.lasting = lasting;
   }
 
   /** The number of distinct claims that have been checked. */
@@ -49,17 +66,26 @@ final class Book<W> {
 
   /** Returns a part, and checks it if it is new. Throws what the origin throws for a bad index. */
   Part part(int index) {
-    Part part = index < parts.length ? parts[index] : null;
+    Part part = knownPart(index);
     return part != null ? part : admitPart(index);
   }
 
-  /** A claim of a part that {@link #part} has returned. */
-  Claim<W> claim(int index) {
-    return cell(index).claim;
+  /** Returns null for a part that has not been checked. */
+  @Nullable Part knownPart(int index) {
+    int state = index >= 0 && index < partStates.length ? partStates[index] : UNSEEN;
+    return state == FINAL ? Part.FINAL : state == BROKEN ? Part.BROKEN : parts.get(index);
   }
 
-  Verdict verdict(int claimIndex) {
-    return verdictOf(states[claimIndex]);
+  /** Decodes a claim again if it is final. Throws what the origin throws for a bad index. */
+  Claim<W> claim(int index) {
+    Cell<W> cell = cells.get(index);
+    return cell != null ? cell.claim : origin.claim(index);
+  }
+
+  /** Returns null for a claim that has not been checked. */
+  @Nullable Verdict verdict(int claimIndex) {
+    int state = claimIndex >= 0 && claimIndex < states.length ? states[claimIndex] : UNSEEN;
+    return state == UNSEEN ? null : verdictOf(state);
   }
 
   void addStale(Cell<W> cell) {
@@ -69,30 +95,54 @@ final class Book<W> {
     stale.add(cell);
   }
 
+  /** While settling: has a ticket go on to its next part. */
+  void resume(Ticket<W> ticket) {
+    resuming.add(ticket);
+  }
+
   /** Checks the stale claims again, and passes their new verdicts on to parts and tickets. */
   void settle() {
-    long brokenSignature = 0;
     // A check may itself change a fact, which makes the list longer.
-    for (int i = 0; i < stale.size(); i++) {
-      Cell<W> cell = stale.get(i);
-      cell.stale = false;
-      byte before = states[cell.index];
-      if (before != BROKEN) {
-        byte after = stateOf(cell.check(world));
-        if (after == BROKEN || (before == HOLDS && after != HOLDS)) {
-          after = BROKEN;
-          brokenSignature |= signature(cell.index);
-        }
-        states[cell.index] = after;
+    for (int checked = 0, woken = 0; checked < stale.size(); ) {
+      long brokenSignature = 0;
+      while (checked < stale.size()) {
+        brokenSignature |= checkAgain(stale.get(checked++));
+      }
+      if (brokenSignature != 0 && !lasting) {
+        sweep(brokenSignature);
+      }
+      while (woken < checked) {
+        wakeWaiters(stale.get(woken++));
+      }
+      while (!resuming.isEmpty()) {
+        resuming.remove().resume();
       }
     }
-    if (brokenSignature != 0) {
-      sweep(brokenSignature);
-    }
-    for (int i = 0; i < stale.size(); i++) {
-      wakeWaiters(stale.get(i));
-    }
     stale.clear();
+  }
+
+  /** Returns the claim's signature if it has broken, and otherwise 0. */
+  private long checkAgain(Cell<W> cell) {
+    cell.stale = false;
+    byte before = states[cell.index];
+    if (before == BROKEN || before == FINAL) {
+      return 0;
+    }
+    byte after = check(cell);
+    after = before == HOLDS && after == NOT_YET ? BROKEN : after;
+    states[cell.index] = after;
+    if (after == FINAL) {
+      cells.remove(cell.index);
+    }
+    return after == BROKEN ? signature(cell.index) : 0;
+  }
+
+  private byte check(Cell<W> cell) {
+    Verdict verdict = cell.check(world);
+    if (verdict == Verdict.HOLDS) {
+      return cell.watches && !lasting ? HOLDS : FINAL;
+    }
+    return verdict == Verdict.NOT_YET ? NOT_YET : BROKEN;
   }
 
   /** One bit for each run of 64 claims. Claims that arrive together have neighbouring indexes. */
@@ -112,15 +162,16 @@ final class Book<W> {
     int[] claims = origin.part(index);
     int state = worstState(claims, states);
     if (state == UNSEEN) {
-      admitClaims(claims);
-      state = worstState(claims, states);
+      state = admitClaims(claims);
     }
-    Part part = new Part(claims, signature(claims), verdictOf(state));
-    if (index >= parts.length) {
-      parts = Arrays.copyOf(parts, Math.max(index + 1, parts.length * 2));
+    partStates = covering(partStates, index);
+    if (state == FINAL || state == BROKEN) {
+      partStates[index] = (byte) state;
+      return state == FINAL ? Part.FINAL : Part.BROKEN;
     }
-    parts[index] = part;
-    if (part.verdict == Verdict.NOT_YET) {
+    Part part = new Part(index, claims, lasting ? 0 : signature(claims), verdictOf(state));
+    parts.add(index, part);
+    if (state == NOT_YET) {
       advance(part);
     }
     return part;
@@ -128,7 +179,7 @@ final class Book<W> {
 
   /** Calls nothing, so that the host compiles this loop over all references early and cheaply. */
   private static int worstState(int[] claims, byte[] states) {
-    int worst = HOLDS;
+    int worst = FINAL;
     for (int claim : claims) {
       if (claim >= states.length) {
         return UNSEEN;
@@ -138,33 +189,38 @@ final class Book<W> {
     return worst;
   }
 
-  private void admitClaims(int[] claims) {
-    for (int index : claims) {
-      if (index >= states.length || states[index] == UNSEEN) {
-        admitClaim(index);
-      }
+  /** Returns the worst state of those that it has looked at. */
+  private int admitClaims(int[] claims) {
+    int worst = FINAL;
+    for (int at = 0; at < claims.length && (worst == FINAL || !lasting); at++) {
+      int index = claims[at];
+      int state = index < states.length ? states[index] : UNSEEN;
+      worst &= state == UNSEEN ? admitClaim(index) : state;
     }
+    return worst;
   }
 
-  private void admitClaim(int index) {
+  private int admitClaim(int index) {
     // The origin vouches for the index before anything grows to its size.
     Cell<W> cell = new Cell<>(this, index, origin.claim(index));
-    if (index >= states.length) {
-      states = Arrays.copyOf(states, Math.max(index + 1, states.length * 2));
-      cells.addAll(Collections.nCopies(states.length - cells.size(), null));
+    states = covering(states, index);
+    byte state = check(cell);
+    if (state != FINAL) {
+      cells.add(index, cell);
     }
-    cells.set(index, cell);
+    states[index] = state;
     claimCount++;
-    states[index] = stateOf(cell.check(world));
+    return state;
   }
 
   private void sweep(long brokenSignature) {
-    for (Part part : parts) {
-      if (part != null
-          && (part.signature & brokenSignature) != 0
-          && part.verdict != Verdict.BROKEN
-          && worstState(part.claims, states) == BROKEN) {
-        part.become(Verdict.BROKEN);
+    for (Object[] page : parts.pages()) {
+      for (int i = 0; page != null && i < page.length; i++) {
+        if (page[i] instanceof Part part
+            && (part.signature & brokenSignature) != 0
+            && worstState(part.claims, states) == BROKEN) {
+          moveOn(part, BROKEN);
+        }
       }
     }
   }
@@ -177,6 +233,7 @@ final class Book<W> {
     cell.waiters = null;
     while (part != null) {
       Part next = part.nextWaiter;
+      part.nextWaiter = null;
       if (part.verdict == Verdict.NOT_YET) {
         advance(part);
       }
@@ -187,28 +244,46 @@ final class Book<W> {
   /** Chains a waiting part to its next claim that does not hold, or finds that there is none. */
   private void advance(Part part) {
     int[] claims = part.claims;
-    byte[] known = states;
     for (int at = part.cursor; at < claims.length; at++) {
-      if (known[claims[at]] != HOLDS) {
-        Cell<W> cell = cell(claims[at]);
+      int index = claims[at];
+      int state;
+      try {
+        state = index < states.length ? states[index] : UNSEEN;
+        state = state == UNSEEN ? admitClaim(index) : state;
+      } catch (RuntimeException badIndex) {
+        parts.remove(part.index); // Each later ticket finds the flaw for itself.
+        part.become(Verdict.BROKEN, badIndex);
+        return;
+      }
+      if (state == BROKEN) {
+        moveOn(part, BROKEN);
+        return;
+      } else if (state == NOT_YET) {
+        Cell<W> cell = Objects.requireNonNull(cells.get(index));
         part.cursor = at;
         part.nextWaiter = cell.waiters;
         cell.waiters = part;
         return;
       }
     }
-    part.become(Verdict.HOLDS);
+    moveOn(part, worstState(claims, states));
   }
 
-  private Cell<W> cell(int index) {
-    return Objects.requireNonNull(cells.get(index));
+  private void moveOn(Part part, int state) {
+    if (state != HOLDS) {
+      partStates[part.index] = (byte) state;
+      parts.remove(part.index);
+    }
+    part.become(verdictOf(state), null);
   }
 
-  private static byte stateOf(Verdict verdict) {
-    return verdict == Verdict.HOLDS ? HOLDS : verdict == Verdict.NOT_YET ? NOT_YET : BROKEN;
+  private static byte[] covering(byte[] states, int index) {
+    return index < states.length
+        ? states
+        : Arrays.copyOf(states, Math.max(index + 1, states.length + states.length / 2));
   }
 
   private static Verdict verdictOf(int state) {
-    return state == HOLDS ? Verdict.HOLDS : state == NOT_YET ? Verdict.NOT_YET : Verdict.BROKEN;
+    return state == BROKEN ? Verdict.BROKEN : state == NOT_YET ? Verdict.NOT_YET : Verdict.HOLDS;
   }
 }

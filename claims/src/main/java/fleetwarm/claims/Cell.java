@@ -11,6 +11,9 @@ final class Cell<W> implements Watch {
   /** A fact that the claim watches has changed, and the claim has not been checked since. */
   boolean stale;
 
+  /** Whether its last check named a fact. */
+  boolean watches;
+
   /** The first of the parts that wait for this claim, chained by {@link Part#nextWaiter}. */
   @Nullable Part waiters;
 
@@ -23,6 +26,7 @@ final class Cell<W> implements Watch {
   }
 
   Verdict check(W world) {
+    watches = false;
     try {
       return claim.check(world, this);
     } catch (RuntimeException e) {
@@ -33,6 +37,7 @@ final class Cell<W> implements Watch {
 
   @Override
   public void on(Fact fact) {
+    watches = true;
     Fact.Link link = links;
     while (link != null && link.fact != fact) {
       link = link.nextOfCell;

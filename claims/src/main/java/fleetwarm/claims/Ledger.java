@@ -27,6 +27,7 @@ public final class Ledger<W> {
   private final W world;
   private final ClaimDecoder<W> decoder;
   private final LongSupplier clockNanos;
+  private final boolean lasting;
   private final LocalClaims<W> localClaims = new LocalClaims<>();
   private final Book<W> local;
   private final List<Book<W>> received = new ArrayList<>();
@@ -44,15 +45,29 @@ public final class Ledger<W> {
 
   /** A ledger that times itself by a clock, read twice for each submit and each wake-up. */
   public Ledger(W world, ClaimDecoder<W> decoder, LongSupplier clockNanos) {
+    this(world, decoder, clockNanos, /* lasting= */ false);
+  }
+
+  private Ledger(W world, ClaimDecoder<W> decoder, LongSupplier clockNanos, boolean lasting) {
     this.world = world;
+    this.lasting = lasting;
     this.decoder = decoder;
     this.clockNanos = clockNanos;
-    this.local = new Book<>(this, world, localClaims);
+    this.local = new Book<>(this, world, localClaims, lasting);
+  }
+
+  /**
+   * A ledger for a world in which a claim that holds stays true, or is watched by the VM from then
+   * on. It never checks such a claim again. It checks a ticket's claims in order and stops at the
+   * first that does not hold, so a ticket that waits may have a false claim further on.
+   */
+  public static <W> Ledger<W> ofLastingClaims(W world, ClaimDecoder<W> decoder) {
+    return new Ledger<>(world, decoder, new WallClock(), /* lasting= */ true);
   }
 
   /** Opens a source for the life of the ledger. Nothing is read from it yet. */
   public Table open(ClaimSource source) {
-    received.add(new Book<>(this, world, new ReceivedClaims<>(source, decoder)));
+    received.add(new Book<>(this, world, new ReceivedClaims<>(source, decoder), lasting));
     return new Table(this, received.size() - 1);
   }
 
@@ -99,17 +114,15 @@ public final class Ledger<W> {
     return ticket;
   }
 
-  /** Checks the parts that a broken ticket's submit did not reach, and returns all its parts. */
-  List<Part> checkRest(Ticket<W> ticket) {
-    List<Part> parts;
+  /** Checks the parts that a broken ticket's submit did not reach. */
+  void checkRest(Ticket<W> ticket) {
     long startNanos = beginChecks(ticket.book);
     try {
-      parts = ticket.readParts();
+      ticket.readRest();
     } finally {
       endChecks(ticket.book, startNanos);
     }
     settle();
-    return parts;
   }
 
   void addUnsettled(Book<W> book) {

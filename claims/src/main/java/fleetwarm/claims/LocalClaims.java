@@ -56,6 +56,11 @@ final class LocalClaims<W> implements Origin<W> {
   }
 
   @Override
+  public int partSize(int partIndex) {
+    return parts.get(partIndex).length;
+  }
+
+  @Override
   public Claim<W> claim(int claimIndex) {
     return claims.get(claimIndex);
   }

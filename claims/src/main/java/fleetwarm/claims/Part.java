@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 final class Part {
   private static final Ticket<?>[] NO_HOLDERS = {};
 
+  /** Stands for every part that holds for good. It has no holders. */
+  static final Part FINAL = new Part(-1, new int[0], 0, Verdict.HOLDS);
+
+  /** Stands for every part that is broken. It has no holders. */
+  static final Part BROKEN = new Part(-1, new int[0], 0, Verdict.BROKEN);
+
+  final int index;
+
   /** The indexes of its claims. */
   final int[] claims;
 
@@ -23,7 +31,8 @@ final class Part {
   private Ticket<?>[] holders = NO_HOLDERS;
   private int holderCount;
 
-  Part(int[] claims, long signature, Verdict verdict) {
+  Part(int index, int[] claims, long signature, Verdict verdict) {
+    this.index = index;
     this.claims = claims;
     this.signature = signature;
     this.verdict = verdict;
@@ -36,11 +45,11 @@ final class Part {
     holders[holderCount++] = ticket;
   }
 
-  /** Moves to a later verdict, and passes it on. */
-  void become(Verdict next) {
+  /** Moves to a later verdict, and passes it on, with the reason if a claim could not be read. */
+  void become(Verdict next, @Nullable RuntimeException flaw) {
     verdict = next;
     for (int i = 0; i < holderCount; i++) {
-      holders[i].partBecame(next);
+      holders[i].partBecame(next, flaw);
     }
     if (next == Verdict.BROKEN) {
       holders = NO_HOLDERS;

@@ -2,7 +2,7 @@ package fleetwarm.claims;
 
 import fleetwarm.codec.ByteReader;
 
-/** Decodes the claims of a source, each when it is first asked for. */
+/** Decodes the claims of a source, each when it is asked for. */
 final class ReceivedClaims<W> implements Origin<W> {
   private final ClaimSource source;
   private final ClaimDecoder<W> decoder;
@@ -15,6 +15,11 @@ final class ReceivedClaims<W> implements Origin<W> {
   @Override
   public int[] part(int partIndex) {
     return source.part(partIndex);
+  }
+
+  @Override
+  public int partSize(int partIndex) {
+    return source.partSize(partIndex);
   }
 
   @Override

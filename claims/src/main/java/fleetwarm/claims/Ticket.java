@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** Follows the verdict on the claims of one piece of code, until it breaks or is released. */
 public final class Ticket<W> {
   final Book<W> book;
-  private final int[] partIndexes;
+  final int[] partIndexes;
   private Verdict verdict = Verdict.NOT_YET;
+  private int partsRead;
   private int waitingParts;
   private boolean released;
 
@@ -32,10 +33,27 @@ public final class Ticket<W> {
   /** The number of distinct claims. The parts of a sealed set have no claim in common. */
   public int claimCount() {
     int count = 0;
-    for (Part part : parts()) {
-      count += part.claims.length;
+    for (int index : partIndexes) {
+      try {
+        count += book.origin.partSize(index);
+      } catch (RuntimeException e) {
+        count++; // The flaw stands for it.
+      }
     }
     return count;
+  }
+
+  /** Whether it holds and can no longer break, so that code needs no ticket to watch over it. */
+  public boolean isFinal() {
+    if (verdict != Verdict.HOLDS) {
+      return false;
+    }
+    for (int i = 0; i < partIndexes.length && !book.lasting; i++) {
+      if (book.knownPart(partIndexes[i]) != Part.FINAL) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** All its claims, each once. */
@@ -43,7 +61,7 @@ public final class Ticket<W> {
     return select(null);
   }
 
-  /** All its claims that are broken now. */
+  /** All its claims that are broken now. Of lasting claims, only those that have been checked. */
   public List<Claim<W>> broken() {
     return select(Verdict.BROKEN);
   }
@@ -75,21 +93,31 @@ public final class Ticket<W> {
     listener = null;
   }
 
-  /** Finds the first verdict, and joins the holders of its parts unless that is final. */
+  /**
+   * Finds the verdict, and joins the holders of the parts that can change it. Of lasting claims it
+   * goes no further than the first part that waits.
+   */
   void join() {
-    for (int index : partIndexes) {
-      Part part = read(index);
-      if (part == null || part.verdict == Verdict.BROKEN) {
+    while (partsRead < partIndexes.length && (waitingParts == 0 || !book.lasting)) {
+      Part part = read(partIndexes[partsRead++]);
+      if (part.verdict == Verdict.BROKEN) {
         verdict = Verdict.BROKEN;
         return;
-      }
-      part.addHolder(this);
-      if (part.verdict == Verdict.NOT_YET) {
-        waitingParts++;
+      } else if (part != Part.FINAL) {
+        part.addHolder(this);
+        waitingParts += part.verdict == Verdict.NOT_YET ? 1 : 0;
       }
     }
     if (waitingParts == 0) {
       verdict = Verdict.HOLDS;
+    }
+  }
+
+  /** Goes on from the part that it waited for. */
+  void resume() {
+    if (isLive()) {
+      join();
+      addNews();
     }
   }
 
@@ -103,12 +131,22 @@ public final class Ticket<W> {
     return !released && verdict != Verdict.BROKEN;
   }
 
-  void partBecame(Verdict next) {
-    if (isLive() && (next == Verdict.BROKEN || --waitingParts == 0)) {
+  void partBecame(Verdict next, @Nullable RuntimeException cause) {
+    if (!isLive() || (next == Verdict.HOLDS && --waitingParts > 0)) {
+      return;
+    }
+    if (next == Verdict.HOLDS && partsRead < partIndexes.length) {
+      book.resume(this);
+    } else {
+      flaw = cause == null ? null : new MalformedClaim<>(cause);
       verdict = next;
-      if (listener != null) {
-        book.ledger.addNews(this, next);
-      }
+      addNews();
+    }
+  }
+
+  private void addNews() {
+    if (listener != null && verdict != Verdict.NOT_YET) {
+      book.ledger.addNews(this, verdict);
     }
   }
 
@@ -126,49 +164,52 @@ public final class Ticket<W> {
     }
   }
 
-  /** Reads all parts, checking those that {@link #join} did not reach. */
-  List<Part> readParts() {
-    List<Part> parts = new ArrayList<>(partIndexes.length);
-    for (int index : partIndexes) {
-      Part part = read(index);
-      if (part != null) {
-        parts.add(part);
-      }
+  /** Checks the parts that {@link #join} did not reach. */
+  void readRest() {
+    while (partsRead < partIndexes.length) {
+      read(partIndexes[partsRead++]);
     }
-    return parts;
   }
 
-  private List<Part> parts() {
-    return verdict == Verdict.BROKEN ? book.ledger.checkRest(this) : readParts();
-  }
-
-  private @Nullable Part read(int partIndex) {
+  private Part read(int partIndex) {
     try {
       return book.part(partIndex);
     } catch (RuntimeException e) {
       flaw = new MalformedClaim<>(e);
-      return null;
+      return Part.BROKEN;
     }
   }
 
   /** The claims with one verdict, or all of them for null. */
   private List<Claim<W>> select(@Nullable Verdict wanted) {
+    if (partsRead < partIndexes.length && !book.lasting) {
+      book.ledger.checkRest(this);
+    }
     List<Claim<W>> found = new ArrayList<>();
     BitSet seen = new BitSet();
-    for (Part part : parts()) {
-      if (wanted != null && part.verdict != wanted) {
-        continue;
-      }
-      for (int claim : part.claims) {
-        if ((wanted == null || book.verdict(claim) == wanted) && !seen.get(claim)) {
-          seen.set(claim);
-          found.add(book.claim(claim));
-        }
+    for (int index : partIndexes) {
+      Part part = book.knownPart(index);
+      if (wanted == null || (part != null && part.verdict == wanted)) {
+        selectFrom(index, wanted, seen, found);
       }
     }
     if (flaw != null && wanted != Verdict.NOT_YET) {
       found.add(flaw);
     }
     return found;
+  }
+
+  private void selectFrom(
+      int partIndex, @Nullable Verdict wanted, BitSet seen, List<Claim<W>> found) {
+    try {
+      for (int claim : book.origin.part(partIndex)) {
+        if ((wanted == null || book.verdict(claim) == wanted) && !seen.get(claim)) {
+          found.add(book.claim(claim));
+          seen.set(claim);
+        }
+      }
+    } catch (RuntimeException e) {
+      flaw = new MalformedClaim<>(e);
+    }
   }
 }

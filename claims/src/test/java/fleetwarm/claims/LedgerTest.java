@@ -56,7 +56,7 @@ class LedgerTest {
     Ticket<Switches> second = ledger.submit(Switches.setOf(all), listener("b"));
 
     assertThat(world.checks).isEqualTo(1000);
-    assertThat(second.readParts()).isEqualTo(first.readParts());
+    assertThat(second.partIndexes).isEqualTo(first.partIndexes);
     world.set(500, BROKEN);
     assertThat(heard).containsExactlyInAnyOrder("a broken", "b broken");
   }

@@ -14,6 +14,10 @@ final class Switches implements ClaimSource, ClaimDecoder<Switches> {
   final List<byte[]> claims = new ArrayList<>();
   final List<int[]> parts = new ArrayList<>();
   Runnable duringCheck = () -> {};
+
+  /** Whether a claim that holds watches nothing. */
+  boolean staysOn;
+
   int decodes;
   int checks;
 
@@ -91,9 +95,11 @@ final class Switches implements ClaimSource, ClaimDecoder<Switches> {
     @Override
     public Verdict check(Switches world, Watch watch) {
       world.checks++;
-      watch.on(world.facts[first]);
-      watch.on(world.facts[second]);
       Verdict verdict = now(world);
+      if (verdict != Verdict.HOLDS || !world.staysOn) {
+        watch.on(world.facts[first]);
+        watch.on(world.facts[second]);
+      }
       world.duringCheck.run();
       return verdict;
     }

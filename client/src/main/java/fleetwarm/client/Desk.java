@@ -10,11 +10,14 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Desk {
   private static final long MAX_BUDGET_BYTES = 64 << 20;
 
-  /** Of the catalog, and again of the outbox. */
+  /** Of the catalog. */
   final long budgetBytes;
 
+  /** Whether the receiver is a {@link Keeper}. */
+  final boolean lends;
+
   final Meters meters = new Meters();
-  final Catalog catalog = new Catalog();
+  final Catalog catalog;
   final Warmth warmth = new Warmth(meters);
   final Outbox outbox;
   final Reports reports;
@@ -23,7 +26,14 @@ final class Desk {
 
   Desk(Receiver receiver, long budgetBytes) {
     long publisherId = ThreadLocalRandom.current().nextLong();
-    this.budgetBytes = budgetBytes;
+    if (receiver instanceof Keeper keeper) {
+      this.budgetBytes = Math.max(budgetBytes, Math.min(keeper.budgetBytes(), MAX_BUDGET_BYTES));
+      catalog = new Catalog(keeper.memory());
+    } else {
+      this.budgetBytes = budgetBytes;
+      catalog = new Catalog();
+    }
+    lends = receiver instanceof Keeper;
     outbox = new Outbox(meters, publisherId, budgetBytes);
     reports = new Reports();
     announcer = new Announcer();

@@ -40,6 +40,7 @@ final class Follower implements Runnable {
   private final Reports reports;
   private final List<Link> links;
   private final SegmentReader reader;
+  private final boolean lends;
   private final Backoff backoff = new Backoff();
   private final Patience patience = new Patience(ANSWER_MS);
   private final Pace pace;
@@ -58,6 +59,7 @@ final class Follower implements Runnable {
     this.desk = desk;
     this.inbox = desk.inbox;
     this.reports = desk.reports;
+    this.lends = desk.lends;
     this.links = network.newShuffledLinks();
     this.pace = new Pace(links.size());
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
@@ -194,7 +196,7 @@ final class Follower implements Runnable {
   private void take(Segment segment) {
     Meters meters = network.meters;
     long leftBefore = reader.left();
-    List<Received> entries = reader.read(segment);
+    List<Received> entries = reader.read(segment, lends);
     meters.left.addAndGet(reader.left() - leftBefore);
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
     inbox.deliver(entries);

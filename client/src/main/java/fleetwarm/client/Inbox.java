@@ -149,6 +149,9 @@ final class Inbox {
   }
 
   private boolean isNew(long variant) {
+    if (receiver instanceof Keeper) {
+      return true;
+    }
     synchronized (seen) {
       boolean added = seen.add(variant);
       if (seen.size() > MAX_SEEN) {

@@ -208,7 +208,7 @@ class FollowTest extends Fixture {
     CacheClient.Config config = new CacheClient.Config(List.of(node.address()), key, BUILD, "");
     CacheClient client = closing(new CacheClient(recorder, new Resolver(), 40_000).follow(config));
     eventually(() -> recorder.booted);
-    assertThat(client.catalog().heapBytes()).isBetween(25_000L, 30_000L);
+    assertThat(client.catalog().heldBytes()).isBetween(25_000L, 30_000L);
     assertThat(client.counters().left()).isEqualTo(100 - recorder.entries.size());
 
     client.requestVariants("r99");

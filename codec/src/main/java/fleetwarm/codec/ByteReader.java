@@ -3,6 +3,7 @@ package fleetwarm.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.zip.CRC32;
 
 /**
  * Reads what {@link ByteWriter} wrote. Bad input throws {@link MalformedException}, and never makes
@@ -98,6 +99,22 @@ public final class ByteReader {
     int start = position;
     position += available(length);
     return start;
+  }
+
+  /** The array that {@link #skip} indexes. The caller must not change it. */
+  public byte[] buffer() {
+    return buffer;
+  }
+
+  /** A hash of what is left, by a routine that is fast even in the interpreter. */
+  public int hashOfRest() {
+    CRC32 crc = new CRC32();
+    crc.update(buffer, position, remaining());
+    return (int) crc.getValue();
+  }
+
+  public boolean hasSameRest(ByteReader other) {
+    return Arrays.equals(buffer, position, end, other.buffer, other.position, other.end);
   }
 
   public int remaining() {

@@ -1,7 +1,14 @@
 package fleetwarm.protocol;
 
+import fleetwarm.codec.Blocks;
 import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.HeapMemory;
+import fleetwarm.codec.Ints;
+import fleetwarm.codec.Lookup;
+import fleetwarm.codec.Memory;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct claims and parts that one client has received, numbered from 0. An index keeps its
@@ -12,19 +19,36 @@ public final class Catalog {
   /** In place of an index: there was no room. */
   static final int LEFT = -1;
 
-  /** What a claim or a part takes beside its content, in arrays that are half empty. */
+  /** What a claim or a part takes beside its content, in tables that are half empty. */
   static final int ITEM_BYTES = 56;
 
-  // Arrays are filled before the counts admit to it, and replaced by copies when they are full.
-  private volatile byte[][] claimBuffers = new byte[0][];
-  private volatile long[] claimSpans = new long[0];
-  private volatile int[][] parts = new int[0][];
+  private final Memory memory;
+  private final Blocks blocks;
+
+  // Tables are filled before the counts admit to it.
+  private final Ints claimBlocks;
+  private final Ints claimSpans;
+  private final Ints partBlocks;
   private volatile int claimCount;
   private volatile int partCount;
-  private volatile long heapBytes;
+  private volatile long heldBytes;
 
-  private final Lookup claimLookup = new ClaimLookup();
-  private final Lookup partLookup = new PartLookup();
+  // Nothing is hashed until a second chain comes.
+  private @Nullable ClaimLookup claimLookup;
+  private @Nullable PartLookup partLookup;
+
+  /** A catalog on the heap. */
+  public Catalog() {
+    this(new HeapMemory());
+  }
+
+  public Catalog(Memory memory) {
+    this.memory = memory;
+    blocks = memory.newBlocks();
+    claimBlocks = memory.newInts();
+    claimSpans = memory.newInts();
+    partBlocks = memory.newInts();
+  }
 
   public int claimCount() {
     return claimCount;
@@ -34,132 +58,111 @@ public final class Catalog {
     return partCount;
   }
 
-  /** An estimate of the heap that it holds. */
-  public long heapBytes() {
-    return heapBytes;
+  /** An estimate of the memory that it holds. */
+  public long heldBytes() {
+    return heldBytes;
   }
 
   /** The indexes of a part's claims. The caller must not change the array. */
   public int[] part(int index) {
-    return parts[index];
+    return blocks.readInts(partBlocks.get(Objects.checkIndex(index, partCount)));
+  }
+
+  /** The number of a part's claims. */
+  public int partSize(int index) {
+    return blocks.size(partBlocks.get(Objects.checkIndex(index, partCount))) / Integer.BYTES;
   }
 
   /** A new reader over exactly one claim's bytes. */
   public ByteReader claim(int index) {
-    long span = claimSpans[index];
-    return new ByteReader(claimBuffers[index], start(span), (int) span);
+    int block = claimBlocks.get(Objects.checkIndex(index, claimCount));
+    return blocks.read(block, claimSpans.get(2 * index), claimSpans.get(2 * index + 1));
   }
 
   /**
-   * Appends claims and parts that are known to be new, unless they would pass the budget. The
-   * claims lie in {@code buffer}; a span is an offset and a length, 32 bits each.
+   * Appends claims and parts that are known to be new, unless they would pass the budget. It keeps
+   * the parts' arrays.
+   *
+   * @param spans an offset into {@code section} and a length for each claim
    */
-  boolean append(byte[] buffer, long[] spans, int[][] added, long budgetBytes) {
-    long bytes = heapBytes + (spans.length == 0 ? 0 : buffer.length);
-    for (int[] part : added) {
+  boolean append(ByteReader section, int[] spans, int[][] parts, long budgetBytes) {
+    int claims = spans.length / 2;
+    long bytes = heldBytes + (claims == 0 ? 0 : section.remaining());
+    for (int[] part : parts) {
       bytes += (long) Integer.BYTES * part.length;
     }
-    bytes += (long) ITEM_BYTES * (spans.length + added.length);
+    bytes += (long) ITEM_BYTES * (claims + parts.length);
     if (bytes > budgetBytes) {
       return false;
     }
-    int claimEnd = claimCount + spans.length;
-    int partEnd = partCount + added.length;
-    makeRoom(claimEnd, partEnd);
-    Arrays.fill(claimBuffers, claimCount, claimEnd, buffer);
-    System.arraycopy(spans, 0, claimSpans, claimCount, spans.length);
-    System.arraycopy(added, 0, parts, partCount, added.length);
+    if (claims > 0) {
+      int[] sameBlock = new int[claims];
+      Arrays.fill(sameBlock, blocks.put(section));
+      claimBlocks.setAll(claimCount, sameBlock);
+      claimSpans.setAll(2 * claimCount, spans);
+    }
+    int[] ownBlocks = new int[parts.length];
+    for (int i = 0; i < parts.length; i++) {
+      ownBlocks[i] = blocks.put(parts[i]);
+    }
+    partBlocks.setAll(partCount, ownBlocks);
+    int claimEnd = claimCount + claims;
+    int partEnd = partCount + parts.length;
     claimCount = claimEnd;
     partCount = partEnd;
-    heapBytes = bytes;
+    heldBytes = bytes;
     return true;
   }
 
   /** Returns the index of a claim that may be here already, or {@link #LEFT}. */
-  int internClaim(byte[] buffer, long span, long budgetBytes) {
-    int next = claimCount;
-    makeRoom(next + 1, 0);
-    byte[] claim = Arrays.copyOfRange(buffer, start(span), start(span) + (int) span);
-    claimBuffers[next] = claim;
-    claimSpans[next] = claim.length;
-    int index = admit(claimLookup, next, claim.length, budgetBytes);
-    claimCount = Math.max(next, index + 1);
-    return index;
+  int internClaim(ByteReader claim, long budgetBytes) {
+    ClaimLookup lookup = claimLookup == null ? new ClaimLookup() : claimLookup;
+    claimLookup = lookup;
+    while (lookup.size() < claimCount) {
+      lookup.add(claim(lookup.size()).hashOfRest());
+    }
+    int index = lookup.find(claim.hashOfRest(), claim);
+    if (index != Lookup.ABSENT) {
+      return index;
+    }
+    int[] span = {0, claim.remaining()};
+    return append(claim, span, new int[0][], budgetBytes) ? claimCount - 1 : LEFT;
   }
 
   /** Returns the index of a part that may be here already, or {@link #LEFT}. */
   int internPart(int[] claims, long budgetBytes) {
-    int next = partCount;
-    makeRoom(0, next + 1);
-    parts[next] = claims;
-    int index = admit(partLookup, next, (long) Integer.BYTES * claims.length, budgetBytes);
-    partCount = Math.max(next, index + 1);
-    return index;
-  }
-
-  private int admit(Lookup lookup, int next, long contentBytes, long budgetBytes) {
-    int index = lookup.first(next);
-    if (index == next) {
-      long bytes = heapBytes + contentBytes + ITEM_BYTES;
-      if (bytes > budgetBytes) {
-        return LEFT;
-      }
-      heapBytes = bytes;
+    PartLookup lookup = partLookup == null ? new PartLookup() : partLookup;
+    partLookup = lookup;
+    while (lookup.size() < partCount) {
+      lookup.add(Arrays.hashCode(part(lookup.size())));
     }
-    return index;
-  }
-
-  private void makeRoom(int claimEnd, int partEnd) {
-    if (claimEnd > claimSpans.length) {
-      claimBuffers = Arrays.copyOf(claimBuffers, Math.max(claimEnd, 2 * claimCount));
-      claimSpans = Arrays.copyOf(claimSpans, claimBuffers.length);
+    int index = lookup.find(Arrays.hashCode(claims), claims);
+    if (index != Lookup.ABSENT) {
+      return index;
     }
-    if (partEnd > parts.length) {
-      parts = Arrays.copyOf(parts, Math.max(partEnd, 2 * partCount));
-    }
+    ByteReader noClaims = new ByteReader(new byte[0]);
+    return append(noClaims, new int[0], new int[][] {claims}, budgetBytes) ? partCount - 1 : LEFT;
   }
 
-  private static int start(long span) {
-    return (int) (span >>> 32);
-  }
-
-  private final class ClaimLookup extends Lookup {
-    @Override
-    int hash(int claim) {
-      byte[] buffer = claimBuffers[claim];
-      int hash = 0;
-      for (int at = start(claimSpans[claim]), end = end(claim); at < end; at++) {
-        hash = 1_000_003 * hash + buffer[at];
-      }
-      return hash;
+  private final class ClaimLookup extends Lookup<ByteReader> {
+    ClaimLookup() {
+      super(memory);
     }
 
     @Override
-    boolean same(int claim, int other) {
-      return Arrays.equals(
-          claimBuffers[claim],
-          start(claimSpans[claim]),
-          end(claim),
-          claimBuffers[other],
-          start(claimSpans[other]),
-          end(other));
-    }
-
-    private int end(int claim) {
-      long span = claimSpans[claim];
-      return start(span) + (int) span;
+    protected boolean has(int index, ByteReader content) {
+      return claim(index).hasSameRest(content);
     }
   }
 
-  private final class PartLookup extends Lookup {
-    @Override
-    int hash(int part) {
-      return Arrays.hashCode(parts[part]);
+  private final class PartLookup extends Lookup<int[]> {
+    PartLookup() {
+      super(memory);
     }
 
     @Override
-    boolean same(int part, int other) {
-      return Arrays.equals(parts[part], parts[other]);
+    protected boolean has(int index, int[] content) {
+      return Arrays.equals(part(index), content);
     }
   }
 }

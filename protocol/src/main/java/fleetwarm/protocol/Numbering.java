@@ -1,11 +1,12 @@
 package fleetwarm.protocol;
 
+import fleetwarm.codec.ByteReader;
 import java.util.Arrays;
 
 /**
  * Takes one chain's claims and parts into a {@link Catalog}, and turns the chain's numbers into the
  * catalog's. While the catalog holds nothing but this chain the two are the same, so a boot pack is
- * neither hashed nor copied. It belongs to one thread at a time.
+ * never hashed. It belongs to one thread at a time.
  */
 final class Numbering {
   private final Catalog catalog;
@@ -28,21 +29,22 @@ final class Numbering {
     return parts.count;
   }
 
-  /** Takes the next claims and parts of the chain, and keeps the arrays. */
-  void add(byte[] buffer, long[] spans, int[][] added) {
+  /** Takes the next claims and parts of the chain, in the form of {@link Catalog#append}. */
+  void add(ByteReader section, int[] spans, int[][] added) {
     synchronized (catalog) {
       alone =
           alone
               && catalog.claimCount() == claims.count
               && catalog.partCount() == parts.count
-              && catalog.append(buffer, spans, added, budgetBytes);
+              && catalog.append(section, spans, added, budgetBytes);
       if (alone) {
-        claims.addSame(spans.length);
+        claims.addSame(spans.length / 2);
         parts.addSame(added.length);
         return;
       }
-      for (long span : spans) {
-        claims.add(catalog.internClaim(buffer, span, budgetBytes));
+      for (int i = 0; i < spans.length; i += 2) {
+        ByteReader claim = new ByteReader(section.buffer(), spans[i], spans[i + 1]);
+        claims.add(catalog.internClaim(claim, budgetBytes));
       }
       for (int[] part : added) {
         parts.add(claims.translate(part) ? catalog.internPart(part, budgetBytes) : Catalog.LEFT);

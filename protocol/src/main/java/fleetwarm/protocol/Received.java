@@ -2,25 +2,27 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 
-/** An entry as an instance gets it. It keeps nothing else of its segment alive. */
+/** An entry as an instance gets it. Unless it is lent, it keeps nothing else of its segment. */
 public final class Received {
-  private static final int OWN_BYTES = 128;
-
   private final Catalog catalog;
   private final String routine;
   private final long hotness;
   private final long publisher;
   private final long variant;
-  private final byte[] code;
+  private final byte[] buffer;
+  private final int codeAt;
+  private final int codeBytes;
   private final int[] parts;
 
-  Received(Catalog catalog, int partCount, ByteReader in) {
+  Received(Catalog catalog, int partCount, ByteReader in, boolean lent) {
     this.catalog = catalog;
     routine = in.string();
     hotness = in.unsigned();
     publisher = in.unsigned();
     variant = in.unsigned();
-    code = in.bytes();
+    codeBytes = in.count();
+    buffer = lent ? in.buffer() : in.raw(codeBytes);
+    codeAt = lent ? in.skip(codeBytes) : 0;
     parts = SegmentReader.readIndexes(in, partCount);
   }
 
@@ -44,17 +46,12 @@ public final class Received {
 
   /** A new reader over exactly the code. */
   public ByteReader code() {
-    return new ByteReader(code);
+    return new ByteReader(buffer, codeAt, codeBytes);
   }
 
   /** The indexes of its parts in {@link #catalog}. The caller must not change the array. */
   public int[] parts() {
     return parts;
-  }
-
-  /** An estimate of the heap that it holds, beside the catalog. */
-  public int heapBytes() {
-    return OWN_BYTES + routine.length() + code.length + Integer.BYTES * parts.length;
   }
 
   /** The same for all entries of one client. */

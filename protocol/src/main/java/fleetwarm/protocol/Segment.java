@@ -24,8 +24,16 @@ public final class Segment {
   private final int entryBytes;
   private final int deflatedAt;
 
-  /** The two sections, in arrays of their own so that the catalog keeps no code alive. */
-  record Inflated(byte[] claims, byte[] entries) {}
+  /** The two sections, one behind the other at the start of a buffer. */
+  record Inflated(byte[] buffer, int claimBytes, int entryBytes) {
+    ByteReader claims() {
+      return new ByteReader(buffer, 0, claimBytes);
+    }
+
+    ByteReader entries() {
+      return new ByteReader(buffer, claimBytes, entryBytes);
+    }
+  }
 
   private Segment(byte[] encoded, int start, int length) {
     ByteReader in = new ByteReader(encoded, start, length);
@@ -99,11 +107,16 @@ public final class Segment {
     return bytes() == encoded.length ? encoded : Arrays.copyOfRange(encoded, start, end);
   }
 
-  Inflated inflate() {
+  /** Fills {@code spare} if it is large enough. */
+  Inflated inflate(byte[] spare) {
+    int length = claimBytes + entryBytes;
+    // Segments are nearly of one size, so with some slack the next one fits too.
+    byte[] buffer = length <= spare.length ? spare : new byte[length + length / 8];
     Inflater inflater = new Inflater(/* nowrap= */ true);
     try {
       inflater.setInput(encoded, deflatedAt, end - deflatedAt);
-      return new Inflated(inflate(inflater, claimBytes), inflate(inflater, entryBytes));
+      inflate(inflater, buffer, length);
+      return new Inflated(buffer, claimBytes, entryBytes);
     } catch (DataFormatException e) {
       throw new MalformedException("a segment does not inflate: " + e.getMessage());
     } finally {
@@ -111,8 +124,8 @@ public final class Segment {
     }
   }
 
-  private static byte[] inflate(Inflater inflater, int length) throws DataFormatException {
-    byte[] bytes = new byte[length];
+  private static void inflate(Inflater inflater, byte[] bytes, int length)
+      throws DataFormatException {
     for (int filled = 0; filled < length; ) {
       int count = inflater.inflate(bytes, filled, length - filled);
       if (count == 0) {
@@ -120,6 +133,5 @@ public final class Segment {
       }
       filled += count;
     }
-    return bytes;
   }
 }

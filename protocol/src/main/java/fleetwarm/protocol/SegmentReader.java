@@ -2,6 +2,7 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.MalformedException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,6 +18,10 @@ public final class SegmentReader {
   private final Catalog catalog;
   private final long budgetBytes;
   private Numbering numbering;
+
+  /** Weak, so that an idle feed holds no buffer of a pack's size. */
+  private WeakReference<byte[]> spare = new WeakReference<>(null);
+
   private long chain;
   private long left;
 
@@ -50,6 +55,15 @@ public final class SegmentReader {
    *     reader is then as it was before
    */
   public List<Received> read(Segment segment) {
+    return read(segment, /* lend= */ false);
+  }
+
+  /**
+   * The same.
+   *
+   * @param lend whether the entries' code need only last until the next call, which spares a copy
+   */
+  public List<Received> read(Segment segment, boolean lend) {
     if (!segment.fingerprint().equals(fingerprint)) {
       throw new MalformedException("a segment is of another build, " + segment.fingerprint());
     }
@@ -57,17 +71,17 @@ public final class SegmentReader {
       throw new MalformedException("a segment does not continue the one before it");
     }
     Numbering target = segment.previous() == 0 ? new Numbering(catalog, budgetBytes) : numbering;
-    Segment.Inflated sections = segment.inflate();
-    long[] spans = readSpans(new ByteReader(sections.claims()));
+    Segment.Inflated sections = inflate(segment);
+    int[] spans = readSpans(sections.claims());
 
-    ByteReader in = new ByteReader(sections.entries());
+    ByteReader in = sections.entries();
     int[][] parts = new int[count(in)][];
     for (int i = 0; i < parts.length; i++) {
-      parts[i] = readIndexes(in, target.claimCount() + spans.length);
+      parts[i] = readIndexes(in, target.claimCount() + spans.length / 2);
     }
     Received[] all = new Received[count(in)];
     for (int i = 0; i < all.length; i++) {
-      all[i] = new Received(catalog, target.partCount() + parts.length, in);
+      all[i] = new Received(catalog, target.partCount() + parts.length, in, lend);
     }
     in.expectEnd();
 
@@ -98,11 +112,20 @@ public final class SegmentReader {
     return indexes;
   }
 
-  private static long[] readSpans(ByteReader in) {
-    long[] spans = new long[count(in)];
-    for (int i = 0; i < spans.length; i++) {
+  private Segment.Inflated inflate(Segment segment) {
+    byte[] known = spare.get();
+    Segment.Inflated sections = segment.inflate(known == null ? new byte[0] : known);
+    spare = new WeakReference<>(sections.buffer());
+    return sections;
+  }
+
+  /** An offset and a length for each claim. */
+  private static int[] readSpans(ByteReader in) {
+    int[] spans = new int[2 * count(in)];
+    for (int i = 0; i < spans.length; i += 2) {
       int length = in.count();
-      spans[i] = (long) in.skip(length) << 32 | length;
+      spans[i] = in.skip(length);
+      spans[i + 1] = length;
     }
     in.expectEnd();
     return spans;

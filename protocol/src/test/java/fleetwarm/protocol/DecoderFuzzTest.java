@@ -97,9 +97,11 @@ class DecoderFuzzTest {
 
   @Test
   void readSegment_damagedBeforeCompression_yieldsOnlyIndexesThatResolve() {
-    Segment.Inflated valid = segment().inflate();
-    fuzz(valid.claims(), SMALL_INPUT_ALLOWANCE, damaged -> readWhole(damaged, valid.entries()));
-    fuzz(valid.entries(), SMALL_INPUT_ALLOWANCE, damaged -> readWhole(valid.claims(), damaged));
+    Segment.Inflated valid = segment().inflate(new byte[0]);
+    byte[] claims = valid.claims().raw(valid.claimBytes());
+    byte[] entries = valid.entries().raw(valid.entryBytes());
+    fuzz(claims, SMALL_INPUT_ALLOWANCE, damaged -> readWhole(damaged, entries));
+    fuzz(entries, SMALL_INPUT_ALLOWANCE, damaged -> readWhole(claims, damaged));
   }
 
   private Segment segment() {

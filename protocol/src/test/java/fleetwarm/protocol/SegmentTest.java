@@ -83,7 +83,7 @@ class SegmentTest {
       expected.forEach((entry, fields) -> assertThat(text(entry)).isEqualTo(fields));
       long left = readers.stream().mapToLong(SegmentReader::left).sum();
       assertThat(expected.size() + left).isEqualTo(600);
-      assertThat(catalog.heapBytes()).isLessThanOrEqualTo(budget);
+      assertThat(catalog.heldBytes()).isLessThanOrEqualTo(budget);
       assertThat(left == 0).isEqualTo(budget == Long.MAX_VALUE);
       assertThat(catalog.claimCount() == claims.size()).isEqualTo(budget == Long.MAX_VALUE);
     }

@@ -7,10 +7,13 @@ import java.util.BitSet;
  * entries to its limit. Any thread may call it.
  */
 final class Budget {
-  /** What an entry costs beside its code and its list of parts: its objects, slot and name. */
+  /** What an entry costs beside its code and its list of parts: its rows, slot and name. */
   private static final int ENTRY_BYTES = 512;
 
-  /** Routines are remembered by hash, in fixed memory. A collision costs one needless fetch. */
+  /**
+   * Routines whose entries were never filed are remembered by hash, in fixed memory. A collision
+   * costs one needless fetch.
+   */
   private static final int MARKS = 1 << 20;
 
   private final long limit;
@@ -22,8 +25,17 @@ final class Budget {
     this.limit = limit;
   }
 
-  static long bytesOf(Offer offer) {
-    return ENTRY_BYTES + offer.payload().remaining() + (long) Integer.BYTES * offer.parts().length;
+  static long bytesOf(int payloadBytes, int parts) {
+    return ENTRY_BYTES + payloadBytes + (long) Integer.BYTES * parts;
+  }
+
+  long limit() {
+    return limit;
+  }
+
+  /** Names are never dropped, so those that only the cache has named have a limit of their own. */
+  boolean hasRoomForName(long namesBytes) {
+    return namesBytes < limit / 2;
   }
 
   /** Counts an arrival in, if it fits. The last quarter is for what the machine has yet to see. */
@@ -46,6 +58,15 @@ final class Budget {
   synchronized void mark(String routine) {
     marks.set(markOf(routine));
     left++;
+  }
+
+  /** Notes that a filed entry has been dropped. */
+  synchronized void countLeft() {
+    left++;
+  }
+
+  synchronized boolean hasMarks() {
+    return !marks.isEmpty();
   }
 
   synchronized boolean isMarked(String routine) {

@@ -1,8 +1,9 @@
 package fleetwarm.sharing;
 
 import fleetwarm.client.CacheClient;
+import fleetwarm.client.Keeper;
 import fleetwarm.client.Publication;
-import fleetwarm.client.Receiver;
+import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Received;
 import java.io.PrintStream;
 import java.util.List;
@@ -43,11 +44,6 @@ public final class ClientTransport implements Transport {
   @Override
   public void requestVariants(String routine) {
     client().requestVariants(routine);
-  }
-
-  @Override
-  public void forget(long variant) {
-    client().forget(variant);
   }
 
   @Override
@@ -137,13 +133,23 @@ public final class ClientTransport implements Transport {
     }
   }
 
-  private final class Arrivals implements Receiver {
+  private final class Arrivals implements Keeper {
     private final Inbox inbox;
     private boolean away;
     private boolean ticking;
 
     Arrivals(Inbox inbox) {
       this.inbox = inbox;
+    }
+
+    @Override
+    public Memory memory() {
+      return inbox.memory();
+    }
+
+    @Override
+    public long budgetBytes() {
+      return inbox.budgetBytes();
     }
 
     @Override
@@ -181,7 +187,7 @@ public final class ClientTransport implements Transport {
     @Override
     public void unavailable(String why) {
       inbox.crowd(0);
-      Receiver.super.unavailable(why);
+      Keeper.super.unavailable(why);
     }
 
     @Override

@@ -9,13 +9,22 @@ import java.util.List;
  * @param hotness hotter routines come first in a pack
  * @param grade see {@link Grade}
  */
-public record Draft(String routine, long hotness, int grade, Compiled<?> code) {
+public record Draft(String routine, long hotness, int grade, Content code) {
+  /** What an entry is made of. The transport's thread reads it. */
+  public interface Content {
+    /** The bytes that other instances get from {@link Candidate#code}. */
+    byte[] encode();
+
+    /** The encoded claims, part by part. */
+    List<List<byte[]>> parts();
+  }
+
   /** The entry's code chunk: the grade in one byte, and then the runtime's own bytes. */
   public byte[] payload() {
     return new ByteWriter().u8(grade).raw(code.encode()).toByteArray();
   }
 
   public List<List<byte[]>> parts() {
-    return code.claims().parts();
+    return code.parts();
   }
 }

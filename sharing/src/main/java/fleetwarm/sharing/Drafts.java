@@ -33,7 +33,6 @@ final class Drafts {
 
   private final @Nullable Transport transport;
   private final Crowd crowd;
-  private final Counts counts;
 
   /** Includes some that are no longer pending, until it has doubled. */
   private final List<Ref> pending = new ArrayList<>();
@@ -41,33 +40,23 @@ final class Drafts {
   private int pruneAt = 1;
   private int timedFor = -1;
 
-  Drafts(@Nullable Transport transport, Crowd crowd, Counts counts) {
+  Drafts(@Nullable Transport transport, Crowd crowd) {
     this.transport = transport;
     this.crowd = crowd;
-    this.counts = counts;
   }
 
-  /** Replaces a slot's draft. One that was compiled on behalf of the others has had its turn. */
-  void add(Slot<?> slot, Draft draft, boolean hasHadTurn, long nowNs) {
+  /** Returns null if there is no cache. */
+  @Nullable Ref add(Draft draft, int lot, long neededNs, long nowNs) {
     if (transport == null) {
-      return;
+      return null;
     }
-    withdraw(slot);
-    int lot = hasHadTurn ? 0 : slot.lot;
-    Transport.Parcel parcel = transport.publish(draft, dueNs(lot, slot.neededNs, nowNs));
-    slot.draft = new Ref(parcel, draft.grade(), lot, slot.neededNs);
+    Transport.Parcel parcel = transport.publish(draft, dueNs(lot, neededNs, nowNs));
+    Ref ref = new Ref(parcel, draft.grade(), lot, neededNs);
     if (pending.size() >= pruneAt) {
       prune();
     }
-    pending.add(slot.draft);
-  }
-
-  void withdraw(Slot<?> slot) {
-    Ref draft = slot.draft;
-    if (draft != null && draft.parcel.isPending()) {
-      draft.parcel.withdraw();
-      counts.withdrawn++;
-    }
+    pending.add(ref);
+    return ref;
   }
 
   /** Times the drafts anew, unless the rounds go on and the crowd is much as it was. */

@@ -1,16 +1,19 @@
 package fleetwarm.sharing;
 
 import fleetwarm.claims.Claim;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Answers "why is this routine cold?" in plain words. The machine's thread only. */
 public final class Explanation<W> {
   private static final int MAX_ROUTINES = 40;
   private static final int MAX_BLOCKERS = 10;
+  private static final String GIVEN_UP = "all of its entries were refused or thrown away";
 
   /** What the runtime knows of a routine that it wants. */
   public interface Heat<W> {
@@ -36,22 +39,34 @@ public final class Explanation<W> {
               .formatted(filter);
     }
 
-    /** For a routine that has entries, and is not wanted yet. */
-    default String describeUnwanted(int entries) {
-      return "has not been called; its " + entries + " entries are checked at the first call";
+    /** For a routine that is not wanted. Of its entries, so many are in memory. */
+    default String describeUnwanted(int number, int entries) {
+      return entries == 0
+          ? "is not wanted; entries that were dropped for room are fetched again when it is"
+          : "has not been called; its " + entries + " entries are checked at the first call";
+    }
+
+    /** For a routine at rest. */
+    default String describeResting(int number) {
+      return "runs code from the cache, whose claims are final";
     }
 
     /** For an entry whose claims hold, and which the installer has put off. */
-    default String describePutOff() {
+    default String describePutOff(Slot<W> slot) {
       return "an entry waits until all that it names is loaded";
     }
   }
 
+  private record Listed(long heat, String name, int number) {}
+
+  private final Sharing<W> sharing;
   private final W world;
   private final Heat<W> heat;
+  private final List<Slot<W>> slots = new ArrayList<>();
   private final StringBuilder text = new StringBuilder();
 
-  private Explanation(W world, Heat<W> heat) {
+  private Explanation(Sharing<W> sharing, W world, Heat<W> heat) {
+    this.sharing = sharing;
     this.world = world;
     this.heat = heat;
   }
@@ -61,54 +76,90 @@ public final class Explanation<W> {
    * for the hottest of those that have no code.
    */
   public static <W> String of(Sharing<W> sharing, W world, Heat<W> heat, String filter) {
-    return new Explanation<>(world, heat).write(List.copyOf(sharing.slots()), filter);
+    return new Explanation<>(sharing, world, heat).write(filter);
   }
 
-  private String write(List<Slot<W>> slots, String filter) {
-    List<Slot<W>> chosen =
-        slots.stream()
-            .filter(slot -> slot.routine.contains(filter))
-            .filter(slot -> !filter.isEmpty() || (slot.wanted && slot.installed == null))
-            .sorted(
-                Comparator.<Slot<W>>comparingLong(slot -> slot.wanted ? -heat.of(slot) : 0)
-                    .thenComparing(Slot::routine))
-            .toList();
+  /** It holds only the names that it lists, since all of them together may not fit the heap. */
+  private String write(String filter) {
+    TreeSet<Listed> hottest =
+        new TreeSet<>(
+            Comparator.comparingLong(Listed::heat).reversed().thenComparing(Listed::name));
+    int known = 0;
+    int chosen = 0;
+    int resting = 0;
+    for (int number = 0; number < sharing.routineCount(); number++) {
+      Slot<W> slot = sharing.slot(number);
+      if (slot != null) {
+        slots.add(slot);
+      } else if (sharing.bestGrade(number) == Grade.NONE) {
+        continue;
+      }
+      known++;
+      resting += sharing.isResting(number) ? 1 : 0;
+      if (filter.isEmpty()
+          ? slot != null && slot.installed() == null
+          : sharing.routine(number).contains(filter)) {
+        chosen++;
+        hottest.add(new Listed(slot == null ? 0 : heat.of(slot), sharing.routine(number), number));
+        if (hottest.size() > MAX_ROUTINES) {
+          hottest.pollLast();
+        }
+      }
+    }
     if (filter.isEmpty()) {
-      sumUp(slots);
+      sumUp(resting);
     }
-    chosen.stream().limit(MAX_ROUTINES).forEach(this::describe);
-    if (chosen.isEmpty()) {
-      line(heat.describeNone(filter, slots.size()));
-    } else if (chosen.size() > MAX_ROUTINES) {
-      line("... and " + (chosen.size() - MAX_ROUTINES) + " more.");
+    hottest.forEach(this::describe);
+    if (chosen == 0) {
+      line(heat.describeNone(filter, known));
+    } else if (chosen > MAX_ROUTINES) {
+      line("... and " + (chosen - MAX_ROUTINES) + " more.");
     }
-    listBlockers(slots);
+    listBlockers();
     return text.toString();
   }
 
-  private void sumUp(List<Slot<W>> slots) {
-    long run = slots.stream().filter(slot -> slot.wanted).count();
-    long optimized = slots.stream().filter(slot -> slot.installed != null).count();
+  private void sumUp(int resting) {
+    long optimized = slots.stream().filter(slot -> slot.installed() != null).count();
     long cached = slots.stream().filter(Explanation::runsCachedCode).count();
-    line(heat.sumUp(run, cached, optimized - cached) + "\n");
+    line(heat.sumUp((long) slots.size() + resting, cached + resting, optimized - cached) + "\n");
+  }
+
+  private void describe(Listed routine) {
+    int number = routine.number();
+    Slot<W> slot = sharing.slot(number);
+    line(routine.name());
+    if (slot != null) {
+      describe(slot);
+    } else if (sharing.isResting(number)) {
+      line("  " + heat.describeResting(number));
+    } else if (sharing.hasEntries(number)) {
+      line("  " + heat.describeUnwanted(number, sharing.stock.countUsable(number)));
+    } else if (sharing.stock.first(number) != Stock.NONE) {
+      line("  " + GIVEN_UP);
+    } else {
+      line(sharing.isSaved(number) ? "  is published and saved" : "  is published, but not saved");
+    }
   }
 
   private void describe(Slot<W> slot) {
-    line(slot.routine);
-    Candidate<W> installed = slot.installed;
-    if (installed != null) {
+    Candidate<W> installed = slot.installed();
+    Gate.Failure<W> failure = slot.gate.lastFailure();
+    if (slot.gate.runsRestedCode()) {
+      line("  " + heat.describeResting(slot.number()));
+    } else if (installed != null) {
       String origin = installed.isFromCache() ? "from the cache" : "compiled here";
       line("  runs code " + origin + ", under " + installed.ticket().claimCount() + " claims");
-    } else if (!slot.wanted) {
-      line("  " + heat.describeUnwanted(slot.candidates.size()));
     } else {
       line("  " + heat.describe(slot));
-      if (slot.candidates.isEmpty() && slot.lastFailure == null) {
-        line("  the cache has supplied no entry for it");
+      slot.gate.candidates().forEach(candidate -> describeWait(slot, candidate));
+      if (!slot.isWaiting() && sharing.hasEntries(slot.number())) {
+        line("  an entry was dropped for room, and has not come again");
+      } else if (!slot.isWaiting() && failure == null) {
+        boolean none = sharing.stock.first(slot.number()) == Stock.NONE;
+        line("  " + (none ? "the cache has supplied no entry for it" : GIVEN_UP));
       }
-      slot.candidates.forEach(this::describeWait);
     }
-    Slot.Failure<W> failure = slot.lastFailure;
     if (failure != null && failure.claim() != null) {
       blame("earlier code was refused or thrown away; it expected that", failure.claim());
     } else if (failure != null) {
@@ -116,12 +167,12 @@ public final class Explanation<W> {
     }
   }
 
-  private void describeWait(Candidate<W> candidate) {
-    Claim<W> claim = blockerOf(candidate);
+  private void describeWait(Slot<W> slot, Gate.Trial<W> candidate) {
+    Claim<W> claim = candidate.blocker();
     if (claim != null) {
       blame("an entry waits until", claim);
-    } else if (candidate.waiting) {
-      line("  " + heat.describePutOff());
+    } else if (candidate.isWaiting()) {
+      line("  " + heat.describePutOff(slot));
     }
   }
 
@@ -130,7 +181,7 @@ public final class Explanation<W> {
     line("    here, " + claim.observed(world));
   }
 
-  private void listBlockers(List<Slot<W>> slots) {
+  private void listBlockers() {
     Map<Claim<W>, Integer> blocked = new HashMap<>();
     for (Slot<W> slot : slots) {
       Claim<W> claim = runsCachedCode(slot) ? null : blockerOf(slot);
@@ -156,20 +207,17 @@ public final class Explanation<W> {
   }
 
   private @Nullable Claim<W> blockerOf(Slot<W> slot) {
-    if (slot.installed == null && !slot.candidates.isEmpty()) {
-      Candidate<W> first = slot.candidates.get(0);
-      return first.isFromCache() ? blockerOf(first) : null;
+    if (slot.isWaiting()) {
+      Gate.Trial<W> first = slot.gate.candidates().get(0);
+      return first.isFromCache() ? first.blocker() : null;
     }
-    Slot.Failure<W> failure = slot.lastFailure;
+    Gate.Failure<W> failure = slot.gate.lastFailure();
     return failure != null && failure.fromCache() ? failure.claim() : null;
   }
 
-  private @Nullable Claim<W> blockerOf(Candidate<W> candidate) {
-    return candidate.ticket == null ? null : candidate.ticket.blocker();
-  }
-
   private static boolean runsCachedCode(Slot<?> slot) {
-    return slot.installed != null && slot.installed.isFromCache();
+    Candidate<?> installed = slot.installed();
+    return installed != null && installed.isFromCache();
   }
 
   private void line(String words) {

@@ -1,311 +1,493 @@
 package fleetwarm.sharing;
 
 import fleetwarm.claims.Claim;
-import fleetwarm.claims.ClaimSource;
-import fleetwarm.claims.Ledger;
+import fleetwarm.claims.Listener;
 import fleetwarm.claims.Ticket;
 import fleetwarm.claims.Verdict;
+import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.sharing.Installer.Outcome;
-import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one way in and out for optimized code. Code goes in only while the ledger says that all of
- * its claims hold and watches them, and it goes out inside the very change that breaks one.
+ * The one way in and out for a wanted routine's code, and the only owner of its candidates. Code
+ * goes in only while the ledger says that all of its claims hold and watches them, and it goes out
+ * inside the very change that breaks one. A closed gate has no candidates, and so does nothing.
  */
 final class Gate<W> {
   private static final String MALFORMED = "Malformed";
 
+  /** Why code was last refused or discarded: for a claim, or in words. */
+  record Failure<W>(@Nullable Claim<W> claim, String words, boolean fromCache) {}
+
   private final Sharing<W> sharing;
-  private final Ledger<W> ledger;
-  private final Counts counts;
-  private final Map<ClaimSource, Ledger.Table> tables = new HashMap<>();
+  private final Slot<W> slot;
+  private final int routine;
 
-  /** Slots with a candidate that may go in now. */
-  private final ArrayDeque<Slot<W>> due = new ArrayDeque<>();
+  /** The highest grade first. Includes the installed one. */
+  private final List<Code> candidates = new ArrayList<>(1);
 
-  Gate(Sharing<W> sharing, Ledger<W> ledger, Counts counts) {
+  /** Null for a seeder, and once the gate is closed. */
+  private @Nullable Installer<W> installer;
+
+  private @Nullable Code installed;
+  private @Nullable Failure<W> lastFailure;
+  private boolean awaitsRetry;
+
+  /** Takes up the routine's entries, and its code if it was at rest. */
+  Gate(Sharing<W> sharing, Slot<W> slot, int routine, @Nullable Installer<W> installer) {
     this.sharing = sharing;
-    this.ledger = ledger;
-    this.counts = counts;
-  }
-
-  @Nullable Slot<W> nextDue() {
-    return due.poll();
-  }
-
-  boolean hasDue() {
-    return !due.isEmpty();
-  }
-
-  /** Has a slot filled in the next slice of work, unless its runtime prefers to say when. */
-  void offer(Slot<W> slot) {
-    Installer<W> installer = slot.installer;
-    if (slot.runsEarlyCode() && slot.candidates.get(0).grade > Grade.EARLY) {
-      due.add(slot);
-    } else if (slot.installed == null
-        && !slot.candidates.isEmpty()
-        && installer != null
-        && installer.offered()) {
-      due.add(slot);
-    }
-  }
-
-  /** Takes code that was compiled here. Tells whether it is installed, or waits for a claim. */
-  boolean admit(Slot<W> slot, Compiled<W> code, int grade) {
-    Candidate<W> candidate = new Candidate<>(slot, code, grade);
-    for (int i = slot.candidates.size() - 1; i >= 0; i--) {
-      Candidate<W> earlier = slot.candidates.get(i);
-      if (!earlier.isFromCache() && earlier != slot.installed) {
-        remove(earlier);
+    this.slot = slot;
+    this.routine = routine;
+    this.installer = installer;
+    Stock stock = sharing.stock;
+    for (int entry = stock.first(routine); entry != Stock.NONE; entry = stock.next(entry)) {
+      if (stock.isUsable(entry)) {
+        Code code = new Code(entry, stock.grade(entry), null);
+        candidates.add(code);
+        if (stock.standing(entry) == Stock.RESTING) {
+          stock.setStanding(entry, Stock.OPEN);
+          installed = code;
+        }
       }
     }
-    slot.candidates.add(0, candidate);
-    if (check(candidate) && candidate.holds()) {
-      if (grade > Grade.EARLY && slot.runsEarlyCode()) {
-        dropEarlyCode(slot);
-      }
-      if (slot.installed == null) {
-        install(candidate);
-      }
-    }
-    return slot.candidates.contains(candidate);
   }
 
-  /** Does for a slot what it was due for. */
-  void attend(Slot<W> slot) {
-    if (!slot.runsEarlyCode()) {
-      fill(slot);
-    } else if (hasCached(slot, Grade.FULL, true) && slot.installed != null) {
-      reportUseless(slot.installed); // So that packs come to leave it out.
-      dropEarlyCode(slot);
-    }
+  @Nullable Candidate<W> installed() {
+    return installed;
   }
 
-  /** For good, whether it is installed or stands by. */
-  void dropEarlyCode(Slot<W> slot) {
-    slot.pastEarly = true;
-    slot.installed = null;
-    counts.replaced++;
-    Objects.requireNonNull(slot.installer).discard();
-    for (int i = slot.candidates.size() - 1; i >= 0; i--) {
-      if (slot.candidates.get(i).grade == Grade.EARLY) {
-        remove(slot.candidates.get(i));
-      }
-    }
-    offer(slot);
+  List<? extends Trial<W>> candidates() {
+    return Collections.unmodifiableList(candidates);
   }
 
-  void fill(Slot<W> slot) {
-    for (int next = 0; slot.installed == null && next < slot.candidates.size(); ) {
-      Candidate<W> candidate = slot.candidates.get(next);
-      if (check(candidate) && candidate.holds()) {
-        install(candidate);
+  @Nullable Failure<W> lastFailure() {
+    return lastFailure;
+  }
+
+  /** That of its best candidate, or {@link Grade#NONE}. */
+  int bestGrade() {
+    return candidates.isEmpty() ? Grade.NONE : candidates.get(0).grade;
+  }
+
+  boolean runs(int entry) {
+    return installed != null && installed.entry == entry;
+  }
+
+  boolean runsRestedCode() {
+    return installed != null && installed.ticket == null;
+  }
+
+  /** Tells whether some code has been checked, and waits or is installed. */
+  boolean hasChecked() {
+    for (int i = 0; i < candidates.size(); i++) {
+      if (candidates.get(i).ticket != null) {
+        return true;
       }
-      next = after(candidate, next);
     }
+    return installed != null;
   }
 
   /** Tells whether an entry of at least this grade holds here, or if not {@code now}, yet may. */
-  boolean hasCached(Slot<W> slot, int grade, boolean now) {
-    for (int next = 0; next < slot.candidates.size(); ) {
-      Candidate<W> candidate = slot.candidates.get(next);
-      if (candidate.isFromCache()
-          && candidate.grade >= grade
-          && check(candidate)
-          && (!now || candidate.holds())) {
+  boolean hasCached(int grade, boolean now) {
+    for (int next = 0; next < candidates.size(); ) {
+      Code code = candidates.get(next);
+      if (code.isFromCache()
+          && code.grade >= grade
+          && (code == installed || (check(code) && (!now || code.allHold())))) {
         return true;
       }
-      next = after(candidate, next);
+      next = after(code, next);
     }
     return false;
   }
 
-  /** Withdraws a slot's draft if the cache has code that holds here and has seen as much. */
-  boolean reviewDraft(Slot<W> slot) {
-    Drafts.Ref draft = slot.draft;
-    boolean pending = draft != null && draft.parcel.isPending();
-    if (draft != null && pending && hasCached(slot, draft.grade, true)) {
-      sharing.drafts.withdraw(slot);
+  /**
+   * Takes a new entry, and withdraws the draft if the cache now has code that holds here and has
+   * seen as much. Tells whether that took a check of claims.
+   */
+  boolean take(int entry) {
+    int grade = sharing.stock.grade(entry);
+    int at = candidates.size();
+    while (at > 0 && candidates.get(at - 1).grade < grade) {
+      at--;
     }
-    return pending;
+    candidates.add(at, new Code(entry, grade, null));
+    int draftGrade = slot.pendingGrade();
+    if (draftGrade != Grade.NONE && hasCached(draftGrade, true)) {
+      slot.withdrawDraft();
+    }
+    return draftGrade != Grade.NONE;
   }
 
-  /** The place of the next candidate, whether or not the one that was at {@code at} is gone. */
-  private int after(Candidate<W> candidate, int at) {
-    List<Candidate<W>> candidates = candidate.slot.candidates;
-    return at < candidates.size() && candidates.get(at) == candidate ? at + 1 : at;
+  /** Takes code that was compiled here. Tells whether it is installed, or waits for a claim. */
+  boolean admit(Compiled<W> compiled, int grade) {
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      Code earlier = candidates.get(i);
+      if (!earlier.isFromCache() && earlier != installed) {
+        remove(earlier);
+      }
+    }
+    Code code = new Code(Stock.NONE, grade, compiled);
+    candidates.add(0, code);
+    if (check(code) && code.allHold()) {
+      if (grade > Grade.EARLY && runsEarlyCode()) {
+        dropEarlyCode();
+      }
+      if (installed == null) {
+        install(code);
+      }
+    }
+    return candidates.contains(code);
   }
 
-  /** Has the ledger check and watch a candidate, once. Returns false if that was its end. */
-  private boolean check(Candidate<W> candidate) {
-    if (candidate.ticket != null) {
-      return true;
+  /** Hears that an entry which is not installed is leaving the stock. */
+  void letGoOf(int entry) {
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      if (candidates.get(i).entry == entry) {
+        remove(candidates.get(i));
+      }
     }
-    Offer offer = candidate.offer;
-    Ticket<W> ticket =
-        offer == null
-            ? ledger.submit(candidate.local().claims(), candidate.listener())
-            : ledger.submit(tableOf(offer.claims()), offer.parts(), candidate.listener());
-    candidate.ticket = ticket;
-    if (ticket.verdict() == Verdict.BROKEN) {
-      refute(candidate);
+  }
+
+  /** Asks to be attended in the next slice of work, unless the runtime prefers to say when. */
+  void offer() {
+    if (runsEarlyCode()
+        ? bestGrade() > Grade.EARLY
+        : installed == null && !candidates.isEmpty() && installer != null && installer.offered()) {
+      sharing.addDue(this);
+    }
+  }
+
+  void retry() {
+    awaitsRetry = false;
+    offer();
+  }
+
+  /** Does what it was due for. */
+  void attend() {
+    if (!runsEarlyCode()) {
+      fill();
+    } else if (hasCached(Grade.FULL, true) && installed != null) {
+      report(installed, false); // So that packs come to leave it out.
+      dropEarlyCode();
+    }
+  }
+
+  void fill() {
+    for (int next = 0; installed == null && next < candidates.size(); ) {
+      Code code = candidates.get(next);
+      if (check(code) && code.allHold()) {
+        install(code);
+      }
+      next = after(code, next);
+    }
+  }
+
+  /** For good, whether it is installed or stands by. */
+  void dropEarlyCode() {
+    sharing.routines.passEarly(routine);
+    sharing.counts.replaced++;
+    takeOut();
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      Code code = candidates.get(i);
+      if (code.grade == Grade.EARLY) {
+        remove(code);
+        if (code.isFromCache()) {
+          sharing.stock.remove(code.entry);
+        }
+      }
+    }
+    offer();
+  }
+
+  void lose(Slot.Loss loss) {
+    Code code = installed;
+    if (code == null) {
+      return;
+    }
+    uninstall();
+    if (loss == Slot.Loss.FOR_GOOD) {
+      end(code, null, "the runtime gave it up");
+    } else if (loss == Slot.Loss.WRONG_GUESS) {
+      sharing.counts.discardedForExits++;
+      sharing.routines.outgrade(routine, code.grade);
+      report(code, false);
+      end(code, null, "it kept leaving for the interpreter: its profile was of other traffic");
+    } else if (code.isFromCache() && !sharing.stock.hasBytes(code.entry)) {
+      sharing.stockroom.leave(code.entry);
+    } else if (!code.isFromCache() && code.local == null) {
+      remove(code);
+      slot.requestVariants();
+    }
+    if (sharing.routines.droppedGrade(routine) > bestGrade()) {
+      slot.requestVariants();
+    }
+    offer();
+  }
+
+  /** Closes the gate and leaves the code in, if it is cached code that nothing can break. */
+  boolean rest() {
+    Code code = installed;
+    if (code == null || !code.isFromCache() || (code.ticket != null && !code.ticket.isFinal())) {
       return false;
     }
-    setWaiting(candidate, ticket.verdict() == Verdict.NOT_YET);
+    sharing.stock.setStanding(code.entry, Stock.RESTING);
+    sharing.routines.setResting(routine, true);
+    installed = null;
+    close();
     return true;
   }
 
-  private Ledger.Table tableOf(ClaimSource source) {
-    Ledger.Table table = tables.get(source);
-    if (table == null) {
-      table = ledger.open(source);
-      tables.put(source, table);
+  /** Takes the code out, and lets go of all candidates and of the slot. */
+  void close() {
+    if (installed != null) {
+      takeOut();
     }
-    return table;
+    while (!candidates.isEmpty()) {
+      remove(candidates.get(candidates.size() - 1));
+    }
+    installer = null;
+    sharing.routines.setSlot(routine, null);
   }
 
-  private void install(Candidate<W> candidate) {
-    Slot<W> slot = candidate.slot;
+  private boolean runsEarlyCode() {
+    return installed != null && installed.grade == Grade.EARLY;
+  }
+
+  /** The place of the next candidate, whether or not the one that was at {@code at} is gone. */
+  private int after(Code code, int at) {
+    return at < candidates.size() && candidates.get(at) == code ? at + 1 : at;
+  }
+
+  /** Has the ledger check and watch a candidate, once. Returns false if that was its end. */
+  private boolean check(Code code) {
+    if (code.ticket != null) {
+      return true;
+    }
+    Stock stock = sharing.stock;
+    Ticket<W> ticket =
+        code.isFromCache()
+            ? sharing.checker.submit(stock.claims(code.entry), stock.parts(code.entry), code)
+            : sharing.checker.submit(code.local().claims(), code);
+    code.ticket = ticket;
+    if (ticket.verdict() == Verdict.BROKEN) {
+      refute(code);
+      return false;
+    }
+    setWaiting(code, ticket.verdict() == Verdict.NOT_YET);
+    return true;
+  }
+
+  private void install(Code code) {
     Outcome outcome;
     try {
-      outcome = slot.installer == null ? Outcome.LATER : slot.installer.install(candidate);
+      outcome = installer == null ? Outcome.LATER : installer.install(code);
     } catch (MalformedException e) {
       outcome = Outcome.MALFORMED;
     }
     if (outcome == Outcome.LATER) {
-      setWaiting(candidate, true);
+      putOff(code);
     } else if (outcome == Outcome.REFUSED) {
-      refuse(candidate, "ByRuntime", null, "the runtime would not install it");
+      refuse(code, "ByRuntime", null, "the runtime would not install it");
     } else if (outcome == Outcome.MALFORMED) {
-      refuse(candidate, MALFORMED, null, "it was malformed");
+      refuse(code, MALFORMED, null, "it was malformed");
     } else {
-      accept(candidate, outcome == Outcome.INSTALLED_KEEP_BYTES);
+      accept(code, outcome);
     }
   }
 
-  private void accept(Candidate<W> candidate, boolean keepBytes) {
-    candidate.slot.installed = candidate;
-    candidate.slot.needed = false;
-    candidate.slot.inTurn = false;
-    sharing.refiner.installed(candidate);
-    setWaiting(candidate, false);
-    if (!keepBytes) {
-      candidate.local = null;
-      sharing.stock.dropBytes(candidate);
+  private void putOff(Code code) {
+    setWaiting(code, true);
+    if (!awaitsRetry) {
+      awaitsRetry = true;
+      sharing.addPutOff(this);
     }
-    if (candidate.isFromCache()) {
-      counts.installedFromCache++;
-      counts.claimsCovered += candidate.ticket().claimCount();
-      sharing.transport.report(candidate.variant, true);
+  }
+
+  private void accept(Code code, Outcome outcome) {
+    installed = code;
+    slot.gotCode(code);
+    setWaiting(code, false);
+    if (code.isFromCache()) {
+      sharing.counts.installedFromCache++;
+      sharing.counts.claimsCovered += code.ticket().claimCount();
+      report(code, true);
     }
-    if (!candidate.holds()) { // The install itself changed a fact.
-      uninstall(candidate.slot);
+    if (outcome == Outcome.INSTALLED) {
+      code.local = null;
+      if (code.isFromCache()) {
+        sharing.stock.dropBytes(code.entry);
+      }
+    }
+    if (!code.allHold()) { // The install itself changed a fact.
+      uninstall();
+    } else if (outcome == Outcome.RESTING) {
+      rest();
     }
   }
 
   /** The last claim that a candidate waited for has come true. */
-  void wake(Candidate<W> candidate) {
-    Slot<W> slot = candidate.slot;
-    setWaiting(candidate, false);
-    Drafts.Ref draft = slot.draft;
-    if (candidate.isFromCache() && draft != null && candidate.grade >= draft.grade) {
-      sharing.drafts.withdraw(slot);
+  private void wake(Code code) {
+    setWaiting(code, false);
+    if (code.isFromCache() && code.grade >= slot.pendingGrade()) {
+      slot.withdrawDraft();
     }
-    offer(slot);
+    offer();
   }
 
-  /** A claim of a candidate is false. It never comes back. */
-  void refute(Candidate<W> candidate) {
-    Slot<W> slot = candidate.slot;
-    Ticket<W> ticket = candidate.ticket();
-    if (slot.installed == candidate) {
-      uninstall(slot);
-      slot.countBreak();
-      end(candidate, ticket.blocker(), "");
-      offer(slot);
+  /** A claim of a candidate is false. */
+  private void refute(Code code) {
+    Ticket<W> ticket = code.ticket();
+    if (installed == code) {
+      uninstall();
+      sharing.routines.countBreak(routine);
+      end(code, ticket.blocker(), "");
+      offer();
     } else if (ticket.malformed()) {
-      refuse(candidate, MALFORMED, ticket.blocker(), "");
+      refuse(code, MALFORMED, ticket.blocker(), "");
     } else {
       List<Claim<W>> broken = ticket.broken();
-      refuse(candidate, broken.get(0).getClass().getSimpleName(), broken.get(0), "");
-      if (candidate.isFromCache()) {
+      refuse(code, broken.get(0).getClass().getSimpleName(), broken.get(0), "");
+      if (code.isFromCache()) {
         sharing.observer.refuted(broken);
       }
     }
   }
 
-  void lose(Slot<W> slot, Slot.Loss loss) {
-    Candidate<W> candidate = slot.installed;
-    if (candidate == null) {
-      return;
-    }
-    uninstall(slot);
-    if (loss == Slot.Loss.FOR_GOOD) {
-      end(candidate, null, "the runtime gave it up");
-    } else if (loss == Slot.Loss.WRONG_GUESS) {
-      counts.discardedForExits++;
-      slot.outgrade(candidate.grade);
-      reportUseless(candidate);
-      end(candidate, null, "it kept leaving for the interpreter: its profile was of other traffic");
-    } else if (candidate.offer == null && candidate.local == null) {
-      sharing.leave(candidate);
-      slot.requestVariants();
-    }
-    offer(slot);
+  private void uninstall() {
+    sharing.counts.invalidated++;
+    takeOut();
   }
 
-  private void uninstall(Slot<W> slot) {
-    slot.installed = null;
-    counts.invalidated++;
-    Objects.requireNonNull(slot.installer).discard();
-  }
-
-  private void refuse(
-      Candidate<W> candidate, String reason, @Nullable Claim<W> claim, String words) {
-    if (candidate.isFromCache()) {
-      counts.refuse(reason);
-    }
-    reportUseless(candidate);
-    end(candidate, claim, words);
-  }
-
-  private void reportUseless(Candidate<W> candidate) {
-    if (candidate.isFromCache()) {
-      sharing.transport.report(candidate.variant, false);
+  private void takeOut() {
+    installed = null;
+    if (installer != null) {
+      installer.discard();
     }
   }
 
-  private void end(Candidate<W> candidate, @Nullable Claim<W> claim, String words) {
-    candidate.slot.lastFailure = new Slot.Failure<>(claim, words, candidate.isFromCache());
-    if (candidate.isFromCache()) {
-      candidate.slot.ban(candidate.variant);
+  private void refuse(Code code, String reason, @Nullable Claim<W> claim, String words) {
+    if (code.isFromCache()) {
+      sharing.counts.refuse(reason);
+    }
+    report(code, false);
+    end(code, claim, words);
+  }
+
+  private void report(Code code, boolean useful) {
+    if (code.isFromCache()) {
+      sharing.transport.report(sharing.stock.variant(code.entry), useful);
+    }
+  }
+
+  private void end(Code code, @Nullable Claim<W> claim, String words) {
+    lastFailure = new Failure<>(claim, words, code.isFromCache());
+    if (code.isFromCache()) {
+      sharing.stock.setStanding(code.entry, claim != null ? Stock.REFUTED : Stock.BANNED);
     } else {
-      sharing.drafts.withdraw(candidate.slot);
-      candidate.slot.draft = null;
+      slot.disownDraft();
     }
-    remove(candidate);
+    remove(code);
   }
 
-  /** Lets go of a candidate that is not installed. */
-  void remove(Candidate<W> candidate) {
-    candidate.slot.candidates.remove(candidate);
-    setWaiting(candidate, false);
-    sharing.stock.dropBytes(candidate);
-    if (candidate.ticket != null) {
-      candidate.ticket.release();
+  private void remove(Code code) {
+    candidates.remove(code);
+    setWaiting(code, false);
+    if (code.ticket != null) {
+      code.ticket.release();
     }
   }
 
-  private void setWaiting(Candidate<W> candidate, boolean waiting) {
-    if (candidate.isFromCache() && candidate.waiting != waiting) {
-      candidate.waiting = waiting;
-      counts.waiting += waiting ? 1 : -1;
+  private void setWaiting(Code code, boolean waiting) {
+    if (code.isFromCache() && code.waiting != waiting) {
+      code.waiting = waiting;
+      sharing.counts.waiting += waiting ? 1 : -1;
+    }
+  }
+
+  /** A candidate, and how far it has come. */
+  interface Trial<W> extends Candidate<W> {
+    /** The claim that it waits for. Null if there is none, or it has not been checked. */
+    @Nullable Claim<W> blocker();
+
+    /** Whether it is an entry that waits for a claim or has been put off. */
+    boolean isWaiting();
+  }
+
+  private final class Code implements Trial<W>, Listener {
+    /** {@link Stock#NONE} for local code. */
+    private final int entry;
+
+    private final int grade;
+
+    /** Null for cached code, and once it is installed for good. */
+    private @Nullable Compiled<W> local;
+
+    /** Null until its claims are first checked, and for code that has rested. */
+    private @Nullable Ticket<W> ticket;
+
+    private boolean waiting;
+
+    Code(int entry, int grade, @Nullable Compiled<W> local) {
+      this.entry = entry;
+      this.grade = grade;
+      this.local = local;
+    }
+
+    @Override
+    public boolean isFromCache() {
+      return entry != Stock.NONE;
+    }
+
+    @Override
+    public int grade() {
+      return grade;
+    }
+
+    @Override
+    public ByteReader code() {
+      ByteReader payload = sharing.stock.payload(entry);
+      Grade.read(payload);
+      return payload;
+    }
+
+    @Override
+    public Compiled<W> local() {
+      return Objects.requireNonNull(local);
+    }
+
+    @Override
+    public Ticket<W> ticket() {
+      return Objects.requireNonNull(ticket);
+    }
+
+    @Override
+    public @Nullable Claim<W> blocker() {
+      return ticket == null ? null : ticket.blocker();
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return waiting;
+    }
+
+    @Override
+    public void holds() {
+      wake(this);
+    }
+
+    @Override
+    public void broken() {
+      refute(this);
+    }
+
+    boolean allHold() {
+      return ticket != null && ticket.verdict() == Verdict.HOLDS;
     }
   }
 }

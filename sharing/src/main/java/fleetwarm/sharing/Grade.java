@@ -7,13 +7,16 @@ import fleetwarm.codec.ByteReader;
  * tried first. Code that replaces what lost its bets is one grade above that.
  */
 public final class Grade {
+  /** In place of a grade: there is no code. */
+  public static final int NONE = -1;
+
   /** Compiled for the crowd's sake, before the routine was hot. */
   public static final int EARLY = 0;
 
   /** The first code from a full profile. */
   public static final int FULL = 1;
 
-  static final int HIGHEST = 127;
+  public static final int HIGHEST = 127;
 
   private Grade() {}
 

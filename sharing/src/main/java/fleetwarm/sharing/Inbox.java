@@ -1,5 +1,9 @@
 package fleetwarm.sharing;
 
+import fleetwarm.claims.ClaimSource;
+import fleetwarm.codec.Blocks;
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.Memory;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,27 +21,65 @@ public final class Inbox {
     CROWD
   }
 
+  /** An offer whose name, payload and parts have been copied into blocks. */
+  static final class Arrival {
+    final int name;
+    final int payload;
+    final int parts;
+    final int grade;
+    final long variant;
+    final ClaimSource claims;
+
+    /** What the budget has been charged. */
+    final long bytes;
+
+    private Arrival(Offer offer, Blocks blocks, long bytes) {
+      this.name = blocks.put(Names.encode(offer.routine()));
+      this.payload = blocks.put(offer.payload());
+      this.parts = blocks.put(offer.parts());
+      this.grade = Grade.read(offer.payload());
+      this.variant = offer.variant();
+      this.claims = offer.claims();
+      this.bytes = bytes;
+    }
+  }
+
   /** In place of a count, after a mere tick. */
   static final int NO_ANSWER = -1;
 
   private final Transport transport;
   private final Budget budget;
+  private final Memory memory;
+  private final Blocks blocks;
   private final Runnable wake;
   private final Queue<Object> news = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean crowdInLine = new AtomicBoolean();
   private final AtomicInteger crowd = new AtomicInteger(NO_ANSWER);
 
-  Inbox(Transport transport, Budget budget, Runnable wake) {
+  Inbox(Transport transport, Budget budget, Memory memory, Blocks blocks, Runnable wake) {
+    this.memory = memory;
+    this.blocks = blocks;
     this.transport = transport;
     this.budget = budget;
     this.wake = wake;
   }
 
-  /** Takes entries of this build, a routine's best first. Those past the budget are left. */
+  /** Where a transport had best keep the claims that its offers share. */
+  public Memory memory() {
+    return memory;
+  }
+
+  /** The most that received code may take there. */
+  public long budgetBytes() {
+    return budget.limit();
+  }
+
+  /** Copies entries of this build, a routine's best first. Those past the budget are left. */
   public void deliver(List<Offer> offers) {
     for (Offer offer : offers) {
-      if (budget.take(Budget.bytesOf(offer))) {
-        news.add(offer);
+      long bytes = Budget.bytesOf(offer.payload().remaining(), offer.parts().length);
+      if (budget.take(bytes)) {
+        news.add(new Arrival(offer, blocks, bytes));
       } else {
         budget.mark(offer.routine());
         transport.forget(offer.variant());
@@ -69,9 +111,16 @@ public final class Inbox {
     wake.run();
   }
 
-  /** An {@link Offer} or a {@link Signal}. */
+  /** An {@link Arrival} or a {@link Signal}. */
   @Nullable Object poll() {
     return news.poll();
+  }
+
+  /** Only once for each arrival. */
+  ByteReader takeName(Arrival arrival) {
+    ByteReader name = blocks.read(arrival.name);
+    blocks.free(arrival.name);
+    return name;
   }
 
   boolean isEmpty() {

@@ -5,13 +5,17 @@ package fleetwarm.sharing;
  * fleetwarm.claims.Fact#changed}. They must run no guest code, and must not call their slot.
  */
 public interface Installer<W> {
-  /** What came of an attempt to install. After any but the first two, the next variant is tried. */
+  /**
+   * What came of an attempt to install. After any but the first three, the next variant is tried.
+   */
   enum Outcome {
     /** The code is in, and its bytes are dropped. */
     INSTALLED,
     /** The code is in. Its bytes stay while the budget allows, for {@link Slot.Loss#MAY_RETURN}. */
     INSTALLED_KEEP_BYTES,
-    /** It cannot be linked yet. The next {@link Slot#fill} tries it again. */
+    /** The same, and then the routine is put to {@link Slot#rest} if it can be. */
+    RESTING,
+    /** It cannot be linked yet. {@link Slot#fill} and {@link Sharing#retry} try it again. */
     LATER,
     /** The runtime will not have it. It is never tried again. */
     REFUSED,

@@ -6,9 +6,18 @@ import java.util.List;
 /** What a runtime may want to hear, on the machine's thread, beyond installs and discards. */
 public interface Observer<W> {
   /**
-   * A first entry is here for a routine that nobody wants yet. This may {@link Sharing#want} it.
+   * An entry is here for a routine that had none, and is neither wanted nor resting. This may
+   * {@link Sharing#want} it. Keep the number rather than the name.
    */
+  default void arrived(int number, String routine) {
+    arrived(routine);
+  }
+
+  /** The same, for a runtime that knows its routines by name. */
   default void arrived(String routine) {}
+
+  /** A new variant is here for a routine at rest. This may {@link Sharing#want} it. */
+  default void arrivedAtRest(int number, int grade) {}
 
   /**
    * An entry was refused for these claims. If they are about values that each instance has for

@@ -3,7 +3,7 @@ package fleetwarm.sharing;
 import fleetwarm.claims.ClaimSource;
 import fleetwarm.codec.ByteReader;
 
-/** An entry that another instance compiled, not yet checked or decoded. Immutable. */
+/** An entry that another instance compiled, not yet checked or decoded. The inbox copies it. */
 public interface Offer {
   String routine();
 
@@ -16,5 +16,6 @@ public interface Offer {
   /** The table that {@link #parts} indexes. Offers that share a table return equal objects. */
   ClaimSource claims();
 
+  /** The array is kept, and must not change. */
   int[] parts();
 }

@@ -62,6 +62,11 @@ public final class ReceivedOffer implements Offer {
     }
 
     @Override
+    public int partSize(int index) {
+      return catalog.partSize(index);
+    }
+
+    @Override
     public ByteReader claim(int index) {
       return catalog.claim(index);
     }

@@ -21,11 +21,13 @@ final class Refiner<W> {
   private static final long SPREAD_NS = 60_000_000_000L;
 
   private static final class Early<W> {
+    final Slot<W> slot;
     final Candidate<W> code;
     boolean seen;
     long seenNs;
 
-    Early(Candidate<W> code) {
+    Early(Slot<W> slot, Candidate<W> code) {
+      this.slot = slot;
       this.code = code;
     }
   }
@@ -37,9 +39,9 @@ final class Refiner<W> {
     this.crowd = crowd;
   }
 
-  void installed(Candidate<W> code) {
-    if (code.grade == Grade.EARLY && placeOf(code.slot) < MAX_SHARE) {
-      watched.add(new Early<>(code));
+  void installed(Slot<W> slot, Candidate<W> code) {
+    if (code.grade() == Grade.EARLY && placeOf(slot) < MAX_SHARE) {
+      watched.add(new Early<>(slot, code));
     }
   }
 
@@ -50,11 +52,11 @@ final class Refiner<W> {
     int kept = 0;
     for (int i = 0; i < watched.size(); i++) {
       Early<W> early = watched.get(i);
-      Slot<W> slot = early.code.slot;
+      Slot<W> slot = early.slot;
       early.seenNs = early.seen ? early.seenNs : nowNs;
       early.seen = true;
       double place = placeOf(slot) / share;
-      if (slot.installed != early.code) {
+      if (slot.installed() != early.code) {
         continue;
       }
       if (crowd.size() > 0 && place < 1 && nowNs - early.seenNs >= SETTLE_NS + place * SPREAD_NS) {

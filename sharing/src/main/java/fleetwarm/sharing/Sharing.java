@@ -1,12 +1,16 @@
 package fleetwarm.sharing;
 
 import fleetwarm.claims.Ledger;
+import fleetwarm.codec.Blocks;
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.HeapMemory;
+import fleetwarm.codec.Lookup;
+import fleetwarm.codec.Memory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * An instance's side of the fleet. The runtime says which routines it {@link #want}s, and calls
  * {@link #work} whenever it is woken or has changed a fact. Only the ledger's thread may call it,
  * except where a method says otherwise.
+ *
+ * <p>A routine is unwanted, wanted or at rest. Only a wanted one has a {@link Slot}. The others are
+ * a number and a few words in the wiring's {@link Memory}.
  */
 public final class Sharing<W> {
   /** How many routines one slice of work may check claims for. */
   private static final int CHECKS_PER_SLICE = 16;
-
-  /** A crowd can publish dozens of variants of a routine. The others can be fetched again. */
-  private static final int MAX_VARIANTS = 8;
 
   /**
    * How an instance is connected.
@@ -29,48 +33,71 @@ public final class Sharing<W> {
    * @param wake called on the transport's threads when {@link #work} has something to do
    * @param budgetBytes the most memory that received code may hold until it is installed
    * @param random draws this instance's lots
+   * @param memory where entries, claims, names and a seeder's publishes are kept
    */
   public record Wiring(
-      @Nullable Transport transport, Runnable wake, long budgetBytes, Random random) {
-    /** With an eighth of the heap for a budget. */
+      @Nullable Transport transport,
+      Runnable wake,
+      long budgetBytes,
+      Random random,
+      Memory memory) {
+    /** On the heap, with an eighth of it for a budget. */
     public Wiring(@Nullable Transport transport, Runnable wake) {
       this(transport, wake, Runtime.getRuntime().maxMemory() / 8, new Random());
+    }
+
+    /** On the heap. */
+    public Wiring(@Nullable Transport transport, Runnable wake, long budgetBytes, Random random) {
+      this(transport, wake, budgetBytes, random, new HeapMemory());
+    }
+
+    public Wiring(@Nullable Transport transport, Runnable wake, Memory memory, long budgetBytes) {
+      this(transport, wake, budgetBytes, new Random(), memory);
     }
   }
 
   final Transport transport;
   final Observer<W> observer;
+  final Counts counts = new Counts();
+  final Checker<W> checker;
+  final Routines<W> routines;
+  final Stock stock;
+  final Stockroom<W> stockroom;
   final Turns turns;
   final Drafts drafts;
-  final Stock<W> stock;
   final Refiner<W> refiner;
 
-  private final Ledger<W> ledger;
   private final boolean connected;
-  private final Random random;
-  private final Counts counts = new Counts();
   private final Crowd crowd;
   private final Budget budget;
   private final Inbox inbox;
-  private final Gate<W> gate;
-  private final Map<String, Slot<W>> slots = new HashMap<>();
+
+  /** Gates with a candidate that may go in now. */
+  private final ArrayDeque<Gate<W>> due = new ArrayDeque<>();
+
+  private final ArrayDeque<Gate<W>> putOff = new ArrayDeque<>();
+
+  /** Null until a seeder publishes. */
+  private volatile @Nullable Spool spool;
+
   private boolean hasPack;
   private boolean hasNewOffers;
 
   private Sharing(Ledger<W> ledger, Observer<W> observer, Wiring wiring, long nowNs) {
-    this.ledger = ledger;
     this.observer = observer;
     connected = wiring.transport() != null;
     transport = wiring.transport() != null ? wiring.transport() : new NoTransport();
-    random = wiring.random();
+    checker = new Checker<>(ledger);
     crowd = new Crowd(connected ? 0 : 1, nowNs);
     budget = new Budget(wiring.budgetBytes());
-    inbox = new Inbox(transport, budget, wiring.wake());
+    Blocks entries = wiring.memory().newBlocks();
+    inbox = new Inbox(transport, budget, wiring.memory(), entries, wiring.wake());
+    routines = new Routines<>(wiring.memory(), wiring.random());
+    stock = new Stock(wiring.memory(), entries, budget);
     turns = new Turns(crowd, nowNs);
-    drafts = new Drafts(wiring.transport(), crowd, counts);
-    stock = new Stock<>(budget);
+    drafts = new Drafts(wiring.transport(), crowd);
     refiner = new Refiner<>(crowd);
-    gate = new Gate<>(this, ledger, counts);
+    stockroom = new Stockroom<>(this, budget);
   }
 
   /** Starts the transport, and returns at once. */
@@ -81,59 +108,136 @@ public final class Sharing<W> {
     return sharing;
   }
 
+  /** Routines are numbered from 0 up to this, as they are first named here or by the cache. */
+  public int routineCount() {
+    return routines.count();
+  }
+
+  /** A routine's number, which never changes. It gets one if it has none. */
+  public int number(String routine) {
+    ByteReader name = Names.encode(routine);
+    int number = routines.names.find(name);
+    return number != Lookup.ABSENT ? number : routines.add(name);
+  }
+
+  /** A routine's number, or -1 if it has none. */
+  public int find(String routine) {
+    return routines.names.find(Names.encode(routine));
+  }
+
+  /** A routine's name, made anew at each call. */
+  public String routine(int number) {
+    return routines.names.name(Objects.checkIndex(number, routines.count()));
+  }
+
+  /** See {@link #want(int, Installer)}. */
+  public Slot<W> want(String routine, @Nullable Installer<W> installer) {
+    return want(number(routine), installer);
+  }
+
   /**
-   * Says that a routine can take code from now on. Until then its entries are left unchecked.
+   * Says that a routine can take code from now on. Until then its entries are left unchecked. Those
+   * that were dropped are fetched again. The slot of a routine that was at rest has its code.
    *
    * @param installer null for a seeder's routine, which takes none
    */
-  public Slot<W> want(String routine, @Nullable Installer<W> installer) {
-    Slot<W> slot = slotOf(routine);
-    if (slot.wanted) {
-      throw new IllegalStateException(routine + " is wanted already");
+  public Slot<W> want(int number, @Nullable Installer<W> installer) {
+    if (slot(Objects.checkIndex(number, routines.count())) != null) {
+      throw new IllegalStateException(routine(number) + " is wanted already");
     }
-    slot.wanted = true;
-    slot.installer = installer;
-    if (budget.isMarked(routine)) {
-      slot.lacksVariants = true;
-      if (slot.candidates.isEmpty()) {
-        slot.requestVariants();
-      }
+    Slot<W> slot = new Slot<>(this, number, installer);
+    routines.setSlot(number, slot);
+    routines.setResting(number, false);
+    if (budget.hasMarks() && budget.isMarked(routine(number))) {
+      routines.dropped(number, Grade.EARLY);
     }
-    gate.offer(slot);
+    if (slot.installed() == null && routines.droppedGrade(number) > slot.gate.bestGrade()) {
+      routines.setLacksVariants(number, true);
+      slot.requestVariants();
+    }
+    slot.gate.offer();
     return slot;
   }
 
-  /** The routines that have entries here, and that nobody wants yet. */
+  /**
+   * Takes back a {@link #want}, or ends a rest. A wanted routine's code is discarded; a resting
+   * one's must be gone already. Entries that were refused for a claim get another chance.
+   */
+  public void unwant(int number) {
+    Slot<W> slot = slot(Objects.checkIndex(number, routines.count()));
+    if (slot != null) {
+      slot.gate.close();
+    }
+    routines.setResting(number, false);
+    stockroom.reopen(number);
+  }
+
+  /**
+   * Goes on with a new ledger, and so without any verdict. It unwants every routine that is wanted,
+   * and tells no observer. Routines at rest keep their code.
+   */
+  public void restart(Ledger<W> fresh) {
+    for (int number = 0; number < routines.count(); number++) {
+      Slot<W> slot = slot(number);
+      if (slot != null) {
+        slot.gate.close();
+      }
+      stockroom.reopen(number);
+    }
+    due.clear();
+    putOff.clear();
+    checker.replace(fresh);
+  }
+
+  /** Null unless the routine is wanted. */
+  public @Nullable Slot<W> slot(int number) {
+    return routines.slot(number);
+  }
+
+  /** See {@link Slot#rest}. */
+  public boolean isResting(int number) {
+    return routines.isResting(number);
+  }
+
+  /** Tells whether a routine has entries that are not kept out, here or to be fetched again. */
+  public boolean hasEntries(int number) {
+    return stock.countUsable(number) > 0 || routines.droppedGrade(number) != Grade.NONE;
+  }
+
+  /** The highest grade that has arrived or that a seeder published here, or {@link Grade#NONE}. */
+  public int bestGrade(int number) {
+    return routines.bestGrade(number);
+  }
+
+  /** The routines that have entries here, and are neither wanted nor at rest. */
   public List<String> unwanted() {
-    List<String> routines = new ArrayList<>();
-    for (Slot<W> slot : slots.values()) {
-      if (!slot.wanted) {
-        routines.add(slot.routine);
+    List<String> names = new ArrayList<>();
+    for (int number = 0; number < routines.count(); number++) {
+      if (slot(number) == null && !isResting(number) && stock.countUsable(number) > 0) {
+        names.add(routine(number));
       }
     }
-    return routines;
+    return names;
   }
 
   public boolean hasWork() {
-    return !inbox.isEmpty() || gate.hasDue();
+    return !inbox.isEmpty() || !due.isEmpty();
   }
 
   /** Does one short slice of work, and tells whether more is waiting. */
   public boolean work(long nowNs) {
     for (int checks = 0; checks < CHECKS_PER_SLICE; ) {
-      Slot<W> due = gate.nextDue();
-      if (due != null) {
-        gate.attend(due);
+      Gate<W> gate = due.poll();
+      if (gate != null) {
+        gate.attend();
         checks++;
         continue;
       }
-      if (stock.isOverBudget()) { // Only now, so that what a routine waited for has been tried.
-        drop(stock.surplus());
-      }
+      stockroom.keepBudget(); // Only now, so that what a routine waited for has been tried.
       Object news = inbox.poll();
-      if (news instanceof Offer offer) {
+      if (news instanceof Inbox.Arrival arrival) {
         hasNewOffers = true;
-        checks += file(offer) ? 1 : 0;
+        checks += stockroom.file(inbox.takeName(arrival), arrival, !hasPack) ? 1 : 0;
       } else if (news == Inbox.Signal.PACK_ENDS) {
         hasPack = true;
       } else if (news == Inbox.Signal.CROWD) {
@@ -143,6 +247,13 @@ public final class Sharing<W> {
       }
     }
     return hasWork();
+  }
+
+  /** Offers again all code whose install was put off. No claim is checked again. */
+  public void retry() {
+    for (int left = putOff.size(); left > 0; left--) {
+      putOff.remove().retry();
+    }
   }
 
   /** Tells whether a boot pack may still come: it has not been worked off, nor the cache missed. */
@@ -157,7 +268,46 @@ public final class Sharing<W> {
 
   /** Drops received code down to so many bytes, the least useful first. It can be had again. */
   public void shrinkTo(long bytes) {
-    drop(stock.surplusOver(bytes));
+    stockroom.shrinkTo(bytes);
+  }
+
+  /** Drops all received code but that for wanted routines which have none. It can be had again. */
+  public void shrink() {
+    stockroom.dropAllButWanted();
+  }
+
+  /**
+   * Publishes a seeder's code without waiting for a turn. It is not checked, installed or
+   * withdrawn. It is encoded at once, and nothing of it is kept on the heap but what the wiring
+   * puts there.
+   *
+   * @param grade one above {@link #bestGrade} has instances prefer it to all that came before
+   */
+  public void publish(int number, Compiled<W> code, int grade, long hotness, long nowNs) {
+    int kept = Math.max(Grade.EARLY, Math.min(grade, Grade.HIGHEST));
+    Draft draft = new Draft(routine(number), hotness, kept, code);
+    routines.published(number, kept);
+    if (connected) {
+      Spool known = spool;
+      known = known != null ? known : new Spool(transport, inbox.memory(), budget.limit(), nowNs);
+      spool = known;
+      known.add(number, draft, nowNs);
+    }
+  }
+
+  /**
+   * Tells whether what is published and not yet saved is within the budget. If not, a seeder should
+   * hold back: past twice the budget a publish is dropped, and {@link #save} says so.
+   */
+  public boolean hasRoomToPublish() {
+    Spool known = spool;
+    return known == null || known.hasRoom();
+  }
+
+  /** Tells whether a routine rests on cached code, or its highest {@link #publish} is saved. */
+  public boolean isSaved(int number) {
+    Spool known = spool;
+    return isResting(number) || (known != null && known.isSaved(number));
   }
 
   /** Tells the cache what share of recent work ran in code that {@link Slot#isSaved}. */
@@ -168,14 +318,17 @@ public final class Sharing<W> {
   /** Adds what became of entries and publishes. Any thread may call this. */
   public void addStatistics(Map<String, Number> statistics) {
     counts.addTo(statistics);
-    statistics.put("validation_cpu_ms", ledger.cpuNanos() / 1e6);
-    statistics.put("claims_distinct", ledger.distinctClaims());
+    checker.addTo(statistics);
     statistics.put("published_saved", 0);
     if (connected) {
       statistics.put("entries_held_bytes", budget.held());
       statistics.put("publishes_withdrawn", counts.withdrawn);
       statistics.put("crowd", crowd.size());
       transport.addStatistics(statistics);
+      Spool known = spool;
+      if (known != null) {
+        known.addTo(statistics);
+      }
       statistics.put(
           "entries_left", budget.left() + statistics.getOrDefault("entries_left", 0).longValue());
     }
@@ -185,16 +338,25 @@ public final class Sharing<W> {
    * For a seeder: waits until all drafts are saved. Returns why they are not, or "". Any thread.
    */
   public String save(long timeoutMs) throws InterruptedException {
-    return transport.save(timeoutMs);
+    Spool known = spool;
+    return known == null ? transport.save(timeoutMs) : known.save(timeoutMs);
   }
 
   /** Sends all drafts, turn or no turn, within the transport's deadlines. Any thread. */
   public void close() {
+    Spool known = spool;
+    if (known != null && !crowd.isCacheAway()) {
+      known.sendAll(System.nanoTime());
+    }
     transport.close();
   }
 
-  Collection<Slot<W>> slots() {
-    return Collections.unmodifiableCollection(slots.values());
+  void addDue(Gate<W> gate) {
+    due.add(gate);
+  }
+
+  void addPutOff(Gate<W> gate) {
+    putOff.add(gate);
   }
 
   private void hearCrowd(long nowNs) {
@@ -206,85 +368,13 @@ public final class Sharing<W> {
     }
     drafts.crowdChanged(restarted, nowNs);
     for (Slot<W> slot : refiner.due(nowNs)) {
-      gate.dropEarlyCode(slot);
-      slot.inTurn = true;
+      slot.gate.dropEarlyCode();
+      slot.takeTurn();
     }
-  }
-
-  /** Files an offer under its routine, and tells whether that took a check of claims. */
-  private boolean file(Offer offer) {
-    boolean known = slots.containsKey(offer.routine());
-    Slot<W> slot = slotOf(offer.routine());
-    if (slot.knows(offer.variant())
-        || (slot.pastEarly && Grade.read(offer.payload()) == Grade.EARLY)) {
-      budget.give(Budget.bytesOf(offer));
-      return false;
+    Spool known = spool;
+    if (known != null) {
+      known.advance(nowNs);
     }
-    Candidate<W> candidate = new Candidate<>(slot, offer);
-    List<Candidate<W>> candidates = slot.candidates;
-    int at = candidates.size();
-    while (at > 0 && candidates.get(at - 1).grade < candidate.grade) {
-      at--;
-    }
-    candidates.add(at, candidate);
-    stock.add(candidate, offer);
-    counts.received++;
-    slot.lacksVariants |= !hasPack;
-    boolean checked = gate.reviewDraft(slot);
-    if (candidates.size() > MAX_VARIANTS) {
-      leaveOneOf(slot);
-    }
-    gate.offer(slot);
-    if (!known) {
-      observer.arrived(slot.routine);
-    }
-    return checked;
-  }
-
-  /**
-   * Keeps the best, and the latest: that is from an instance which could use none of the others.
-   */
-  private void leaveOneOf(Slot<W> slot) {
-    for (int i = slot.candidates.size() - 2; ; i--) {
-      Candidate<W> candidate = slot.candidates.get(i);
-      if (candidate.isFromCache() && candidate != slot.installed) {
-        leave(candidate);
-        return;
-      }
-    }
-  }
-
-  private void drop(List<Candidate<W>> surplus) {
-    for (Candidate<W> candidate : surplus) {
-      if (candidate == candidate.slot.installed) {
-        stock.dropBytes(candidate);
-      } else {
-        leave(candidate);
-      }
-    }
-  }
-
-  /** Drops code that is not installed, such that the cache can deliver it again. */
-  void leave(Candidate<W> candidate) {
-    Slot<W> slot = candidate.slot;
-    gate.remove(candidate);
-    if (candidate.isFromCache()) {
-      transport.forget(candidate.variant);
-      budget.mark(slot.routine);
-      slot.lacksVariants = true;
-    }
-    if (!slot.wanted && slot.candidates.isEmpty()) {
-      slots.remove(slot.routine);
-    }
-  }
-
-  private Slot<W> slotOf(String routine) {
-    Slot<W> slot = slots.get(routine);
-    if (slot == null) {
-      slot = new Slot<>(this, gate, routine, random.nextInt(Crowd.LOTS));
-      slots.put(routine, slot);
-    }
-    return slot;
   }
 
   /** Stands in where there is no cache. No draft is made then. */

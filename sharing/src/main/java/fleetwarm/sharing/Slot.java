@@ -1,16 +1,13 @@
 package fleetwarm.sharing;
 
-import fleetwarm.claims.Claim;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One routine's place for code, and the runtime's handle on it. The machine's thread only. */
+/**
+ * The runtime's handle on a routine that it wants. It leaves the code to its {@code Gate}, and
+ * keeps the routine's turn and draft. Once the routine rests or is unwanted, the slot has no code
+ * and takes none. The machine's thread only.
+ */
 public final class Slot<W> {
-  private static final int TOLERATED_BREAKS = 2;
-  private static final long[] NONE = {};
-
   /** Why the runtime gives up installed code whose claims still hold. */
   public enum Loss {
     /** Something displaced it. It goes in again, and is fetched again if its bytes are gone. */
@@ -21,80 +18,86 @@ public final class Slot<W> {
     WRONG_GUESS
   }
 
-  /** Why code was last refused or discarded: for a claim, or in words. */
-  record Failure<W>(@Nullable Claim<W> claim, String words, boolean fromCache) {}
-
-  final String routine;
   final Gate<W> gate;
 
   /** Decides this instance's turn in the {@link Crowd}. */
   final int lot;
 
-  /** The highest grade first. Includes the installed one. */
-  final List<Candidate<W>> candidates = new ArrayList<>(1);
-
-  /** Null until the routine is wanted, and for a seeder. */
-  @Nullable Installer<W> installer;
-
-  boolean wanted;
-  @Nullable Candidate<W> installed;
-  @Nullable Failure<W> lastFailure;
-  Drafts.@Nullable Ref draft;
-
-  /** The grade of code that is compiled here from a full profile. */
-  int grade = Grade.FULL;
-
-  /** Whether the cache may have variants that are not here, and has not been asked for them. */
-  boolean lacksVariants;
+  private final Sharing<W> sharing;
+  private final int number;
+  private Drafts.@Nullable Ref draft;
 
   /** When the runtime first asked for a turn, since the routine last had code. */
-  long neededNs;
+  private long neededNs;
 
-  boolean needed;
-
-  /** Whether it takes no more {@link Grade#EARLY} code. */
-  boolean pastEarly;
+  private boolean needed;
 
   /** Whether this instance is to compile it for the others, until it next has code. */
-  boolean inTurn;
+  private boolean inTurn;
 
-  private final Sharing<W> sharing;
-  private int brokenClaims;
-  private long[] banned = NONE;
-
-  Slot(Sharing<W> sharing, Gate<W> gate, String routine, int lot) {
+  Slot(Sharing<W> sharing, int number, @Nullable Installer<W> installer) {
     this.sharing = sharing;
-    this.gate = gate;
-    this.routine = routine;
-    this.lot = lot;
+    this.number = number;
+    lot = sharing.routines.lot(number);
+    gate = new Gate<>(sharing, this, number, installer);
+  }
+
+  /** See {@link Sharing#number}. */
+  public int number() {
+    return number;
   }
 
   public String routine() {
-    return routine;
+    return sharing.routine(number);
   }
 
   public @Nullable Candidate<W> installed() {
-    return installed;
+    return gate.installed();
   }
 
-  /** Installs the best code whose claims hold, unless there is some. Tells whether there is now. */
+  /**
+   * Installs the highest grade whose claims hold now, unless there is code. Tells whether there is
+   * now, at rest or not.
+   */
   public boolean fill() {
-    if (installed == null && !candidates.isEmpty()) {
-      gate.fill(this);
-    }
-    return installed != null;
+    gate.fill();
+    return gate.installed() != null || sharing.routines.isResting(number);
   }
 
   /** Gives up the installed code, if any. The next variant is tried in the next slice of work. */
   public void lose(Loss loss) {
-    gate.lose(this, loss);
+    gate.lose(loss);
+  }
+
+  /**
+   * Puts the routine to rest: its code stays in, and all that is kept of it is which variant that
+   * is and which are kept out. {@link Sharing#want} gives a new slot in that state.
+   *
+   * @return false, and does nothing, unless it runs cached code whose claims are final
+   */
+  public boolean rest() {
+    return gate.rest();
+  }
+
+  /** Tells whether it has no code, but a candidate that may yet go in. */
+  public boolean isWaiting() {
+    return gate.installed() == null && gate.bestGrade() != Grade.NONE;
+  }
+
+  /**
+   * Tells whether an entry holds whose grade is above the installed code's. Then {@link
+   * Loss#MAY_RETURN} makes way for it.
+   */
+  public boolean hasBetter() {
+    Candidate<W> installed = gate.installed();
+    return installed != null && gate.hasCached(installed.grade() + 1, true);
   }
 
   /** Asks the cache for variants that the pack or the budget left out, if it may have any. */
   public void requestVariants() {
-    if (lacksVariants) {
-      lacksVariants = false;
-      sharing.transport.requestVariants(routine);
+    if (sharing.routines.lacksVariants(number)) {
+      sharing.routines.setLacksVariants(number, false);
+      sharing.transport.requestVariants(routine());
     }
   }
 
@@ -129,82 +132,87 @@ public final class Slot<W> {
    * It is not published if it is discarded first, or if the cache brings code that is as good.
    */
   public void submit(Compiled<W> code, Turn turn, long hotness, long nowNs) {
+    if (sharing.slot(number) != this) {
+      throw new IllegalStateException(routine() + " is no longer wanted under this slot");
+    }
     need(nowNs);
-    if (gate.admit(this, code, turn.grade()) && !gate.hasCached(this, turn.grade(), true)) {
-      Draft next = new Draft(routine, hotness, turn.grade(), code);
-      sharing.drafts.add(this, next, turn.instances() > 1, nowNs);
+    if (gate.admit(code, turn.grade()) && !gate.hasCached(turn.grade(), true)) {
+      withdrawDraft();
+      Draft next = new Draft(routine(), hotness, turn.grade(), code);
+      // Code that was compiled on behalf of the others has had its turn.
+      draft = sharing.drafts.add(next, turn.instances() > 1 ? 0 : lot, neededNs, nowNs);
     }
   }
 
-  /** Publishes a seeder's code without waiting for a turn. It is not checked or installed. */
+  /** Does what {@link Sharing#publish} does, with the turn's grade. */
   public void publish(Compiled<W> code, Turn turn, long hotness, long nowNs) {
-    sharing.drafts.add(this, new Draft(routine, hotness, turn.grade(), code), true, nowNs);
+    sharing.publish(number, code, turn.grade(), hotness, nowNs);
   }
 
   /** Tells whether an entry is here, of the grade that is due, with no claim that is false here. */
   public boolean isSupplied() {
-    return gate.hasCached(this, grade, false);
+    return gate.hasCached(nextGrade(), false);
   }
 
   /** Tells whether the cache has this routine's code: it came from there, or a draft is saved. */
   public boolean isSaved() {
+    Candidate<W> installed = gate.installed();
     if (installed != null && installed.isFromCache()) {
       return true;
     }
     return (draft != null && draft.parcel.isSaved())
-        || gate.hasCached(this, installed == null ? grade : installed.grade, installed != null);
+        || sharing.isSaved(number)
+        || gate.hasCached(installed == null ? nextGrade() : installed.grade(), installed != null);
   }
 
   /** Tells whether its code has been discarded so often that its facts are not worth claiming. */
   public boolean isUnsteady() {
-    return brokenClaims >= TOLERATED_BREAKS;
+    return sharing.routines.isUnsteady(number);
   }
 
-  /** Keeps a variant out for good. */
-  void ban(long variant) {
-    banned = Arrays.copyOf(banned, banned.length + 1);
-    banned[banned.length - 1] = variant;
+  int nextGrade() {
+    return sharing.routines.nextGrade(number);
   }
 
-  /** Tells whether a variant is here already, or banned. */
-  boolean knows(long variant) {
-    for (int i = 0; i < candidates.size(); i++) {
-      if (candidates.get(i).isFromCache() && candidates.get(i).variant == variant) {
-        return true;
-      }
+  /** Tells whether code that is compiled now would be the first that the routine has. */
+  boolean awaitsFirstCode() {
+    return !sharing.routines.isPastEarly(number) && nextGrade() == Grade.FULL && !gate.hasChecked();
+  }
+
+  long neededNs() {
+    return neededNs;
+  }
+
+  boolean isInTurn() {
+    return inTurn;
+  }
+
+  void takeTurn() {
+    inTurn = true;
+  }
+
+  void gotCode(Candidate<W> code) {
+    needed = false;
+    inTurn = false;
+    sharing.refiner.installed(this, code);
+  }
+
+  /** The grade of its draft while that can be withdrawn, and otherwise {@link Grade#NONE}. */
+  int pendingGrade() {
+    return draft != null && draft.parcel.isPending() ? draft.grade : Grade.NONE;
+  }
+
+  void withdrawDraft() {
+    if (draft != null && draft.parcel.isPending()) {
+      draft.parcel.withdraw();
+      sharing.counts.withdrawn++;
     }
-    for (long other : banned) {
-      if (other == variant) {
-        return true;
-      }
-    }
-    return false;
   }
 
-  /** Notes that a claim of the installed code broke. */
-  void countBreak() {
-    if (++brokenClaims == TOLERATED_BREAKS) {
-      outgrade(grade);
-    }
-  }
-
-  /** Has code that is compiled here from now on rank above a grade. */
-  void outgrade(int lower) {
-    grade = Math.min(Math.max(grade, lower + 1), Grade.HIGHEST);
-  }
-
-  boolean runsEarlyCode() {
-    return installed != null && installed.grade == Grade.EARLY;
-  }
-
-  /** Tells whether some code has been to the gate, and waits there or is installed. */
-  boolean hasChecked() {
-    for (int i = 0; i < candidates.size(); i++) {
-      if (candidates.get(i).ticket != null) {
-        return true;
-      }
-    }
-    return false;
+  /** The code that its draft is of has been discarded. */
+  void disownDraft() {
+    withdrawDraft();
+    draft = null;
   }
 
   private void need(long nowNs) {

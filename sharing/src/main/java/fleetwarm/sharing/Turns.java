@@ -42,35 +42,34 @@ final class Turns {
   }
 
   @Nullable Turn whenWarm(Slot<?> slot, double warmth, long nowNs) {
-    boolean isFirstCode = !slot.pastEarly && slot.grade == Grade.FULL && !slot.hasChecked();
-    return warmth >= WARM && isFirstCode && takeTurn(slot, nowNs)
+    return warmth >= WARM && slot.awaitsFirstCode() && takeTurn(slot, nowNs)
         ? new Turn(nowNs, crowd.size(), slot.lot, Grade.EARLY)
         : null;
   }
 
   Turn whenHot(Slot<?> slot, long nowNs) {
     if (takeTurn(slot, nowNs)) {
-      return new Turn(nowNs, Math.max(1, crowd.size()), slot.lot, slot.grade);
+      return new Turn(nowNs, Math.max(1, crowd.size()), slot.lot, slot.nextGrade());
     }
     long waitNs = crowd.size() >= CROWD_TO_WAIT_FOR ? WAIT_NS : 0;
-    return new Turn(nowNs + waitNs, 1, slot.lot, slot.grade);
+    return new Turn(nowNs + waitNs, 1, slot.lot, slot.nextGrade());
   }
 
   Turn toSeed(Slot<?> slot) {
-    return new Turn(crowd.soleTurnNs(slot.lot, slot.neededNs), 1, slot.lot, slot.grade);
+    return new Turn(crowd.soleTurnNs(slot.lot, slot.neededNs()), 1, slot.lot, slot.nextGrade());
   }
 
   /** Tells whether this instance is to compile a routine for the others. */
   private boolean takeTurn(Slot<?> slot, long nowNs) {
     double ahead = crowd.ahead(slot.lot);
-    if (slot.inTurn || crowd.size() <= 1 || slot.lot >= LAST_LOT || ahead >= MOST) {
-      return slot.inTurn;
+    if (slot.isInTurn() || crowd.size() <= 1 || slot.lot >= LAST_LOT || ahead >= MOST) {
+      return slot.isInTurn();
     }
     long owedNs = Math.max(0, paidNs - nowNs);
-    slot.inTurn = ahead < 1 || (owedNs <= BURST_NS * (1 - ahead / MOST) && !crowd.isStalled(nowNs));
-    if (slot.inTurn) {
+    if (ahead < 1 || (owedNs <= BURST_NS * (1 - ahead / MOST) && !crowd.isStalled(nowNs))) {
+      slot.takeTurn();
       paidNs = nowNs + owedNs + (long) (1e9 * crowd.size() / RATE);
     }
-    return slot.inTurn;
+    return slot.isInTurn();
   }
 }

@@ -18,6 +18,7 @@ final class Bench implements Transport, Observer<Flags> {
   final List<Long> forgotten = new ArrayList<>();
   final List<String> reports = new ArrayList<>();
   final List<String> arrived = new ArrayList<>();
+  final List<String> arrivedAtRest = new ArrayList<>();
   final List<Claim<Flags>> refuted = new ArrayList<>();
   final Sharing<Flags> sharing;
 
@@ -28,6 +29,10 @@ final class Bench implements Transport, Observer<Flags> {
 
   /** Every lot that it draws is this share of the highest. */
   Bench(double lot, long budgetBytes) {
+    this(lot, budgetBytes, /* lasting= */ false);
+  }
+
+  private Bench(double lot, long budgetBytes, boolean lasting) {
     Random lots =
         new Random() {
           @Override
@@ -36,11 +41,18 @@ final class Bench implements Transport, Observer<Flags> {
           }
         };
     Sharing.Wiring wiring = new Sharing.Wiring(this, () -> {}, budgetBytes, lots);
-    sharing = Sharing.start(new Ledger<>(world, world), this, wiring, nowNs);
+    Ledger<Flags> ledger =
+        lasting ? Ledger.ofLastingClaims(world, world) : new Ledger<>(world, world);
+    sharing = Sharing.start(ledger, this, wiring, nowNs);
   }
 
   Bench(double lot) {
     this(lot, 1 << 20);
+  }
+
+  /** With claims that are final once they hold. */
+  static Bench lasting() {
+    return new Bench(0.5, 1 << 20, /* lasting= */ true);
   }
 
   /** An entry whose code is the one byte of its variant's number. */
@@ -80,7 +92,12 @@ final class Bench implements Transport, Observer<Flags> {
   }
 
   Routine want(String name) {
+    return want(name, Installer.Outcome.INSTALLED);
+  }
+
+  Routine want(String name, Installer.Outcome usual) {
     Routine routine = new Routine();
+    routine.usual = usual;
     routine.slot = sharing.want(name, routine);
     work();
     return routine;
@@ -124,15 +141,22 @@ final class Bench implements Transport, Observer<Flags> {
   }
 
   @Override
+  public void arrivedAtRest(int number, int grade) {
+    arrivedAtRest.add(sharing.routine(number) + " " + grade);
+  }
+
+  @Override
   public void refuted(List<Claim<Flags>> claims) {
     refuted.addAll(claims);
   }
 
   final class Routine implements Installer<Flags> {
-    /** Outcomes by variant. Any other is installed. */
+    /** Outcomes by variant. Any other has the usual one. */
     final Map<Integer, Outcome> outcomes = new HashMap<>();
 
+    Outcome usual;
     Slot<Flags> slot;
+    int discards;
 
     /** "none", "local", or the number of a variant. */
     String runs = "none";
@@ -147,8 +171,8 @@ final class Bench implements Transport, Observer<Flags> {
     @Override
     public Outcome install(Candidate<Flags> candidate) {
       int variant = candidate.isFromCache() ? candidate.code().u8() : -1;
-      Outcome outcome = outcomes.getOrDefault(variant, Outcome.INSTALLED);
-      if (outcome == Outcome.INSTALLED || outcome == Outcome.INSTALLED_KEEP_BYTES) {
+      Outcome outcome = outcomes.getOrDefault(variant, usual);
+      if (outcome.compareTo(Outcome.RESTING) <= 0) {
         runs = variant < 0 ? "local" : String.valueOf(variant);
       }
       return outcome;
@@ -156,6 +180,7 @@ final class Bench implements Transport, Observer<Flags> {
 
     @Override
     public void discard() {
+      discards++;
       runs = "none";
     }
   }

@@ -59,6 +59,19 @@ class BudgetTest {
     assertThat(bench.forgotten).hasSize(92).doesNotContain(0L, 99L);
   }
 
+  @Test
+  void names_withoutEnd_areBoundedAndTheirRoutinesCanStillBeFetched() {
+    for (int i = 0; i < 5_000; i++) {
+      bench.deliver(Bench.entry("r" + i, i, FULL));
+    }
+    assertThat(bench.sharing.routineCount()).isLessThan(1_000);
+
+    Bench.Routine late = bench.want("r4999");
+    assertThat(bench.asked).containsExactly("r4999");
+    bench.deliver(Bench.entry("r4999", 7, FULL));
+    assertThat(late.runs).isEqualTo("7");
+  }
+
   private static Offer large(int number) {
     byte[] payload = Arrays.copyOf(new byte[] {FULL, (byte) number}, 10_000);
     return new Flags.Entry("r" + number, number, payload, new int[0]);

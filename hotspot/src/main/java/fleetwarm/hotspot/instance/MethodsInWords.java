@@ -65,12 +65,15 @@ record MethodsInWords(Methods methods, Role role) implements Explanation.Heat<Wo
   }
 
   @Override
-  public String describeUnwanted(int entries) {
+  public String describeUnwanted(int number, int entries) {
     return "is not in use yet; its code is checked and installed after a few calls";
   }
 
   @Override
-  public String describePutOff() {
-    return "an entry fits, but C2 got there first";
+  public String describePutOff(Slot<World> slot) {
+    MethodSlot method = Objects.requireNonNull(methods.slotOf(slot.routine()));
+    return method.method.level() == VmMethod.TOP_LEVEL
+        ? "an entry fits, but C2 got there first"
+        : "an entry fits, but was put off while the method had C2's own code";
   }
 }

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.claims.Ledger;
 import fleetwarm.hotspot.claims.JvmClaims;
+import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.Vm;
@@ -28,7 +29,7 @@ final class Work implements Monitor.Source {
         Sharing.start(
             new Ledger<>(world, new JvmClaims()),
             methods,
-            new Sharing.Wiring(transport, wake),
+            new Sharing.Wiring(transport, wake, new NativeMemory(), NativeMemory.BUDGET_BYTES),
             System.nanoTime());
     Vm.initializeBoxCaches();
     gate = new Gatekeeper(world, sharing, methods);
