@@ -1,125 +1,75 @@
 package fleetwarm.lab.bench;
 
-import static fleetwarm.lab.measure.Figures.format;
-
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Gauge;
-import fleetwarm.lab.measure.Nodes;
-import fleetwarm.lab.measure.Outcome;
+import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.services.WorkspaceOption;
 import fleetwarm.lab.stock.AotCache;
-import fleetwarm.lab.stock.Checked;
-import fleetwarm.lab.stock.Jdk;
 import fleetwarm.lab.stock.JobOptions;
 import fleetwarm.lab.stock.Jvm;
+import fleetwarm.lab.stock.JvmOptions;
 import fleetwarm.lab.stock.Notebook;
 import fleetwarm.lab.stock.Oracle;
-import fleetwarm.lab.stock.Seeder;
-import fleetwarm.lab.support.LabException;
+import fleetwarm.lab.support.Background;
 import fleetwarm.lab.support.Scratch;
-import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Times plain, AOT-cached and warm starts of one service on the stock JVM. */
+/** Times starts of one service on the stock JVM. */
 @Command(
     name = "java",
     description =
-        "Times starts on the stock JVM: plain JDK 25, with its AOT cache, and warm from three nodes"
-            + " that a seeder has filled. Every answer is checked against plain java's. The last line is the warm lost capacity.",
+        "Times starts on the stock JVM: plain JDK 25, and warm from a node that a seeder has"
+            + " filled. Every answer is checked against plain java's. The last line is the warm lost capacity.",
     footer = {
       "%nExamples:",
-      "  fleetwarm lab bench java --service shop --cores 4-7 --collector g1 --repeats 3",
-      "  fleetwarm lab bench java --requests requests.txt -- -jar service.jar --server.port={port}",
-      "  fleetwarm lab bench java --quick --seconds 20 --cache 127.0.0.1:7100 --no-seed"
+      "  fleetwarm lab bench java --service shop --cores 4-7 --collector g1",
+      "  fleetwarm lab bench java --steady --cores 3-7 --at-once 5",
+      "  fleetwarm lab bench java --quick --cores 3-7 --at-once 5",
+      "  fleetwarm lab bench java --requests requests.txt -- -jar service.jar --server.port={port}"
     })
 final class JavaBenchCommand implements Callable<Integer> {
-  enum Collector {
-    SERIAL("-XX:+UseSerialGC"),
-    G1("-XX:+UseG1GC");
-
-    private final String option;
-
-    Collector(String option) {
-      this.option = option;
-    }
+  enum Start {
+    WARM,
+    SEEDER,
+    AOT,
+    WARM_AOT
   }
 
-  private static final int NODES = 3;
-
   @Mixin JobOptions jobs = new JobOptions();
-
-  @Option(
-      names = "--jdk25",
-      paramLabel = "JAVA_HOME",
-      description = "The JDK (default: any 25 that is installed).")
-  @Nullable Path jdkHome;
-
-  @Option(
-      names = "--cores",
-      description = "The timed instances' cores, such as 4-7 (default: the last).")
-  @Nullable String coreList;
-
-  @Option(
-      names = "--seeder-cores",
-      description = "For the seeder and AOT training (default: the last four).")
-  @Nullable String seederCoreList;
-
-  @Option(names = "--collector", description = "One of ${COMPLETION-CANDIDATES}.")
-  Collector collector = Collector.SERIAL;
-
-  @Option(names = "--java-option", description = "For every JVM, after -Xmx512m. May be repeated.")
-  List<String> javaOptions = new ArrayList<>();
-
-  @Option(
-      names = "--fleetwarm-option",
-      description = "For the seeder and warm starts, such as --public=app.*")
-  List<String> fleetwarmOptions = new ArrayList<>();
+  @Mixin JvmOptions jvms = new JvmOptions();
 
   @Option(
       names = "--starts",
       split = ",",
-      description = "Those to time after each plain run (default: AOT,WARM).")
-  List<JavaBench.Start> starts = new ArrayList<>();
-
-  @Option(names = "--repeats", description = "Runs of each kind.")
-  int repeats = 1;
-
-  @Option(names = "--seconds", description = "The least length of a run.")
-  int seconds = 60;
+      description = "Those to time beside plain java, of ${COMPLETION-CANDIDATES}.")
+  List<Start> starts = List.of(Start.WARM);
 
   @Option(
-      names = "--most-seconds",
-      description = "A run or a seeder ends after this long, even if it still compiles.")
-  int mostSeconds = 900;
+      names = "--warm-option",
+      description = "A JVM option for warm starts alone, for trying it out. May be repeated.")
+  List<String> warmOptions = new ArrayList<>();
 
   @Option(
-      names = "--quick",
+      names = "--floor",
       description =
-          "Time warm starts alone, for just --seconds, against the full speed that an earlier command kept.")
-  boolean quick;
+          "Work out the floor from one more warm start, with perf. Later commands show it too.")
+  boolean floor;
 
-  @Option(names = "--cache", paramLabel = "HOST:PORT,...", description = "Use these nodes.")
-  @Nullable String addresses;
-
-  @Option(names = "--key-file", description = "Their fleet key.")
-  @Nullable String keyFile;
-
-  @Option(names = "--no-seed", description = "They hold this build already.")
-  boolean seeded;
+  @Mixin BenchOptions options = new BenchOptions();
+  @Mixin SeededCaches caches = new SeededCaches();
 
   @Option(
       names = "--prepare-only",
@@ -128,80 +78,120 @@ final class JavaBenchCommand implements Callable<Integer> {
 
   @Mixin WorkspaceOption workspaceOption = new WorkspaceOption();
 
+  private final List<Background<Cache>> seedings = new ArrayList<>();
+  private final Map<Entrant, Path> floors = new LinkedHashMap<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (repeats < 1 || seconds < 2 || mostSeconds < seconds) {
-      throw new LabException(
-          "a benchmark needs a run of each kind, from 2 seconds to --most-seconds");
-    }
-    if (seeded && addresses == null) {
-      throw new LabException("--no-seed needs --cache");
-    }
-    if (starts.isEmpty()) {
-      starts =
-          quick
-              ? List.of(JavaBench.Start.WARM)
-              : List.of(JavaBench.Start.AOT, JavaBench.Start.WARM);
-    }
-    Jdk jdk = Jdk.choose(jdkHome);
-    Cores cores = Cores.divide(coreList, 1);
+    caches.check();
+    Cores cores = options.open();
     try (Scratch scratch = new Scratch()) {
       System.out.println("Preparing the service and plain java's answers");
       Workspace workspace = workspaceOption.open(scratch);
-      Jvm anywhere =
-          new Jvm(scratch, jdk, List.of(), List.of("-Xmx512m"))
-              .withOptions(javaOptions.toArray(String[]::new));
-      Oracle oracle = new Oracle(anywhere, new Notebook(workspace));
-      Checked timed = oracle.check(jobs.timed(workspace));
-      Checked training = oracle.check(jobs.training(workspace));
-      Jvm jvm = anywhere.withOptions(collector.option).on(cores.pinToAll());
-      Jvm trainer = jvm.on(Cores.divide(seederCoreList, 4).pinToAll());
-      System.out.printf("%s; %s; %s%n", jobs, String.join(" ", jvm.options()), cores);
+      Oracle oracle = jvms.oracle(workspace);
+      var subject =
+          new StockSubject(
+              jvms.jvm(workspace),
+              oracle.check(jobs.training(workspace)),
+              oracle.check(jobs.timed(workspace)),
+              jvms.fleetwarmOptions());
+      System.out.printf("%s; %s; %s%n", jobs, String.join(" ", subject.jvm().options()), cores);
+      Cores spare = options.spare(cores);
       cores.stepAside();
 
-      var patience = new Patience(seconds, mostSeconds, System.out);
-      Map<JavaBench.Start, JavaBench.Launch> launches = new EnumMap<>(JavaBench.Start.class);
-      if (starts.contains(JavaBench.Start.AOT)) {
-        Jvm trained = AotCache.train(trainer, training, oracle.notebook(), patience).on(jvm.pin());
-        launches.put(JavaBench.Start.AOT, () -> trained.plain(timed));
-      }
-      if (starts.contains(JavaBench.Start.WARM)) {
-        Cache cache = seed(trainer, training);
-        launches.put(JavaBench.Start.WARM, () -> jvm.cached(timed, cache, fleetwarmOptions));
+      var entrants = new Entrants(oracle.notebook(), spare, cores.count() / options.atOnce);
+      List<Entrant> others = new ArrayList<>();
+      for (Start start : starts.stream().distinct().toList()) {
+        others.add(entrants.of(start, subject));
       }
       if (prepareOnly) {
+        for (Background<Cache> seeding : seedings) {
+          seeding.await();
+        }
         return 0;
       }
-      Path kept = oracle.notebook().place("full-speed-on-" + cores.count(), jvm, timed.job());
-      Gauge gauge = new Gauge(scratch, cores);
-      var bench = new JavaBench(gauge, patience, kept, () -> jvm.plain(timed), launches);
-      for (int repeat = 0; repeat < repeats; repeat++) {
-        if (quick) {
-          bench.timeQuickly();
-        } else {
-          bench.timeBesidePlain();
-        }
-      }
-      bench.report();
+      var bench = new Bench(options, subject, entrants.cold("plain", subject), others, spare);
+      List<Column> columns = bench.run(workspace, cores).report(System.out);
+      showFloors(columns, workspace, cores.split(options.atOnce).get(0));
+      Standings.printLosses(columns, System.out);
     }
     return 0;
   }
 
-  private Cache seed(Jvm trainer, Checked training) throws IOException, InterruptedException {
-    Cache cache =
-        addresses == null
-            ? Nodes.start(trainer.scratch(), NODES).cache()
-            : new Cache(addresses, FleetKey.locate(keyFile));
-    if (!seeded) {
-      System.out.println("Seeding");
-      Outcome seeder =
-          Seeder.seed(trainer, training, cache, fleetwarmOptions, Duration.ofSeconds(mostSeconds));
-      System.out.printf(
-          "seeder: saved %s entries in %s s%n  %s%n",
-          format(seeder.statistic("published_saved"), 0),
-          format(seeder.curve().lengthSeconds(), 0),
-          seeder.statistics());
+  private void showFloors(List<Column> columns, Workspace workspace, Cores lane)
+      throws IOException, InterruptedException {
+    for (Map.Entry<Entrant, Path> kept : floors.entrySet()) {
+      Entrant warm = kept.getKey();
+      if (floor) {
+        Floor.measure(warm, workspace, lane, options.atLeast(options.seconds))
+            .write(kept.getValue());
+      }
+      for (Column column : columns) {
+        if (column.name().equals(warm.name()) && Files.exists(kept.getValue())) {
+          System.out.println(Floor.read(kept.getValue()).beside(column));
+        }
+      }
     }
-    return cache;
+  }
+
+  /** Prepares each kind of start. Seeding goes on in the background, while the twins warm up. */
+  private final class Entrants {
+    private final Notebook notebook;
+    private final Cores spare;
+    private final int coresEach;
+
+    Entrants(Notebook notebook, Cores spare, int coresEach) {
+      this.notebook = notebook;
+      this.spare = spare;
+      this.coresEach = coresEach;
+    }
+
+    Entrant of(Start start, StockSubject subject) throws IOException, InterruptedException {
+      return switch (start) {
+        case WARM -> warm(Entrant.WARM, subject);
+        case SEEDER -> new Entrant("seeder", Entrant.Kind.SEEDER, subject::seeder);
+        case AOT -> cold("AOT", trained(subject, List.of()));
+        // It must be trained with the modules that an agent brings. Replayed profiles only hurt it.
+        case WARM_AOT ->
+            warm(
+                "warm AOT",
+                trained(
+                    subject,
+                    List.of(
+                        "@" + Path.of(Launcher.script()).resolveSibling("conf/java.options"),
+                        "--add-modules=java.instrument",
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:-AOTRecordTraining")));
+      };
+    }
+
+    Entrant cold(String name, StockSubject subject) throws IOException {
+      return new Entrant(name, Entrant.Kind.COLD, subject::cacheFree, place("runs", subject));
+    }
+
+    private Path place(String kind, StockSubject subject) throws IOException {
+      return notebook.place(
+          kind + "-" + Gauge.scale() + "-on-" + coresEach, subject.jvm(), subject.timed().job());
+    }
+
+    private Entrant warm(String name, StockSubject subject) throws IOException {
+      var cache =
+          new Background<>(
+              "seeding", () -> caches.open(subject, notebook, spare, options.atLeast(0)));
+      seedings.add(cache);
+      StockSubject warm = subject.withOptions(warmOptions);
+      var entrant = new Entrant(name, Entrant.Kind.WARM, lane -> warm.warm(lane, cache.await()));
+      floors.put(entrant, place("floor", subject));
+      return entrant;
+    }
+
+    private StockSubject trained(StockSubject subject, List<String> trainingOptions)
+        throws IOException, InterruptedException {
+      StockSubject extracted = subject.extracted();
+      Jvm trainer = subject.jvm().on(spare.pinToAll()).withOptions(trainingOptions);
+      Patience patience = options.atLeast(options.leastSeconds);
+      return extracted.withOptions(
+          AotCache.train(trainer, extracted.training(), notebook, patience));
+    }
   }
 }

@@ -1,79 +1,59 @@
 package fleetwarm.lab.bench;
 
+import fleetwarm.lab.measure.Threads;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 
-/** One figure of a {@link Table}. */
-record Row(String name, int decimals, ToDoubleFunction<Timed> figure) {
-  private static final Row LOST = new Row("lost capacity (s)", 3, run -> run.start().lostSeconds());
-  private static final Row TO_FULL_SPEED =
-      new Row("time to full speed (s)", 2, run -> run.start().secondsToFullSpeed());
-  private static final Row FIRST_ANSWER =
-      new Row("first answer (s)", 2, run -> run.outcome().curve().secondsToFirstAnswer());
-  private static final Row STEADY_SPEED =
-      new Row("steady speed (requests/s)", 0, run -> run.outcome().curve().steadySpeed());
-  private static final Row RESIDENT =
-      new Row("peak resident (MB)", 0, run -> run.outcome().peakResidentMb());
-  private static final Row CHECKED =
-      new Row("answers checked", 0, run -> (double) run.outcome().answersChecked());
-  private static final List<Row> ENTRIES =
-      List.of(
-          statistic("entries received", "entries_received"),
-          statistic("  installed", "installed_from_cache"),
-          statistic("  waiting", "waiting"),
-          statistic("  rejected", "rejected"),
-          statistic("invalidated", "invalidated"),
-          statistic("validation CPU (ms)", "validation_cpu_ms"));
+/** One figure of a {@link Table}. NaN means that it was not measured. */
+record Row(String name, int decimals, ToDoubleFunction<Judged> figure) {
+  static final Row LOST = new Row("lost capacity (s)", 2, it -> it.start().lostSeconds());
+  static final Row LOST_BY_OWN_SPEED =
+      new Row("  by its own steady speed", 2, it -> it.startByOwnSpeed().lostSeconds());
+  static final Row STEADY_SPEED =
+      new Row("steady speed (requests/s)", 0, it -> it.run().curve().steadySpeed());
+  static final Row C2 =
+      new Row("C2's CPU in the whole run (s)", 2, it -> it.cpuSeconds(Threads.C2));
+  static final Row RESIDENT = new Row("resident (MB)", 0, it -> it.run().residentMb());
+  static final Row LIVE_HEAP = new Row("live heap (MB)", 1, it -> it.run().liveHeapMb());
 
-  static List<Row> ofSmallRuntime() {
-    return join(
+  /** Those that mean something also after a start whose compilers had other cores. */
+  static List<Row> ofSteadyState() {
+    return List.of(STEADY_SPEED, C2, RESIDENT, LIVE_HEAP);
+  }
+
+  static List<Row> all() {
+    List<Row> rows = new ArrayList<>(List.of(LOST, LOST_BY_OWN_SPEED));
+    rows.add(new Row("  uncorrected", 2, it -> it.startUncorrected().lostSeconds()));
+    for (Threads kind : Threads.values()) {
+      rows.add(new Row("  CPU lost to " + kind, 2, it -> it.lostTo(kind)));
+    }
+    rows.addAll(
         List.of(
-            LOST,
+            new Row("time to full speed (s)", 2, it -> it.start().secondsToFullSpeed()),
+            new Row("first answer (s)", 2, it -> it.run().curve().secondsToFirstAnswer()),
+            new Row("length of the run (s)", 0, it -> it.run().curve().lengthSeconds()),
             new Row(
-                "  by the earlier full speed",
-                3,
-                run -> run.outcome().curve().start(run.earlierFullSpeed()).lostSeconds()),
-            TO_FULL_SPEED,
-            FIRST_ANSWER,
+                "  taken by other processes (%)", 0, it -> 100 * it.run().timeline().takenShare()),
             STEADY_SPEED,
-            new Row("  side by side (% of full)", 1, run -> 100 * run.shareOfFullSpeed()),
-            statistic("compiled locally", "compiled_locally"),
-            statistic("compile CPU (ms)", "compile_cpu_ms")),
-        List.of(
-            statistic("claims in all", "claims_covered"),
-            statistic("claims distinct", "claims_distinct"),
-            statistic("pack bytes", "pack_bytes"),
+            C2,
+            new Row("our CPU in the whole run (s)", 2, it -> it.cpuSeconds(Threads.OURS)),
             RESIDENT,
-            CHECKED));
-  }
-
-  static List<Row> ofStockJvm(int seconds) {
-    return join(
-        List.of(
-            LOST,
-            new Row("  by its own steady speed", 3, Timed::lostByOwnSpeed),
-            new Row("  uncorrected", 3, Timed::lostUncorrected),
-            TO_FULL_SPEED,
-            FIRST_ANSWER,
-            new Row("requests in " + seconds + " s", 0, run -> run.servedIn(seconds)),
-            new Row("  projected to 600 s", 0, run -> run.servedIn(600)),
-            STEADY_SPEED,
-            new Row("  % of full speed", 1, run -> 100 * run.shareOfFullSpeed()),
-            new Row("C2's CPU (s)", 2, run -> run.outcome().cpuSeconds("C2 ")),
-            new Row("C1's CPU (s)", 2, run -> run.outcome().cpuSeconds("C1 ")),
-            new Row(
-                "cores that it had, on average",
-                2,
-                run -> run.outcome().cpuSeconds("") / run.uncorrected().lengthSeconds())),
-        List.of(RESIDENT, CHECKED));
-  }
-
-  private static List<Row> join(List<Row> beforeEntries, List<Row> afterEntries) {
-    return Stream.of(beforeEntries, ENTRIES, afterEntries).flatMap(List::stream).toList();
+            new Row("  at its peak", 0, it -> it.run().outcome().peakResidentMb()),
+            LIVE_HEAP,
+            statistic("compiled locally", "compiled_locally"),
+            statistic("entries received", "entries_received"),
+            statistic("  installed", "installed_from_cache"),
+            statistic("  waiting", "waiting"),
+            statistic("  rejected", "rejected"),
+            statistic("invalidated", "invalidated"),
+            statistic("validation CPU (ms)", "validation_cpu_ms"),
+            statistic("pack bytes", "pack_bytes"),
+            new Row("answers checked", 0, it -> (double) it.run().outcome().answersChecked())));
+    return rows;
   }
 
   private static Row statistic(String name, String key) {
-    return new Row(name, 0, run -> run.outcome().statistic(key));
+    return new Row(name, 0, it -> it.run().outcome().statistic(key));
   }
 }

@@ -1,55 +1,65 @@
 package fleetwarm.lab.bench;
 
-import fleetwarm.lab.measure.Figures;
+import static fleetwarm.lab.measure.Figures.format;
+
 import java.io.PrintStream;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
-/** The figures of a benchmark: a column for each kind of start, with the medians of its runs. */
-final class Table {
-  private final List<Row> rows;
-  private final Map<String, List<Timed>> columns = new LinkedHashMap<>();
-
-  /** Takes the order of the columns. Those that get no runs are left out. */
-  Table(List<Row> rows, String... order) {
-    this.rows = rows;
-    List.of(order).forEach(column -> columns.put(column, new ArrayList<>()));
-  }
-
-  /** Also prints its main figures. */
-  void add(String column, Timed run) {
-    columns.computeIfAbsent(column, name -> new ArrayList<>()).add(run);
-    System.out.printf(
-        "%s: lost %s s, full speed after %s s, then %s requests/s%n",
-        column,
-        Figures.format(run.start().lostSeconds(), 3),
-        Figures.format(run.start().secondsToFullSpeed(), 2),
-        Figures.format(run.outcome().curve().steadySpeed(), 0));
-  }
-
-  double medianLostSeconds(String column) {
-    return median(column, run -> run.start().lostSeconds());
-  }
+/** Prints the medians of a benchmark, and how each kind of start compares with the first. */
+record Table(List<Column> columns) {
+  private static final String NAME = "%n%-32s";
+  private static final String CELL = "%14s";
 
   void print(PrintStream out) {
-    columns.values().removeIf(List::isEmpty);
-    out.printf("%n%-30s", "");
-    columns.keySet().forEach(column -> out.printf("%14s", column));
-    out.printf("%n%-30s", "runs (medians below)");
-    columns.values().forEach(runs -> out.printf("%14d", runs.size()));
-    for (Row row : rows) {
-      out.printf("%n%-30s", row.name());
-      for (String column : columns.keySet()) {
-        out.printf("%14s", Figures.format(median(column, row.figure()), row.decimals()));
+    out.printf(NAME, "");
+    columns.forEach(column -> out.printf(CELL, column.name()));
+    out.printf(NAME, "runs (medians below)");
+    columns.forEach(column -> out.printf(CELL, column.runs().size()));
+    for (Row row : Row.all()) {
+      if (columns.stream().anyMatch(column -> !Double.isNaN(column.median(row)))) {
+        out.printf(NAME, row.name());
+        columns.forEach(column -> out.printf(CELL, format(column.median(row), row.decimals())));
       }
     }
     out.printf("%n%n");
+    for (Column column : columns) {
+      if (!Double.isNaN(column.median(Row.LOST))) {
+        out.printf(
+            "%s, seconds lost in each start: %s%n  by its own speed: %s%n",
+            column.name(), each(column, Row.LOST), each(column, Row.LOST_BY_OWN_SPEED));
+      }
+    }
+    columns.stream().skip(1).forEach(column -> compare(column, columns.get(0), out));
   }
 
-  double median(String column, ToDoubleFunction<Timed> figure) {
-    return Figures.median(columns.getOrDefault(column, List.of()).stream().mapToDouble(figure));
+  private static void compare(Column column, Column base, PrintStream out) {
+    out.printf(
+        "%s, in %% of %s: lost %s (%s times less), C2's CPU %s, resident %s; %s MB more live heap%n",
+        column.name(),
+        base.name(),
+        percent(column, base, Row.LOST),
+        format(base.median(Row.LOST) / column.median(Row.LOST), 1),
+        percent(column, base, Row.C2),
+        percent(column, base, Row.RESIDENT),
+        format(column.median(Row.LIVE_HEAP) - base.median(Row.LIVE_HEAP), 1));
+  }
+
+  private static String percent(Column column, Column base, Row row) {
+    return format(100 * column.median(row) / base.median(row), 1);
+  }
+
+  /** All figures, then their mean and its standard error. */
+  private static String each(Column column, Row row) {
+    double[] all = column.figures(row).sorted().toArray();
+    double mean = Arrays.stream(all).average().orElseThrow();
+    double squares = Arrays.stream(all).map(figure -> Math.pow(figure - mean, 2)).sum();
+    return Arrays.stream(all)
+            .mapToObj(figure -> format(figure, 2) + " ")
+            .collect(Collectors.joining())
+        + "(mean %s +- %s)"
+            .formatted(
+                format(mean, 2), format(Math.sqrt(squares / all.length / (all.length - 1)), 2));
   }
 }

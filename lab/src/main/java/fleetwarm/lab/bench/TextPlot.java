@@ -1,5 +1,6 @@
 package fleetwarm.lab.bench;
 
+import fleetwarm.lab.measure.Curve;
 import java.io.PrintStream;
 import java.util.Locale;
 
@@ -10,15 +11,16 @@ final class TextPlot {
 
   private TextPlot() {}
 
-  static void print(PrintStream out, Timed run, double seconds) {
+  static void print(PrintStream out, Judged judged, double seconds) {
     double step = seconds / COLUMNS;
-    double length = run.outcome().curve().lengthSeconds();
+    Curve curve = judged.run().curve();
+    double length = curve.lengthSeconds();
     for (int row = ROWS; row > 0; row--) {
       StringBuilder line = new StringBuilder(row % 4 == 0 ? 100 * row / ROWS + "% |" : "|");
       line.insert(0, " ".repeat(8 - line.length()));
       for (int column = 0; column < COLUMNS; column++) {
-        double speed = run.outcome().curve().speedBetween(column * step, (column + 1) * step);
-        line.append(Math.round(ROWS * speed / run.fullSpeed()) >= row ? '#' : ' ');
+        double speed = curve.speedBetween(column * step, (column + 1) * step);
+        line.append(Math.round(ROWS * speed / judged.fullSpeed()) >= row ? '#' : ' ');
       }
       String note = row == 1 && length < seconds - step ? " (stopped here)" : "";
       out.println(line.toString().stripTrailing() + note);

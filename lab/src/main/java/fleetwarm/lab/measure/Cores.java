@@ -41,25 +41,52 @@ public final class Cores {
       int first = Math.max(spare, allowed.size() - wanted);
       return new Cores(allowed.subList(first, allowed.size()), allowed);
     }
-    List<Integer> chosen = parse(list);
-    if (chosen.isEmpty() || !allowed.containsAll(chosen)) {
-      throw new LabException("cannot use cores " + list + ": this process may use " + allowed);
-    }
-    return new Cores(chosen, allowed);
+    return new Cores(among(allowed, list), allowed);
   }
 
   /** Moves this process, and so all that it starts unpinned, off the instances' cores. */
   public void stepAside() throws IOException, InterruptedException {
-    if (forInstances.isEmpty()) {
-      return;
+    if (!forInstances.isEmpty()) {
+      move(forHarness, "--all-tasks", Long.toString(ProcessHandle.current().pid()));
     }
-    String pid = Long.toString(ProcessHandle.current().pid());
-    // It may complain of a thread that has just ended, and still moves the others.
-    new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", join(forHarness), pid)
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .redirectError(ProcessBuilder.Redirect.DISCARD)
-        .start()
-        .waitFor();
+  }
+
+  /** Moves a running process to the instances' cores. */
+  void takeProcess(long pid) throws IOException, InterruptedException {
+    move(forInstances, "--all-tasks", Long.toString(pid));
+  }
+
+  void takeThread(String id) throws IOException, InterruptedException {
+    move(forInstances, "--cpu-list", id);
+  }
+
+  /** Cuts the instances' cores into equal parts, in each of which {@link #ALL} means that part. */
+  public List<Cores> split(int parts) {
+    if (count() % parts != 0) {
+      throw new LabException(
+          "cannot divide cores " + forInstances + " into " + parts + " equal parts");
+    }
+    int size = forInstances.size() / parts;
+    return IntStream.range(0, parts)
+        .mapToObj(part -> only(forInstances.subList(part * size, (part + 1) * size)))
+        .toList();
+  }
+
+  /** Those in a list, or else the harness's last so many. {@link #ALL} means just these. */
+  public Cores spare(@Nullable String list, int wanted) {
+    int end = forHarness.size();
+    return only(
+        list == null ? forHarness.subList(Math.max(0, end - wanted), end) : among(allowed, list));
+  }
+
+  /** All that this process could use at first. */
+  public Cores everyOne() {
+    return only(allowed);
+  }
+
+  /** The instances' cores, which are none if they are not pinned. */
+  public List<Integer> numbers() {
+    return forInstances;
   }
 
   /** How many cores the instances have. */
@@ -78,8 +105,10 @@ public final class Cores {
 
   /** The words that let a command use all of the instances' cores, and no others. */
   public List<String> pinToAll() {
-    String list = forInstances.stream().map(String::valueOf).collect(Collectors.joining(","));
-    return forInstances.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", list);
+
+    return forInstances.isEmpty()
+        ? List.of()
+        : List.of("taskset", "--cpu-list", join(forInstances));
   }
 
   @Override
@@ -87,7 +116,35 @@ public final class Cores {
     if (forInstances.isEmpty()) {
       return "instances are not pinned";
     }
-    return "instances on cores " + forInstances + ", the harness on " + forHarness;
+    return "instances on cores "
+        + forInstances
+        + ", the harness on "
+        + forHarness.size()
+        + " cores";
+  }
+
+  private static Cores only(List<Integer> cores) {
+    return new Cores(cores, cores);
+  }
+
+  private static List<Integer> among(List<Integer> allowed, String list) {
+    List<Integer> chosen = parse(list);
+    if (chosen.isEmpty() || !allowed.containsAll(chosen)) {
+      throw new LabException("cannot use cores " + list + ": this process may use " + allowed);
+    }
+    return chosen;
+  }
+
+  /** It may complain of a thread that has just ended, and still moves the others. */
+  private static void move(List<Integer> cores, String option, String id)
+      throws IOException, InterruptedException {
+    if (!cores.isEmpty()) {
+      new ProcessBuilder("taskset", option, "--pid", "--cpu-list", join(cores), id)
+          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+          .redirectError(ProcessBuilder.Redirect.DISCARD)
+          .start()
+          .waitFor();
+    }
   }
 
   private static String join(List<Integer> cores) {

@@ -55,7 +55,7 @@ public final class Curve {
     return speedBetween(steadyFromSeconds(), lengthSeconds());
   }
 
-  double steadyFromSeconds() {
+  public double steadyFromSeconds() {
     return Math.max(lengthSeconds() / 2, lengthSeconds() - STEADY_SECONDS);
   }
 
@@ -64,13 +64,18 @@ public final class Curve {
     return rate(tick(fromSeconds), tick(toSeconds));
   }
 
-  /** Its answers in so many seconds. Past its end, it is taken to go on at the given speed. */
-  public double servedIn(double seconds, double laterSpeed) {
-    return servedBefore[tick(seconds)] + Math.max(0, seconds - lengthSeconds()) * laterSpeed;
+  /** Its answers in its first so many seconds. */
+  public double servedIn(double seconds) {
+    return servedBefore[tick(seconds)];
+  }
+
+  /** By {@link System#nanoTime}. */
+  public long launchNs() {
+    return launchNs;
   }
 
   /** The same answers on a clock that runs at a given pace at each {@link System#nanoTime}. */
-  Curve retimed(LongToDoubleFunction pace) {
+  public Curve retimed(LongToDoubleFunction pace) {
     int[] served = new int[(int) (meanOverTime(pace) * ticks()) + 2];
     double now = 0;
     for (int tick = 0; tick < ticks(); tick++) {
@@ -80,7 +85,7 @@ public final class Curve {
     return new Curve(launchNs, Arrays.copyOf(served, (int) now));
   }
 
-  double meanOverTime(LongToDoubleFunction valueAtNs) {
+  private double meanOverTime(LongToDoubleFunction valueAtNs) {
     return IntStream.range(0, ticks())
         .mapToDouble(tick -> valueAtNs.applyAsDouble(launchNs + tick * TICK_NS))
         .average()

@@ -15,6 +15,8 @@ final class Feeder {
   private final Script requests;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private volatile boolean busy = true;
+  private volatile boolean lastCycle;
+  private volatile boolean sentAll;
   private long sent;
 
   Feeder(Script requests) {
@@ -26,6 +28,10 @@ final class Feeder {
     try (input) {
       for (byte[] part = requests.opening(); isOn(); part = requests.cycle()) {
         feedPart(input, part);
+        if (lastCycle) {
+          sentAll = true;
+          stopped.await();
+        }
       }
     }
     return sent;
@@ -34,6 +40,15 @@ final class Feeder {
   /** From now on it sends only about a hundred requests a second. */
   void ease() {
     busy = false;
+  }
+
+  /** It leaves the input open after that cycle, until {@link #stop}. */
+  void endWithCycle() {
+    lastCycle = true;
+  }
+
+  boolean hasSentAll() {
+    return sentAll;
   }
 
   void stop() {

@@ -7,15 +7,15 @@ import java.util.List;
 
 /**
  * The process of a {@link Gauge}: prints what a fixed piece of work costs, in nanoseconds of its
- * own CPU time, twenty times a second. That takes about 1% of its core.
+ * own CPU time, fifty times a second. That takes about 1% of its core.
  */
 public final class GaugeWork {
   /** C1's code is the same in every process, and is never thrown away. C2's is neither. */
   static final List<String> JVM_OPTIONS =
       List.of("-XX:TieredStopAtLevel=1", "-Xbatch", "-XX:+UseSerialGC", "-Xmx32m");
 
-  private static final int PAUSE_MS = 50;
-  private static final int REHEARSALS = 500;
+  private static final int PAUSE_MS = 20;
+  private static final int REHEARSALS = 1_000;
   private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
   private static final String TEXT =
       "{\"a\":[1,2.5,{\"b\":\"hello\",\"c\":null,\"d\":true}],\"key\":\"some longer text\"}";
@@ -27,8 +27,8 @@ public final class GaugeWork {
       timeWork();
     }
     while (!System.out.checkError()) {
-      // With the core's caches filled, it slows down about as much as a service does.
-      timeWork();
+      // The instance has emptied the core's caches meanwhile, so this feels memory as a service
+      // does.
       System.out.println(timeWork());
       Thread.sleep(PAUSE_MS);
     }
@@ -37,7 +37,7 @@ public final class GaugeWork {
   private static long timeWork() {
     long startNs = CLOCK.getCurrentThreadCpuTime();
     String text = TEXT;
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 20; i++) {
       text = JsonParser.parseString(text).toString();
     }
     return Math.max(1, CLOCK.getCurrentThreadCpuTime() - startNs);

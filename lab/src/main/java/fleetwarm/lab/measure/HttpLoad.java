@@ -15,6 +15,7 @@ final class HttpLoad extends Load {
   private final List<Script> requests;
   private final List<Answers> answers;
   private final CountDownLatch talking;
+  private volatile boolean lastCycle;
   private volatile boolean stopped;
 
   HttpLoad(String address, List<Script> requests, List<Answers> answers) {
@@ -38,6 +39,16 @@ final class HttpLoad extends Load {
   @Override
   void ease() {
     setPaused(true);
+  }
+
+  @Override
+  void endWithCycle() {
+    lastCycle = true;
+  }
+
+  @Override
+  boolean hasSentAll() {
+    return talking.getCount() == 0;
   }
 
   @Override
@@ -68,7 +79,12 @@ final class HttpLoad extends Load {
         }
         Thread.sleep(POLL_MS);
       }
-      for (var lines = script.lines(); !stopped && failure() == null; ) {
+      int cycle = script.cycleLines();
+      long inCycles = -Script.countLines(script.opening(), 0, script.opening().length);
+      for (var lines = script.lines(); !stopped && failure() == null; inCycles++) {
+        if (lastCycle && inCycles >= 0 && inCycles % cycle == 0) {
+          return;
+        }
         String request = lines.next();
         byte[] answer = connection.ask(request);
         check.findWrong(answer, answer.length).ifPresent(wrong -> fail(wrong + " to " + request));

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A running process that is kept busy, timed from its launch, and checked. */
 public final class Instance {
   private static final int ERROR_LINES_SHOWN = 12;
+  private static final int SILENCE_MS = 300;
   private static final double STEADY_COMPILE_SHARE = 0.02;
 
   private record CpuSeconds(double compiling, double all) {}
@@ -94,6 +95,44 @@ public final class Instance {
   /** Keeps it busy again. Its curve has ended, but {@link #answers} goes on counting. */
   public void resume() {
     load.setPaused(false);
+  }
+
+  /**
+   * Ends the timing, and lets it answer up to the end of its cycle of requests, where its data is
+   * the same in every run. Returns once it has fallen silent. It cannot be made busy again.
+   */
+  public void rest() throws InterruptedException {
+    endTiming();
+    load.endWithCycle();
+    resume();
+    for (long before = -1; !hasFailed() && (!load.hasSentAll() || answers() != before); ) {
+      before = answers();
+      Thread.sleep(SILENCE_MS);
+    }
+  }
+
+  public void moveTo(Cores cores) throws IOException, InterruptedException {
+    cores.takeProcess(process.pid());
+  }
+
+  /** The JVM still counts the processors that its other threads have. */
+  public void moveCompilersTo(Cores cores) throws IOException, InterruptedException {
+    threadTimes.sample();
+    for (String thread : threadTimes.compilers()) {
+      cores.takeThread(thread);
+    }
+  }
+
+  ThreadTimes threadTimes() {
+    return threadTimes;
+  }
+
+  public long pid() {
+    return process.pid();
+  }
+
+  public double residentMb() {
+    return Usage.residentMb(process);
   }
 
   public long answers() {

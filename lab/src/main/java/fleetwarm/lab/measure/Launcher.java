@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import fleetwarm.lab.services.Guest;
 import fleetwarm.lab.services.Workload;
+import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Starts instances, each pinned to the core of its slot.
@@ -16,15 +19,33 @@ import java.util.List;
  * @param javaOptions for the host JVM of instances, in place of {@code FLEETWARM_JAVA_OPTS}
  */
 public record Launcher(Scratch scratch, Cores cores, List<String> javaOptions) {
-  public static final String SCRIPT_PROPERTY = "fleetwarm.launcher";
+  private static final String SCRIPT_PROPERTY = "fleetwarm.launcher";
+  private static final String OTHER_SCRIPT_PROPERTY = "fleetwarm.lab.launcher";
 
   public Launcher(Scratch scratch, Cores cores) {
     this(scratch, cores, List.of());
   }
 
   /** The {@code fleetwarm} script that started this command. */
-  public static String script() {
+  public static String ownScript() {
     return requireNonNull(System.getProperty(SCRIPT_PROPERTY), "start through ./fleetwarm");
+  }
+
+  /** The script of the version under test. */
+  public static String script() {
+    return System.getProperty(OTHER_SCRIPT_PROPERTY, ownScript());
+  }
+
+  /** Tests another version from now on: a built checkout, an installation, or the script of one. */
+  public static void test(Path other) throws IOException {
+    Path home = Files.isDirectory(other) ? other : other.toAbsolutePath().getParent();
+    Path script =
+        Stream.of("target/fleetwarm/fleetwarm", "fleetwarm")
+            .map(requireNonNull(home)::resolve)
+            .filter(candidate -> Files.isDirectory(candidate.resolveSibling("lib")))
+            .findFirst()
+            .orElseThrow(() -> new LabException("--launcher: " + other + " is no built fleetwarm"));
+    System.setProperty(OTHER_SCRIPT_PROPERTY, script.toRealPath().toString());
   }
 
   /** A process that knows of no cache but the one that its command names. */
@@ -53,29 +74,6 @@ public record Launcher(Scratch scratch, Cores cores, List<String> javaOptions) {
   public Outcome seed(Cache cache, Workload workload, Patience patience)
       throws IOException, InterruptedException {
     return patience.untilSeeded(List.of(cached(Cores.ALL, workload, cache)), cache).get(0);
-  }
-
-  /** The same service on a stock JVM. */
-  public Instance stock(int slot, Workload workload, Path javaHome, List<String> jvmOptions)
-      throws IOException {
-    List<String> command = new ArrayList<>(cores.pin(slot));
-    command.add(javaHome.resolve("bin/java").toString());
-    // The JVM's own messages must stay out of the responses.
-    command.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
-    command.addAll(jvmOptions);
-    command.addAll(workload.guest().stockArguments());
-    return new Instance(scratch, command, workload, scratch.newFile(".json"));
-  }
-
-  /** A program that takes {@code --stats} and a guest's arguments, as {@code replay} does. */
-  public Instance otherProgram(int slot, Workload workload, List<String> program)
-      throws IOException {
-    Path statistics = scratch.newFile(".json");
-    List<String> command = new ArrayList<>(cores.pin(slot));
-    command.addAll(program);
-    command.addAll(List.of("--stats", statistics.toString()));
-    command.addAll(workload.guest().arguments());
-    return new Instance(scratch, command, workload, statistics);
   }
 
   /** The command line of {@code fleetwarm VERB OPTIONS... MAIN}. */

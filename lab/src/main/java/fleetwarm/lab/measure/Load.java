@@ -54,6 +54,11 @@ public abstract class Load {
     }
   }
 
+  /** Sends no requests beyond the cycle that is under way. */
+  abstract void endWithCycle();
+
+  abstract boolean hasSentAll();
+
   /** Sends no more requests. */
   abstract void stop();
 

@@ -18,10 +18,6 @@ public final class LongRuns {
     return new Patience(leastSeconds, mostSeconds, System.out);
   }
 
-  public Patience forSteadySpeed(double otherLeastSeconds) {
-    return new Patience(otherLeastSeconds, mostSeconds, System.out);
-  }
-
   public Patience forCanaries() {
     return new Patience(0, mostSeconds, System.out);
   }

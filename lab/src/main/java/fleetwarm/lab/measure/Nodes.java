@@ -28,6 +28,7 @@ public final class Nodes {
 
   private static final int READY_TIMEOUT_S = 90;
   private static final int POLL_MS = 50;
+  private static final String KEY_FILE = "fleet.key";
 
   private final Scratch scratch;
   private final List<String> pin;
@@ -59,7 +60,7 @@ public final class Nodes {
    * Returns once every node is ready. They share a key that lasts as long as the scratch folder.
    */
   public static Nodes start(Scratch scratch, int count) throws IOException, InterruptedException {
-    return start(scratch, count, scratch.folder().resolve("fleet.key"));
+    return start(scratch, count, scratch.folder().resolve(KEY_FILE));
   }
 
   /** Returns once every node is ready. Creates the key file if it is missing. */
@@ -78,15 +79,56 @@ public final class Nodes {
   public static Nodes start(Scratch scratch, Wiring wiring, Path keyFile, List<String> pin)
       throws IOException, InterruptedException {
     FleetKey.readOrCreate(keyFile);
-    Nodes nodes = new Nodes(scratch, wiring, keyFile, pin);
-    int count = nodes.count();
-    for (int node = 0; node < count; node++) {
-      nodes.launch(node);
+    return new Nodes(scratch, wiring, keyFile, pin).launchAll();
+  }
+
+  /**
+   * Starts one node on a copy of what {@link #endInto} left in a folder, which may be nothing yet.
+   */
+  public static Nodes resume(Scratch scratch, Path kept) throws IOException, InterruptedException {
+    String address = Loopback.freeAddresses(1).get(0);
+    Wiring alone =
+        new Wiring() {
+          @Override
+          public List<String> addresses() {
+            return List.of(address);
+          }
+
+          /** A disk belongs to its members' names. This one is never called, so it can stay. */
+          @Override
+          public void connect(int node, ProcessBuilder process) {
+            process
+                .command()
+                .addAll(
+                    List.of(
+                        "--listen",
+                        address,
+                        "--advertise",
+                        "127.0.0.1:1",
+                        "--peers",
+                        "127.0.0.1:1"));
+          }
+        };
+    FleetKey.readOrCreate(kept.resolve(KEY_FILE));
+    Nodes nodes = new Nodes(scratch, alone, kept.resolve(KEY_FILE), List.of());
+    Folders.copy(kept.resolve("disk"), nodes.data(0));
+    return nodes.launchAll();
+  }
+
+  /** Kills the node that {@link #resume} started on an empty folder, and copies its disk there. */
+  public void endInto(Path kept) throws IOException, InterruptedException {
+    killAll();
+    Folders.copy(data(0), kept.resolve("disk"));
+  }
+
+  private Nodes launchAll() throws IOException, InterruptedException {
+    for (int node = 0; node < count(); node++) {
+      launch(node);
     }
-    for (int node = 0; node < count; node++) {
-      nodes.awaitReady(node);
+    for (int node = 0; node < count(); node++) {
+      awaitReady(node);
     }
-    return nodes;
+    return this;
   }
 
   public Cache cache() {

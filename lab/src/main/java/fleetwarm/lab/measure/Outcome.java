@@ -21,21 +21,9 @@ public record Outcome(
     SortedMap<String, Double> cpuSecondsByThread,
     @Nullable String failure) {
 
-  public Outcome withCurve(Curve other) {
-    return new Outcome(
-        other, answersChecked, statistics, peakResidentMb, cpuSecondsByThread, failure);
-  }
-
   /** A figure from the statistics, or NaN if they lack it. */
   public double statistic(String key) {
     return statistics.has(key) ? statistics.get(key).getAsDouble() : Double.NaN;
-  }
-
-  /** The CPU time of the threads whose names start so. */
-  public double cpuSeconds(String prefix) {
-    return cpuSecondsByThread.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
-        .mapToDouble(Double::doubleValue)
-        .sum();
   }
 
   /** A figure from a run that failed is void, so a failure ends the command. */

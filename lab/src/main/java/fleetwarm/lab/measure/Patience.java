@@ -15,7 +15,7 @@ import java.util.function.ToDoubleFunction;
  */
 public record Patience(double leastSeconds, double mostSeconds, PrintStream progress) {
   private static final int POLL_MS = 500;
-  private static final int PROGRESS_EVERY_S = 5;
+  private static final int PROGRESS_EVERY_S = 15;
 
   /** A canary is done once it has hardly compiled, and the cache hardly grown, for this long. */
   private static final int QUIET_S = 4;

@@ -40,6 +40,16 @@ final class PipeLoad extends Load {
   }
 
   @Override
+  void endWithCycle() {
+    feeder.endWithCycle();
+  }
+
+  @Override
+  boolean hasSentAll() {
+    return feeder.hasSentAll();
+  }
+
+  @Override
   void stop() {
     feeder.stop();
     setPaused(false);

@@ -5,6 +5,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
@@ -15,7 +16,11 @@ import java.util.TreeMap;
  * it had at the last {@link #sample}: on several cores the JVM ends compiler threads that idle.
  */
 final class ThreadTimes {
-  private record Seen(String name, double seconds) {}
+  private record Seen(String name, double seconds, double waitedSeconds) {
+    boolean compiles() {
+      return name.toLowerCase(Locale.ROOT).contains("compi");
+    }
+  }
 
   private final Path threads;
   private final Map<Path, Seen> seen = new HashMap<>();
@@ -24,13 +29,15 @@ final class ThreadTimes {
     threads = Path.of("/proc/" + process.pid() + "/task");
   }
 
-  void sample() {
+  synchronized void sample() {
     try (var all = Files.newDirectoryStream(threads)) {
       for (Path thread : all) {
         String name = Usage.read(thread.resolve("comm")).strip();
-        String times = Usage.read(thread.resolve("schedstat"));
-        if (!name.isEmpty() && !times.isEmpty()) {
-          seen.put(thread, new Seen(name, Double.parseDouble(times.split(" ")[0]) / 1e9));
+        String[] ns = Usage.read(thread.resolve("schedstat")).split(" ", -1);
+        if (!name.isEmpty() && ns.length > 1) {
+          seen.put(
+              thread,
+              new Seen(name, Double.parseDouble(ns[0]) / 1e9, Double.parseDouble(ns[1]) / 1e9));
         }
       }
     } catch (IOException | DirectoryIteratorException e) {
@@ -41,7 +48,7 @@ final class ThreadTimes {
   /**
    * Linux keeps the first 15 letters of a name. Those that differ only in a last number are one.
    */
-  SortedMap<String, Double> secondsByName() {
+  synchronized SortedMap<String, Double> secondsByName() {
     SortedMap<String, Double> sums = new TreeMap<>();
     seen.values()
         .forEach(
@@ -52,10 +59,27 @@ final class ThreadTimes {
   }
 
   /** The JVM's compilers and fleetwarm's. */
-  double compilerSeconds() {
-    return seen.values().stream()
-        .filter(thread -> thread.name().toLowerCase(Locale.ROOT).contains("compi"))
-        .mapToDouble(Seen::seconds)
-        .sum();
+  synchronized double compilerSeconds() {
+    return seen.values().stream().filter(Seen::compiles).mapToDouble(Seen::seconds).sum();
+  }
+
+  /** The ids of the threads that {@link #compilerSeconds} counts. */
+  synchronized List<String> compilers() {
+    return seen.entrySet().stream()
+        .filter(thread -> thread.getValue().compiles())
+        .map(thread -> thread.getKey().getFileName().toString())
+        .toList();
+  }
+
+  /** By the ordinal of {@link Threads}. */
+  synchronized double[] secondsByKind() {
+    double[] sums = new double[Threads.values().length];
+    seen.values().forEach(thread -> sums[Threads.named(thread.name).ordinal()] += thread.seconds);
+    return sums;
+  }
+
+  /** For how long threads were ready to run, and had no core. */
+  synchronized double waitedSeconds() {
+    return seen.values().stream().mapToDouble(Seen::waitedSeconds).sum();
   }
 }

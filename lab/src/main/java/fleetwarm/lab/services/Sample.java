@@ -20,6 +20,10 @@ public final class Sample {
     this.ordinary = workspace.build(service.generator().sources(size));
   }
 
+  public Workspace workspace() {
+    return workspace;
+  }
+
   /** The first build with the fleet's usual settings. */
   public Guest ordinary() {
     return ordinary;

@@ -42,20 +42,11 @@ public final class Workspace {
     List<byte[]> inputs = new ArrayList<>(files.values());
     inputs.add(files.keySet().toString().getBytes(UTF_8));
     inputs.add(Builder.stockReplay());
-    Path built = folder.resolve(sources.mainClass() + "-" + digest(inputs));
-    if (!Files.exists(built)) {
-      Path draft = Files.createTempDirectory(Files.createDirectories(folder), "draft-");
-      try {
-        new Builder(files, draft).build();
-        Files.move(draft, built, StandardCopyOption.ATOMIC_MOVE);
-      } catch (IOException e) {
-        // Another command may have finished the same build first.
-        if (!Files.exists(built)) {
-          throw e;
-        }
-      } finally {
-        Folders.delete(draft);
-      }
+    Path built = place(sources.mainClass(), inputs);
+    try {
+      keepFolder(built, draft -> new Builder(files, draft).build());
+    } catch (InterruptedException e) {
+      throw new AssertionError("a builder never waits", e);
     }
     return new Guest(built, sources.mainClass(), 1, Oddity.NONE, Guest.FIRST_SHARD);
   }
@@ -97,6 +88,29 @@ public final class Workspace {
     return file;
   }
 
+  /** Like {@link #keep}, for a folder. */
+  public static Path keepFolder(Path folder, Maker maker) throws IOException, InterruptedException {
+    if (!Files.exists(folder)) {
+      Path draft = Files.createTempDirectory(folder.getParent(), "draft-");
+      try {
+        maker.write(draft);
+        Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException e) {
+        // Another command may have finished the same folder first.
+        if (!Files.exists(folder)) {
+          throw e;
+        }
+      } finally {
+        Folders.delete(draft);
+      }
+    }
+    return folder;
+  }
+
+  public Scratch scratch() {
+    return scratch;
+  }
+
   private Path replayOnStockJvm(Guest guest, Script requests)
       throws IOException, InterruptedException {
     Path input = scratch.newFile(".requests");
@@ -126,7 +140,7 @@ public final class Workspace {
     return output;
   }
 
-  private static String digest(List<byte[]> inputs) {
+  public static String digest(List<byte[]> inputs) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       for (byte[] input : inputs) {

@@ -52,6 +52,15 @@ public record Job(
     return job;
   }
 
+  /** The same service from another jar. */
+  Job withJar(Path other) {
+    return new Job(
+        environment,
+        arguments.stream().map(word -> word.replace("" + jar, "" + other)).toList(),
+        requests,
+        other);
+  }
+
   boolean isServer() {
     return arguments.stream().anyMatch(argument -> argument.contains(PORT));
   }

@@ -25,7 +25,11 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
       List.of("-Xlog:disable", "-Xlog:all=error:stderr", "-XX:+DisplayVMOutputToStderr");
 
   public Jvm withOptions(String... more) {
-    return new Jvm(scratch, jdk, pin, Stream.concat(options.stream(), Stream.of(more)).toList());
+    return withOptions(List.of(more));
+  }
+
+  public Jvm withOptions(List<String> more) {
+    return new Jvm(scratch, jdk, pin, Stream.concat(options.stream(), more.stream()).toList());
   }
 
   public Jvm on(List<String> otherPin) {
@@ -49,6 +53,17 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     program.addAll(fleetwarmOptions);
     program.addAll(List.of("--stats", statistics.toString(), "--"));
     return start(program, work.job(), work.answers(), statistics);
+  }
+
+  /** What is left in an instance's heap after a full collection. */
+  public double liveHeapMb(Instance instance) throws IOException, InterruptedException {
+    String jcmd = jdk.home().resolve("bin/jcmd").toString();
+    String[] words =
+        scratch
+            .run(new ProcessBuilder(jcmd, "" + instance.pid(), "GC.class_histogram"))
+            .strip()
+            .split("\\s+");
+    return Long.parseLong(words[words.length - 1]) / 1e6;
   }
 
   private Instance start(

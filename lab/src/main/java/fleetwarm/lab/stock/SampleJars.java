@@ -3,15 +3,24 @@ package fleetwarm.lab.stock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.lab.measure.Launcher;
+import fleetwarm.lab.services.Workspace;
+import fleetwarm.lab.support.Folders;
 import fleetwarm.lab.support.LabException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The jars of the services in a checkout's {@code samples/}, which a quick build leaves out. */
 public final class SampleJars {
+  private static final String OPENTELEMETRY =
+      "io.opentelemetry.javaagent:opentelemetry-javaagent:2.34.0";
+
   private SampleJars() {}
 
   /** False in an installed distribution. */
@@ -19,31 +28,76 @@ public final class SampleJars {
     return Files.exists(folder().resolve("pom.xml"));
   }
 
-  /** Builds it first if it is missing, or older than its sources. */
-  static Path get(String name) throws IOException, InterruptedException {
+  /** The options that run a service beside the OpenTelemetry agent, which then exports nothing. */
+  public static List<String> openTelemetry(Workspace workspace)
+      throws IOException, InterruptedException {
+    Path kept =
+        Workspace.keepFolder(
+            workspace.place("opentelemetry", List.of(OPENTELEMETRY.getBytes(UTF_8))),
+            draft ->
+                maven(
+                    workspace,
+                    draft,
+                    "dependency:copy",
+                    "-Dartifact=" + OPENTELEMETRY,
+                    "-Dmdep.stripVersion",
+                    "-DoutputDirectory=" + draft));
+    return List.of(
+        "-javaagent:" + kept.resolve("opentelemetry-javaagent.jar"),
+        "-Dotel.traces.exporter=none",
+        "-Dotel.metrics.exporter=none",
+        "-Dotel.logs.exporter=none");
+  }
+
+  /**
+   * A copy in the workspace, with its libraries in {@code lib} beside it. Its path and time stay
+   * the same in every checkout with these sources, and so all that was kept about it stays good.
+   */
+  static Path get(String name, Workspace workspace) throws IOException, InterruptedException {
     if (!areAtHand()) {
       throw new LabException("the sample '" + name + "' comes only with fleetwarm's sources");
     }
     Path module = folder().resolve(name);
-    Path jar = module.resolve("target/" + name + ".jar");
-    if (!Files.exists(jar) || hasChangedSince(module, jar)) {
-      System.err.println("fleetwarm: building " + module);
-      Files.deleteIfExists(jar);
-      var maven =
-          new ProcessBuilder(
-              "mvn", "--quiet", "--batch-mode", "-Djansi.noreset=true", "-Dquick", "package");
-      Process build = maven.directory(module.toFile()).redirectErrorStream(true).start();
-      String messages = new String(build.getInputStream().readAllBytes(), UTF_8);
-      if (build.waitFor() != 0) {
-        throw new LabException("cannot build " + module + ":\n" + messages);
+    List<byte[]> sources = new ArrayList<>(Folders.read(module.resolve("src")).values());
+    sources.add(Files.readAllBytes(module.resolve("pom.xml")));
+    String jar = name + ".jar";
+    Workspace.Maker copy = draft -> copy(module, jar, draft, workspace);
+    return Workspace.keepFolder(workspace.place(name, sources), copy).resolve(jar);
+  }
+
+  /**
+   * Builds it first if it must. Two builds in one folder would spoil each other, so they take
+   * turns.
+   */
+  private static synchronized void copy(Path module, String jar, Path folder, Workspace workspace)
+      throws IOException, InterruptedException {
+    Path built = Files.createDirectories(module.resolve("target")).resolve(jar);
+    try (var turns =
+        FileChannel.open(
+            built.resolveSibling("lab.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      turns.lock();
+      if (!Files.exists(built) || hasChangedSince(module, built)) {
+        System.err.println("fleetwarm: building " + module);
+        Files.deleteIfExists(built);
+        maven(workspace, module, "-Dquick", "package");
       }
+      Files.copy(built, folder.resolve(jar));
+      Folders.copy(built.resolveSibling("lib"), folder.resolve("lib"));
     }
-    return jar;
+  }
+
+  private static void maven(Workspace workspace, Path folder, String... arguments)
+      throws IOException, InterruptedException {
+    var maven = new ProcessBuilder("mvn", "--quiet", "--batch-mode", "-Djansi.noreset=true");
+    maven.command().addAll(List.of(arguments));
+    workspace.scratch().run(maven.directory(folder.toFile()));
   }
 
   /** In a checkout, the script that runs the lab is {@code target/fleetwarm/fleetwarm}. */
   private static Path folder() {
-    return Path.of(Launcher.script()).resolveSibling("../../samples").normalize();
+    return Path.of(Launcher.ownScript()).resolveSibling("../../samples").normalize();
   }
 
   private static boolean hasChangedSince(Path module, Path jar) throws IOException {

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * Fills a cache as a user would: a seeder serves until {@code await} is content, then gets SIGTERM.
  */
 public final class Seeder {
-  private static final int PROGRESS_EVERY_S = 10;
+  private static final int PROGRESS_EVERY_S = 15;
 
   private Seeder() {}
 

@@ -40,7 +40,7 @@ public enum StockSample {
     int length = size.choose(2_000, 8_000, 20_000);
     return switch (this) {
       case PAYMENTS -> {
-        Path jar = SampleJars.get("payments");
+        Path jar = SampleJars.get("payments", workspace);
         yield new Job(
             odd ? List.of("PAYMENTS_SIGNING_KEY=kept-in-a-vault") : List.of(),
             with(
@@ -52,7 +52,7 @@ public enum StockSample {
             jar);
       }
       case DOCUMENTS -> {
-        Path jar = SampleJars.get("documents");
+        Path jar = SampleJars.get("documents", workspace);
         String classPath = jar + File.pathSeparator + jar.resolveSibling("lib/*");
         yield new Job(
             List.of(),
@@ -66,7 +66,7 @@ public enum StockSample {
             jar);
       }
       case SHOP -> {
-        Path jar = SampleJars.get("shop");
+        Path jar = SampleJars.get("shop", workspace);
         yield new Job(
             List.of(),
             with(

@@ -3,6 +3,7 @@ package fleetwarm.lab.support;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -27,6 +28,17 @@ public final class Folders {
     Path file = folder.resolve(name);
     Files.createDirectories(file.getParent());
     Files.write(file, content);
+  }
+
+  /** Copies the content of one folder into another, with its times. */
+  public static void copy(Path from, Path to) throws IOException {
+    for (Path path : walk(from)) {
+      if (Files.isRegularFile(path)) {
+        Path copy = to.resolve(from.relativize(path));
+        Files.createDirectories(copy.getParent());
+        Files.copy(path, copy, StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
   }
 
   public static void delete(Path folder) throws IOException {

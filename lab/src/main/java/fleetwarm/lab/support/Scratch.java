@@ -1,5 +1,7 @@
 package fleetwarm.lab.support;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,16 @@ public final class Scratch implements AutoCloseable {
     Process process = builder.start();
     processes.add(process);
     return process;
+  }
+
+  /** Runs a tool to its end, and returns all that it wrote. Its failure ends the command. */
+  public String run(ProcessBuilder tool) throws IOException, InterruptedException {
+    Process process = start(tool.redirectErrorStream(true));
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new LabException(String.join(" ", tool.command()) + " failed:\n" + output);
+    }
+    return output;
   }
 
   @Override

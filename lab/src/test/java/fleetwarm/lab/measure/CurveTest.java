@@ -64,6 +64,6 @@ final class CurveTest {
     assertThat(even.lengthSeconds()).isEqualTo(3);
     assertThat(even.speedBetween(0, 2)).isEqualTo(1_000);
     assertThat(even.speedBetween(2, 3)).isEqualTo(1_000);
-    assertThat(even.servedIn(10, 1_000)).isEqualTo(10_000);
+    assertThat(even.servedIn(10)).isEqualTo(3_000);
   }
 }

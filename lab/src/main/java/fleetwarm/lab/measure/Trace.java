@@ -1,0 +1,73 @@
+package fleetwarm.lab.measure;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notes twenty times a second where the time of an instance's cores goes, on a thread of its own.
+ */
+public final class Trace {
+  private static final int STEP_MS = 50;
+
+  /**
+   * Totals so far.
+   *
+   * @param cpuSeconds by the ordinal of {@link Threads}
+   * @param waitedSeconds for how long its threads were ready to run, and had no core
+   * @param idleSeconds of each core
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Sample(long ns, double[] cpuSeconds, double waitedSeconds, double[] idleSeconds) {}
+
+  private final Instance instance;
+  private final Cores cores;
+
+  private final List<Sample> samples = new ArrayList<>();
+  private final CountDownLatch ended = new CountDownLatch(1);
+
+  /** Follows an instance that has just been launched. */
+  public Trace(Instance instance, Cores cores) {
+    this.instance = instance;
+    this.cores = cores;
+
+    samples.add(
+        new Sample(
+            instance.curve().launchNs(), new double[Threads.values().length], 0, idleSeconds()));
+    Load.inBackground(this::follow);
+  }
+
+  /** Call it once the instance's curve has ended. */
+  public synchronized Timeline end(Gauge gauge) throws IOException, InterruptedException {
+    ended.countDown();
+    sample();
+    return new Timeline(
+        instance.curve(), samples, gauge.pace(samples.get(0).ns(), System.nanoTime()));
+  }
+
+  private void follow() {
+    try {
+      while (!ended.await(STEP_MS, TimeUnit.MILLISECONDS)) {
+        sample();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized void sample() {
+    ThreadTimes threads = instance.threadTimes();
+    threads.sample();
+
+    samples.add(
+        new Sample(
+            System.nanoTime(), threads.secondsByKind(), threads.waitedSeconds(), idleSeconds()));
+  }
+
+  private double[] idleSeconds() {
+    return Arrays.copyOf(Usage.idleSeconds(cores.numbers()), cores.count());
+  }
+}

@@ -1,0 +1,61 @@
+package fleetwarm.lab.stock;
+
+import fleetwarm.lab.services.Workspace;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that every stock JVM of a command shares, with fleetwarm and without. */
+public final class JvmOptions {
+  enum Collector {
+    SERIAL("-XX:+UseSerialGC"),
+    PARALLEL("-XX:+UseParallelGC"),
+    G1("-XX:+UseG1GC");
+
+    private final String option;
+
+    Collector(String option) {
+      this.option = option;
+    }
+  }
+
+  @Option(
+      names = "--jdk25",
+      paramLabel = "JAVA_HOME",
+      description = "The JDK (default: any 25 that is installed).")
+  @Nullable Path jdkHome;
+
+  @Option(names = "--collector", description = "One of ${COMPLETION-CANDIDATES}.")
+  Collector collector = Collector.SERIAL;
+
+  @Option(names = "--java-option", description = "For every JVM, after -Xmx512m. May be repeated.")
+  List<String> javaOptions = new ArrayList<>();
+
+  @Option(
+      names = "--opentelemetry",
+      description = "Run beside the OpenTelemetry agent, with its exporters off.")
+  boolean openTelemetry;
+
+  @Option(
+      names = "--fleetwarm-option",
+      description = "For seeders and warm starts, such as --public=app.*")
+  List<String> fleetwarmOptions = new ArrayList<>();
+
+  /** Its JVM has only the options that may change an answer. */
+  public Oracle oracle(Workspace workspace) throws IOException {
+    Jvm jvm = new Jvm(workspace.scratch(), Jdk.choose(jdkHome), List.of(), List.of("-Xmx512m"));
+    return new Oracle(jvm.withOptions(javaOptions), new Notebook(workspace));
+  }
+
+  public Jvm jvm(Workspace workspace) throws IOException, InterruptedException {
+    Jvm jvm = oracle(workspace).jvm().withOptions(collector.option);
+    return openTelemetry ? jvm.withOptions(SampleJars.openTelemetry(workspace)) : jvm;
+  }
+
+  public List<String> fleetwarmOptions() {
+    return fleetwarmOptions;
+  }
+}
