@@ -96,7 +96,10 @@
             --add-exports=java.base/jdk.internal.loader=ALL-UNNAMED
             --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
             --add-exports=java.base/sun.security.ec=ALL-UNNAMED
-            --add-opens=java.base/com.sun.crypto.provider=ALL-UNNAMED
+            --add-exports=java.base/sun.security.provider=ALL-UNNAMED
+            --add-exports=java.base/com.sun.crypto.provider=ALL-UNNAMED
+            --add-opens=java.base/java.security=ALL-UNNAMED
+            --add-opens=java.base/javax.crypto=ALL-UNNAMED
             --add-opens=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED
             --add-exports=jdk.internal.vm.ci/jdk.vm.ci.runtime=ALL-UNNAMED
             --add-exports=jdk.internal.vm.ci/jdk.vm.ci.code=ALL-UNNAMED

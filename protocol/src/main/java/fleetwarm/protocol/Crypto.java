@@ -11,6 +11,9 @@ public abstract class Crypto {
   public static final int NONCE_BYTES = 12;
   public static final int TAG_BYTES = 16;
 
+  /** GCM keeps the counter before this one for the tag. */
+  public static final int FIRST_COUNTER = 2;
+
   private static volatile @Nullable Crypto current;
 
   /** AES-256 under one key. Any thread may call it. */
@@ -52,6 +55,14 @@ public abstract class Crypto {
 
   /** The function of RFC 7748. Returns null if the point is of small order. */
   public abstract byte @Nullable [] x25519(byte[] scalar, byte[] point);
+
+  /** The block that GCM encrypts for a nonce and a small count. */
+  public static byte[] counter(byte[] nonce, int count) {
+    byte[] counter = new byte[BLOCK_BYTES];
+    System.arraycopy(nonce, 0, counter, 0, NONCE_BYTES);
+    counter[BLOCK_BYTES - 1] = (byte) count;
+    return counter;
+  }
 
   /** Compares in a time that does not depend on the content. */
   public static boolean isEqual(byte[] expected, byte[] bytes, int at) {

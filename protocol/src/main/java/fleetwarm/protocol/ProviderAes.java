@@ -2,7 +2,6 @@ package fleetwarm.protocol;
 
 import java.security.GeneralSecurityException;
 import java.security.InvalidAlgorithmParameterException;
-import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -16,9 +15,6 @@ final class ProviderAes implements Crypto.Aes {
 
   /** The JIT compiles the cipher after so many calls and not after so many bytes. */
   private static final int PIECE_BYTES = 256;
-
-  /** GCM keeps its first counter for the tag. */
-  private static final byte FIRST_COUNTER = 2;
 
   private final SecretKeySpec key;
   private @Nullable Cipher blockCipher;
@@ -72,8 +68,7 @@ final class ProviderAes implements Crypto.Aes {
 
   @Override
   public void decryptUnchecked(byte[] nonce, byte[] frame, int at, int length) {
-    byte[] counter = Arrays.copyOf(nonce, Crypto.BLOCK_BYTES);
-    counter[Crypto.BLOCK_BYTES - 1] = FIRST_COUNTER;
+    byte[] counter = Crypto.counter(nonce, Crypto.FIRST_COUNTER);
     // The provider would make a copy of every piece that it has to decrypt in place.
     byte[] piece = new byte[PIECE_BYTES];
     try {

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.wire;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.UnsupportedJvm;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -44,28 +43,25 @@ final class CryptoStubs {
   private final long sha256;
   private final long callCounterStub;
 
-  /** Throws {@link UnsupportedJvm} if the VM lacks one. */
   CryptoStubs() {
     long generated = Libjvm.symbol("_ZN12StubRoutines20_compiler_stubs_codeE");
     long startNs = System.nanoTime();
     while (Raw.word(generated) == 0 && System.nanoTime() - startNs < WAIT_NS) {
       LockSupport.parkNanos(PAUSE_NS);
     }
-    counterMode = stub("_ZN12StubRoutines21_counterMode_AESCryptE", "UseAESCTRIntrinsics");
-    ghash = stub("_ZN12StubRoutines20_ghash_processBlocksE", "UseGHASHIntrinsics");
-    sha256 = stub("_ZN12StubRoutines22_sha256_implCompressMBE", "UseSHA256Intrinsics");
+    counterMode = Raw.word(Libjvm.symbol("_ZN12StubRoutines21_counterMode_AESCryptE"));
+    ghash = Raw.word(Libjvm.symbol("_ZN12StubRoutines20_ghash_processBlocksE"));
+    sha256 = Raw.word(Libjvm.symbol("_ZN12StubRoutines22_sha256_implCompressMBE"));
     callCounterStub = Native.place(CALL_COUNTER_STUB);
   }
 
-  private static long stub(String variable, String flag) {
-    long address = Raw.word(Libjvm.symbol(variable));
-    if (address == 0) {
-      throw new UnsupportedJvm(
-          "this JVM runs without -XX:+"
-              + flag
-              + ", for lack of C2, by an option, or on this processor");
-    }
-    return address;
+  /** The processor or an option may rule stubs out. */
+  boolean hasAes() {
+    return counterMode != 0 && ghash != 0;
+  }
+
+  boolean hasSha256() {
+    return sha256 != 0;
   }
 
   /**

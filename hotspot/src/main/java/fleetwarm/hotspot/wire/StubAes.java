@@ -3,12 +3,12 @@ package fleetwarm.hotspot.wire;
 import static fleetwarm.hotspot.machine.Raw.UNSAFE;
 import static fleetwarm.hotspot.wire.StubCrypto.PIECE_BYTES;
 import static fleetwarm.protocol.Crypto.BLOCK_BYTES;
-import static fleetwarm.protocol.Crypto.NONCE_BYTES;
+import static fleetwarm.protocol.Crypto.FIRST_COUNTER;
 import static fleetwarm.protocol.Crypto.TAG_BYTES;
+import static fleetwarm.protocol.Crypto.counter;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Crypto;
-import java.util.Arrays;
 import jdk.internal.misc.Unsafe;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,7 @@ final class StubAes implements Crypto.Aes {
   private static final int DATA = 1_024;
   private static final int SLACK_BYTES = 256;
 
-  private static final int TAG_COUNTER = 1;
-  private static final int FIRST_COUNTER = 2;
+  private static final int TAG_COUNTER = FIRST_COUNTER - 1;
 
   private final CryptoStubs stubs;
   private final int[] roundKeys;
@@ -102,15 +101,6 @@ final class StubAes implements Crypto.Aes {
         work + ROUND_KEYS,
         (long) roundKeys.length * Integer.BYTES);
     return work;
-  }
-
-  private static byte[] counter(byte[] nonce, int count) {
-    if (nonce.length != NONCE_BYTES) {
-      throw new IllegalArgumentException("a nonce has 12 bytes");
-    }
-    byte[] counter = Arrays.copyOf(nonce, BLOCK_BYTES);
-    counter[BLOCK_BYTES - 1] = (byte) count;
-    return counter;
   }
 
   private static void setCounter(long work, byte[] blocks, int at) {

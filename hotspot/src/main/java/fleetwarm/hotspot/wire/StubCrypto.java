@@ -30,6 +30,9 @@ final class StubCrypto extends Crypto {
   /** The prefix must be shorter than a piece. */
   @Override
   public byte[] sha256(byte[] prefix, byte[] bytes, int at, int length) {
+    if (!stubs.hasSha256()) {
+      return Engines.sha256(prefix, bytes, at, length);
+    }
     int room = Math.min(PIECE_BYTES, prefix.length + length);
     long state = UNSAFE.allocateMemory(SHA_BYTES + room + 4L * SHA_BLOCK);
     try {
@@ -92,7 +95,7 @@ final class StubCrypto extends Crypto {
 
   @Override
   public Aes aes(byte[] key) {
-    return new StubAes(stubs, schedule.expand(key));
+    return stubs.hasAes() ? new StubAes(stubs, schedule.expand(key)) : Engines.aes(key);
   }
 
   @Override

@@ -20,7 +20,13 @@ public final class Wire {
 
   /** Call it after that and before the first hash or seal, and only in a JVM that has C2. */
   public static void useCrypto(Instrumentation instrumentation) {
-    open(instrumentation, "com.sun.crypto.provider", "sun.security.ec");
+    open(
+        instrumentation,
+        "java.security",
+        "javax.crypto",
+        "com.sun.crypto.provider",
+        "sun.security.provider",
+        "sun.security.ec");
     Crypto.use(StubCrypto.create());
   }
 

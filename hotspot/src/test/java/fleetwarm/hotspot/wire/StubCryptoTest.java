@@ -10,8 +10,12 @@ import java.util.HexFormat;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Holds the stubs against published vectors, and against the JDK's providers. */
+/**
+ * Holds the stubs and the bare engines against published vectors, and against the JDK's providers.
+ */
 class StubCryptoTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final byte[] NONE = {};
@@ -43,7 +47,8 @@ class StubCryptoTest {
       for (byte[] prefix : new byte[][] {NONE, bytes(16)}) {
         assertThat(ours.sha256(prefix, bytes, 3, length))
             .as("%d bytes", length)
-            .isEqualTo(jdk.sha256(prefix, bytes, 3, length));
+            .isEqualTo(jdk.sha256(prefix, bytes, 3, length))
+            .isEqualTo(Engines.sha256(prefix, bytes, 3, length));
       }
     }
   }
@@ -57,8 +62,9 @@ class StubCryptoTest {
         .isEqualTo("cea7403d4d606b6e074ec5d3baf39d18" + "d0d1c8a799996bf0265b98b5d48ab919");
   }
 
-  @Test
-  void seal_anyLength_isTheJdksAndOpensOnlyUnchanged() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void seal_anyLength_isTheJdksAndOpensOnlyUnchanged(boolean byStubs) {
     for (int length : lengths()) {
       byte[] key = bytes(32);
       byte[] nonce = bytes(12);
@@ -66,7 +72,7 @@ class StubCryptoTest {
       byte[] plain = bytes(length);
       byte[] expected = new byte[7 + length + Crypto.TAG_BYTES];
       byte[] frame = expected.clone();
-      Crypto.Aes aes = ours.aes(key);
+      Crypto.Aes aes = byStubs ? ours.aes(key) : Engines.aes(key);
 
       jdk.aes(key).seal(nonce, context, plain, expected, 7);
       aes.seal(nonce, context, plain, frame, 7);
@@ -87,7 +93,9 @@ class StubCryptoTest {
     byte[] blocks = bytes(64);
     Arrays.fill(blocks, 16, 32, (byte) -1);
 
-    assertThat(ours.aes(key).encryptBlocks(blocks)).isEqualTo(jdk.aes(key).encryptBlocks(blocks));
+    assertThat(ours.aes(key).encryptBlocks(blocks))
+        .isEqualTo(jdk.aes(key).encryptBlocks(blocks))
+        .isEqualTo(Engines.aes(key).encryptBlocks(blocks));
   }
 
   @Test
