@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmConfig;
 import fleetwarm.hotspot.wire.Wire;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
@@ -55,6 +58,7 @@ public final class Instance implements Runnable {
   /** As they were before the service could change them. */
   private final Properties properties = (Properties) System.getProperties().clone();
 
+  private final long startedAtMs = System.currentTimeMillis();
   private final OwnThreads threads = new OwnThreads(log);
   private final Thread gate = threads.newThread("gate", this);
   private final Monitor monitor = new Monitor();
@@ -121,13 +125,18 @@ public final class Instance implements Runnable {
       return;
     }
     Wire.useCrypto(instrumentation);
-    Fingerprint build = new Fingerprint(engine, properties);
+    Fingerprint build = new Fingerprint(launch(options), engine, VmConfig.machine());
     fingerprint = build;
     options.seedOnlyIfAble(log);
     Callable<CacheClient.Config> config = options.cache.config(build);
     if (sharing && config != null) {
       Work.share(this, options, new ClientTransport(config, log), monitor);
     }
+  }
+
+  private Launch launch(Options options) {
+    List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
+    return new Launch(properties, arguments, options.code, startedAtMs);
   }
 
   /** Returns once a node has answered, or false if the JVM exits first. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Options {
   final CacheOptions cache = new CacheOptions(new Environment());
   final List<String> publicPatterns = new ArrayList<>();
+  final List<File> code = new ArrayList<>();
   volatile boolean seed;
   @Nullable File statsFile;
 
@@ -27,6 +28,7 @@ final class Options {
       switch (option) {
         case "--seed" -> seed = true;
         case "--public" -> publicPatterns.add(arguments.value());
+        case "--code" -> code.add(new File(arguments.value()));
         case "--stats" -> statsFile = new File(arguments.value());
         case "--name" -> cache.setName(arguments.value());
         default -> {
@@ -40,6 +42,11 @@ final class Options {
     dropIfInherited(words, log);
     if (statsFile != null) {
       StatisticsFile.writable(statsFile);
+    }
+    for (File root : code) {
+      if (!root.canRead()) {
+        throw new UsageException("--code needs a jar or a folder to read, not '" + root + "'");
+      }
     }
     cache.check();
     if (seed && !cache.namesACache()) {

@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.vm;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import jdk.vm.ci.hotspot.HotSpotVMConfigStore;
 import jdk.vm.ci.hotspot.VMField;
@@ -17,20 +19,6 @@ public final class VmConfig {
     VMField field = Natives.CONFIG.getStore().getFields().get(name);
     return String.valueOf(
         Objects.requireNonNullElse(field != null ? field.value : Natives.flag(name), "absent"));
-  }
-
-  /** The options that let modules at each other, and so decide which classes link. */
-  public static String moduleOptions() {
-    StringBuilder options = new StringBuilder();
-    for (String kind : List.of("addexports", "addopens", "addreads")) {
-      String value;
-      for (int i = 0;
-          (value = jdk.internal.misc.VM.getSavedProperty("jdk.module." + kind + "." + i)) != null;
-          i++) {
-        options.append(kind).append(' ').append(value).append(' ');
-      }
-    }
-    return options.toString();
   }
 
   public static boolean hasFeature(String feature) {
@@ -57,27 +45,21 @@ public final class VmConfig {
     return address != 0 || name.endsWith("_base") ? address : null;
   }
 
-  /**
-   * What no code can be shared across: the JDK's build, the collector and the pointer encodings.
-   */
-  public static String machine() {
-    StringBuilder machine = new StringBuilder(System.getProperty("java.vm.vendor"));
-    machine.append(' ').append(System.getProperty("java.vm.version"));
-    for (String flag :
-        List.of(
-            "UseSerialGC",
-            "UseParallelGC",
-            "UseG1GC",
-            "UseCompressedOops",
-            "UseCompactObjectHeaders")) {
-      machine.append(setting(flag).equals("true") ? " +" + flag : "");
+  /** What no code can be shared across, in public words: the collector and pointer encodings. */
+  public static Map<String, String> machine() {
+    Map<String, String> machine = new LinkedHashMap<>();
+    for (String collector : List.of("Serial", "Parallel", "G1")) {
+      if (setting("Use" + collector + "GC").equals("true")) {
+        machine.put("collector", collector);
+      }
     }
-    machine.append(", references shifted by ").append(setting(DATA + "Universe_narrow_oop_shift"));
-    machine.append(setting(DATA + "Universe_narrow_oop_base").equals("0") ? "" : " and based");
-    return machine
-        .append(", classes by ")
-        .append(setting(DATA + "Universe_narrow_klass_shift"))
-        .toString();
+    for (String flag : List.of("UseCompressedOops", "UseCompactObjectHeaders")) {
+      machine.put(flag, setting(flag));
+    }
+    String base = setting(DATA + "Universe_narrow_oop_base").equals("0") ? "" : " and based";
+    machine.put("references", "shifted by " + setting(DATA + "Universe_narrow_oop_shift") + base);
+    machine.put("class pointers", "shifted by " + setting(DATA + "Universe_narrow_klass_shift"));
+    return machine;
   }
 
   /** Why this JVM can take no shared code, or null if it can. */

@@ -33,6 +33,10 @@ class OtherAgentIT {
         Files.createDirectory(stage.box.path("agent/META-INF")).resolve("MANIFEST.MF"),
         "Premain-Class: Rewriter\nCan-Retransform-Classes: true\n");
     stage.box.jar("agent", "agent.jar", 0);
+    // An agent makes another build, so it would never meet this code.
+    Guest guest = shop.with("-javaagent:agent.jar");
+    assertThat(guest.fingerprint()).isNotEqualTo(shop.fingerprint);
+    guest.copyFrom(shop.fingerprint, List.of("shop."));
   }
 
   @Test

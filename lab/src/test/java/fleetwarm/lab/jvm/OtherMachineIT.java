@@ -4,10 +4,12 @@ import static fleetwarm.lab.jvm.SeededShop.ORDER;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import fleetwarm.lab.instance.Sandbox;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -109,7 +111,16 @@ class OtherMachineIT {
     Guest guest = shop.with().withVariable("JAVA_HOME", shop.stage.box.path("jdk").toString());
     assertThat(guest.fingerprint()).isEqualTo(shop.fingerprint);
 
-    Files.write(shop.stage.box.path("jdk/lib/server/libjvm.so"), new byte[1], APPEND);
+    // Debug information comes and goes at the end.
+    Path library = shop.stage.box.path("jdk/lib/server/libjvm.so");
+    Files.write(library, new byte[1], APPEND);
+    assertThat(guest.fingerprint()).isEqualTo(shop.fingerprint);
+
+    byte[] bytes = Files.readAllBytes(library);
+    int id = new String(bytes, 0, 4096, ISO_8859_1).indexOf("\3\0\0\0GNU\0");
+    assumeTrue(id > 0, "this JDK has no build id");
+    bytes[id + 8]++;
+    Files.write(library, bytes);
 
     assertThat(guest.fingerprint()).isNotEqualTo(shop.fingerprint);
   }

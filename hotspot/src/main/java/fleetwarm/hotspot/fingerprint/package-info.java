@@ -1,0 +1,5 @@
+/**
+ * Tells one build on one kind of JVM from another. It runs once, on any one thread, in a cold JVM,
+ * and so reads little more than the indexes of jars.
+ */
+package fleetwarm.hotspot.fingerprint;

@@ -1,0 +1,221 @@
+package fleetwarm.hotspot.fingerprint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.protocol.Hash;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The part that files and options have in it. The lab's tests cover the JVM's. */
+class FingerprintTest {
+  private static final String MANIFEST = "META-INF/MANIFEST.MF";
+
+  @TempDir Path folder;
+  private long startedAtMs = Long.MAX_VALUE;
+
+  @Test
+  void jar_countsByItsCodeAlone() throws IOException {
+    Hash build = of(jar("a.jar", "A.class", "one", "lib/b.jar", "two", "app.yaml", "three"));
+
+    assertThat(of(jar("b c.jar", "lib/b.jar", "two", "META-INF/", "", "A.class", "one", "x", "")))
+        .isEqualTo(build);
+    assertThat(of(jar("a.jar", "A.class", "onf", "lib/b.jar", "two"))).isNotEqualTo(build);
+    assertThat(of(jar("a.jar", "A.class", "one", "lib/b.jar", "twp"))).isNotEqualTo(build);
+  }
+
+  @Test
+  void jar_behindALaunchScript_counts() throws IOException {
+    String jar = jar("a.jar", "A.class", "one");
+    Path script = Files.writeString(folder.resolve("a.sh"), "#!/bin/sh\nexec java -jar $0\n");
+    Files.write(script, Files.readAllBytes(Path.of(jar)), APPEND);
+
+    assertThat(of(script.toString())).isEqualTo(of(jar)).isNotEqualTo(of(""));
+  }
+
+  @Test
+  void jar_withMoreFilesThanAPlainZipHolds_counts() throws IOException {
+    List<String> files = new ArrayList<>(List.of("A.class", "one"));
+    for (int i = 0; i < 66_000; i++) {
+      files.addAll(List.of(i + ".txt", ""));
+    }
+
+    assertThat(of(jar("large.jar", files.toArray(new String[0]))))
+        .isEqualTo(of(jar("a.jar", "A.class", "one")));
+  }
+
+  @Test
+  void jar_replacedSinceTheStart_isNotTheNewBuild() throws IOException {
+    String jar = jar("a.jar", "A.class", "one");
+    Files.setLastModifiedTime(Path.of(jar), FileTime.fromMillis(2_000));
+    Hash newBuild = of(jar);
+
+    startedAtMs = 1_000;
+
+    assertThat(of(jar)).isNotEqualTo(newBuild);
+  }
+
+  @Test
+  void classPath_countsInOrder_butNotWhatTheJvmPassesOver() throws IOException {
+    String one = jar("one.jar", "A.class", "one");
+    String two = jar("two.jar", "A.class", "two");
+    Path junk = Files.writeString(folder.resolve("junk.jar"), "no zip");
+
+    assertThat(of(one + ":" + two))
+        .isNotEqualTo(of(two + ":" + one))
+        .isEqualTo(of(one + ":absent.jar:" + junk + ":" + two + ":" + one));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Class-Path: my%20lib.jar main.jar\n",
+        "A: b\r\nclass-path: http://elsewhere/x.jar %% my%2\r\n 0lib.jar\r\n\r\nName: x\r\n"
+      })
+  void jarsThatAManifestNames_count(String manifest) throws IOException {
+    String main = jar("main.jar", MANIFEST, manifest);
+    jar("my lib.jar", "A.class", "one");
+    Hash build = of(main);
+
+    jar("my lib.jar", "A.class", "two");
+
+    assertThat(of(main)).isNotEqualTo(build);
+  }
+
+  @Test
+  void folder_countsByItsClassesAlone() throws IOException {
+    Path type = Files.createDirectory(folder.resolve("shop")).resolve("A.class");
+    Files.writeString(type, "one");
+    Files.createSymbolicLink(folder.resolve("loop"), folder);
+    Hash build = of(folder.toString());
+
+    Files.writeString(folder.resolve("service.log"), "started");
+    assertThat(of(folder.toString())).isEqualTo(build);
+    Files.writeString(type, "two");
+    assertThat(of(folder.toString())).isNotEqualTo(build);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-Xbootclasspath/a:DIR/a.jar, a.jar",
+    "--patch-module=java.base=DIR/a.jar, a.jar",
+    "-Djdk.module.path=DIR, a.jar",
+    "-Djdk.module.upgrade.path=DIR, a.jar",
+    "'-Dloader.path=absent, DIR/plugins', plugins/a.jar",
+    "-Dcatalina.base=DIR, webapps/ROOT.war",
+    "-Dcatalina.base=DIR, webapps/shop.v2/WEB-INF/lib/a.jar",
+    "-Dcatalina.home=DIR, lib/a.jar",
+    "-Djetty.base=DIR, webapps/a.war",
+    "--code=DIR, deep/down/a.jar",
+    "-javaagent:DIR/a.jar=options, a.jar",
+    "-agentlib:instrument=DIR/a.jar, a.jar"
+  })
+  void codeOutsideTheClassPath_counts(String option, String file) throws IOException {
+    jar(file, "A.class", "one");
+    Hash build = launched(option).get();
+
+    jar(file, "A.class", "two");
+
+    assertThat(launched(option).get()).isNotEqualTo(build);
+  }
+
+  @Test
+  void webArchive_countsTheSameWhileItIsUnpacked() throws IOException {
+    jar("webapps/shop.war", "WEB-INF/lib/a.jar", "one");
+    Hash build = launched("-Dcatalina.base=DIR").get();
+
+    jar("webapps/shop/WEB-INF/lib/a.jar", "A.class", "one");
+
+    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build);
+  }
+
+  @Test
+  void ownAgentAndExports_doNotCount() throws IOException {
+    jar("own.jar", MANIFEST, "Premain-Class: fleetwarm.hotspot.agent.Agent\n", "A.class", "one");
+
+    assertThat(launched("-javaagent:DIR/own.jar=--seed", "--add-opens=java.base/a=b").get())
+        .isEqualTo(launched().get());
+  }
+
+  @Test
+  void traits_nameThePartsButNoPathOrSecret() throws IOException {
+    jar("app.jar", MANIFEST, "Main-Class: boot.Launcher\nStart-Class: shop.Main\n");
+    jar("spy.jar", MANIFEST, "Premain-Class: com.example.Spy\n", "A.class", "one");
+
+    Map<String, String> traits =
+        launched(
+                "-Djava.class.path=DIR/app.jar",
+                "-Dsun.java.command=DIR/app.jar --password=secret",
+                "-javaagent:DIR/spy.jar=token=secret",
+                "-agentpath:DIR/libprobe.so=secret")
+            .traits();
+
+    assertThat(traits.keySet()).startsWith("main class", "code", "agents", "JDK");
+    assertThat(traits).containsEntry("main class", "shop.Main").containsEntry("collector", "G1");
+    assertThat(traits.get("agents")).matches("Spy \\p{XDigit}+, libprobe.so");
+    assertThat(traits.toString()).doesNotContain("secret", folder.toString());
+  }
+
+  @Test
+  void buildId_ignoresAllButTheSegmentsAndTheId() throws IOException {
+    Path library = Path.of(System.getProperty("java.home"), "lib/server/libjvm.so");
+    Path copy = Files.copy(library, folder.resolve("libjvm.so"));
+    Files.write(copy, "debug information".getBytes(UTF_8), APPEND);
+
+    assertThat(BuildId.of(copy.toFile()))
+        .isEqualTo(BuildId.of(library.toFile()))
+        .isNotEqualTo(BuildId.of(library.resolveSibling("../libjava.so").toFile()));
+  }
+
+  private Hash of(String classPath) {
+    return launched("-Djava.class.path=" + classPath).get();
+  }
+
+  private Fingerprint launched(String... options) {
+    Properties properties = new Properties();
+    properties.setProperty("java.home", System.getProperty("java.home"));
+    List<String> arguments = new ArrayList<>();
+    List<File> named = new ArrayList<>();
+    for (String option : options) {
+      String[] halves = option.replace("DIR", folder.toString()).split("=", 2);
+      if (option.startsWith("-D")) {
+        properties.setProperty(halves[0].substring(2), halves[1]);
+      } else if (option.startsWith("--code")) {
+        named.add(new File(halves[1]));
+      } else {
+        arguments.add(String.join("=", halves));
+      }
+    }
+    Launch launch = new Launch(properties, arguments, named, startedAtMs);
+    return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"));
+  }
+
+  /** Takes names and contents in turn. */
+  private String jar(String name, String... files) throws IOException {
+    Path jar = folder.resolve(name);
+    Files.createDirectories(jar.getParent());
+    try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(jar)))) {
+      for (int i = 0; i < files.length; i += 2) {
+        zip.putNextEntry(new ZipEntry(files[i]));
+        zip.write(files[i + 1].getBytes(UTF_8));
+      }
+    }
+    return jar.toString();
+  }
+}
