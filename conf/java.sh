@@ -1,5 +1,8 @@
-# shellcheck shell=sh disable=SC2154
+# shellcheck shell=sh disable=SC2034,SC2154
 # The launcher's "java" command: it becomes the user's JVM, with the agent if that JVM can take it.
+
+# shellcheck source=/dev/null
+. "$home/conf/jvm.sh"
 
 usage() {
   echo "fleetwarm: $*" >&2
@@ -7,55 +10,70 @@ usage() {
   exit 2
 }
 
-plain() {
-  echo "fleetwarm: running as plain java: $1" >&2
-  shift
-  exec "$java" "$@"
-}
+# The variable is for this JVM, and not for those that it starts.
+set -f
+# shellcheck disable=SC2086
+set -- ${FLEETWARM_OPTIONS-} "$@"
+set +f
+unset FLEETWARM_OPTIONS
 
-options='' seeding=''
+options='' seeding='' aot=''
 while [ "${1---}" != -- ]; do
   case $1 in
   --help | -h) run_instance -cp "$home/lib/instance.jar" fleetwarm.app.Main java ;;
   --seed) option=$1 seeding=yes ;;
-  --cache | --key-file | --cohort | --stats | --public | --name)
+  --cache | --key-file | --cohort | --stats | --public | --name | --code | --metrics | --aot)
     [ "${2---}" != -- ] || usage "$1 needs a value"
     option=$1=$2
     shift
     ;;
   --cache=* | --key-file=* | --cohort=* | --stats=* | --public=* | --name=*) option=$1 ;;
+  --code=* | --metrics=* | --aot=*) option=$1 ;;
   *) usage "java has no option $1; the JVM's own arguments go after --" ;;
   esac
-  case $option in *\;*) usage "a semicolon cannot stand in $option" ;; esac
-  options=${options:+$options;}$option
+  case $option in
+  --aot=*) aot=${option#*=} ;;
+  *\;*) usage "a semicolon cannot stand in $option" ;;
+  *) options=${options:+$options;}$option ;;
+  esac
   shift
 done
 [ $# -gt 1 ] || usage "give the JVM's arguments after --"
 shift
 
-# Behind a shim there is no such file, and the agent looks for itself.
-release=$(readlink -f "$(command -v "$java")")
-release=${release%/bin/java}/release
-version='' modules=''
-if [ -r "$release" ]; then
-  while IFS='="' read -r key _ value _; do
-    case $key in
-    JAVA_VERSION) version=$value ;;
-    MODULES) modules=$value ;;
-    esac
-  done <"$release"
+read_jvm_arguments "$@"
+[ -z "$runs_nothing" ] || exec "$java" "$@"
+check_jdk
+if [ -n "$obstacle" ]; then
+  printf 'fleetwarm: running as plain java: %s\n' "$obstacle" >&2
+  if [ -n "$seeding" ]; then
+    (
+      unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
+      "$java" -Xmx32m -cp "$home/lib/instance.jar" fleetwarm.sharing.cli.CannotSeed "$obstacle" "$options" &
+    ) </dev/null >/dev/null 2>&1
+  fi
+  exec "$java" "$@"
 fi
-case $version in '' | 25 | 25.*) ;; *) plain "shared code needs JDK 25, and this is $version" "$@" ;; esac
-for module in java.instrument jdk.internal.vm.ci ${seeding:+java.logging jdk.management jdk.unsupported}; do
-  case " ${modules:-$module} " in *" $module "*) ;; *) plain "this JDK lacks the module $module" "$@" ;; esac
-done
-# With these, the JVM may warn of JVMCI on the service's standard output.
-case " $* ${JAVA_TOOL_OPTIONS-} ${JDK_JAVA_OPTIONS-} ${_JAVA_OPTIONS-} " in
-*" -XX:+UseShenandoahGC "*) plain "only G1 and the serial and parallel collectors are supported" "$@" ;;
-*" -Xint "*) plain "its optimizing compiler is turned off" "$@" ;;
-esac
-agent=$home/lib/hotspot/agent.jar
-[ -f "$agent" ] || plain "fleetwarm was built without a JDK 25" "$@"
 
+if [ -n "$aot" ]; then
+  # shellcheck source=/dev/null
+  . "$home/conf/aot.sh"
+  if aot_fits; then
+    count=0
+    for word; do
+      if [ $((count += 1)) = "$jar_at" ] && [ -n "$extracted" ]; then word=$extracted; fi
+      shift
+      set -- "$@" "$word"
+    done
+    # If the JVM finds that the cache is not for it, it says so and does without.
+    set -- "-XX:AOTCache=$aot/$aot_cache" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
+  else
+    printf 'fleetwarm: starting without the AOT cache in %s: %s\n' "$aot" "$misfit" >&2
+  fi
+fi
+
+# Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
+# saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
+set -- "-agentlib:instrument=$agent=$options" ${add_module:+"$add_module"} ${heap_base:+"$heap_base"} "$@"
 if [ -n "$seeding" ]; then set -- "@$home/conf/seeder.options" "$@"; fi
-exec "$java" "@$home/conf/java.options" "-javaagent:$agent=$options" "$@"
+exec "$java" "@$home/conf/java.options" "$@"

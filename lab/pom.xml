@@ -66,9 +66,9 @@
                   <fileset dir="${fleetwarm.home}" excludes="class-data/**"/>
                 </delete>
                 <copy todir="${fleetwarm.home}">
-                  <fileset dir="${fleetwarm.root}" includes="fleetwarm,conf/**,deploy/**,docs/**,licenses/**,*.md"/>
+                  <fileset dir="${fleetwarm.root}" includes="fleetwarm,bin/**,conf/**,deploy/**,docs/**,licenses/**,*.md"/>
                 </copy>
-                <chmod file="${fleetwarm.home}/fleetwarm" perm="755"/>
+                <chmod dir="${fleetwarm.home}" includes="fleetwarm,bin/java" perm="755"/>
                 <copy file="${fleetwarm.root}/app/target/instance.jar" todir="${fleetwarm.home}/lib"/>
                 <copy todir="${fleetwarm.home}/lib/hotspot">
                   <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
@@ -100,8 +100,8 @@
             <configuration>
               <target>
                 <tar destfile="${fleetwarm.distribution}" compression="gzip" longfile="posix">
-                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" includes="fleetwarm" filemode="755"/>
-                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" excludes="fleetwarm,class-data/**,lib/built"/>
+                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" includes="fleetwarm,bin/java" filemode="755"/>
+                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" excludes="fleetwarm,bin/java,class-data/**,lib/built"/>
                 </tar>
               </target>
             </configuration>

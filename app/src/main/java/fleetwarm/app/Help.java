@@ -118,7 +118,13 @@ final class Help {
         --cohort NAME          The traffic mix that this instance expects. Only a hint.
         --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or
                                CLASS.FIELD ('*' is a wildcard). May be repeated.
+        --code PATH            A jar or folder with code that the service loads by itself, to be
+                               part of the build's fingerprint. May be repeated.
+        --aot FOLDER           Start from the AOT cache of 'fleetwarm prepare --aot', if the jars
+                               are still the same.
+        --metrics HOST:PORT    Offer the statistics to Prometheus.
         --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
+      More options may stand in FLEETWARM_OPTIONS, with spaces between them.
 
       Examples:
         fleetwarm java --seed --name v42 -- -XX:+UseG1GC -jar shop.jar
@@ -182,6 +188,7 @@ final class Help {
   private static final String PREPARE =
       """
       Usage: fleetwarm prepare [-cp PATH]
+             fleetwarm prepare --aot FOLDER [--while COMMAND] -- JAVA_ARGUMENT...
 
       Makes the class-data archive for this JDK and this installation, or mends it, and prints its
       path. Instances start faster with it. Run it when you install, or in the build of an image;
@@ -190,10 +197,15 @@ final class Help {
       Options:
         -cp PATH               Also read and fingerprint this build, and print where it is kept.
                                An instance with the same -cp then reads only the classes it uses.
+        --aot FOLDER           Instead, run a service once on JDK 25, and keep a JDK AOT cache of
+                               its classes for 'fleetwarm java --aot'. A Spring Boot jar is
+                               extracted there too. The service must exit by itself, or else:
+        --while COMMAND        Stop the service when this shell command ends. Let it send requests.
 
       Examples:
         JAVA_HOME=/usr/lib/jvm/temurin-25-jdk /opt/fleetwarm/fleetwarm prepare
         fleetwarm prepare -cp '/app/pay.jar:/app/lib/*'
+        fleetwarm prepare --aot /app/aot -- -Dspring.context.exit=onRefresh -jar /app/shop.jar
       """;
 
   private Help() {}

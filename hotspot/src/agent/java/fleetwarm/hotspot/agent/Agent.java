@@ -13,10 +13,17 @@ import java.util.Set;
 public final class Agent {
   private static final String GRAAL = "jdk.graal.compiler";
 
+  private static boolean started;
+
   private Agent() {}
 
   /** The options are those of {@code fleetwarm java}, with semicolons between the words. */
   public static void premain(String options, Instrumentation instrumentation) {
+    if (started) {
+      System.err.println("fleetwarm: the agent is named twice; only the first one's options count");
+      return;
+    }
+    started = true;
     try {
       String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
       String version = System.getProperty("java.vm.specification.version");

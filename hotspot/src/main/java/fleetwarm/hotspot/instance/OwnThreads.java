@@ -10,6 +10,9 @@ final class OwnThreads extends ThreadGroup {
   /** Resolved now: that takes heap, which may be gone when it is needed. */
   private static final Class<?> NO_MEMORY = OutOfMemoryError.class;
 
+  /** The service's -Xss may be too small for us. */
+  private static final long STACK_BYTES = 1 << 20;
+
   private final PrintStream log;
 
   OwnThreads(PrintStream log) {
@@ -19,7 +22,7 @@ final class OwnThreads extends ThreadGroup {
 
   /** A thread that has none of its maker's thread-local values, and not its class loader. */
   Thread newThread(String job, Runnable body) {
-    Thread thread = new Thread(this, body, "fleetwarm-" + job, 0, false);
+    Thread thread = new Thread(this, body, "fleetwarm-" + job, STACK_BYTES, false);
     thread.setContextClassLoader(ClassLoader.getPlatformClassLoader());
     thread.setDaemon(true);
     return thread;

@@ -60,6 +60,21 @@ final class Stage implements AutoCloseable {
     return new Guest(this, List.of(), List.of(arguments), Map.of("JAVA_HOME", jdk.toString()));
   }
 
+  /** Runs a script with this JDK and cache. The launcher is $FLEETWARM. */
+  Result shell(String script) throws Exception {
+    Map<String, String> environment =
+        Map.of(
+            "JAVA_HOME",
+            jdk.toString(),
+            "PATH",
+            jdk.resolve("bin") + ":" + System.getenv("PATH"),
+            "FLEETWARM",
+            Sandbox.LAUNCHER,
+            "FLEETWARM_CACHE",
+            cache);
+    return box.start(environment, List.of("sh", "-c", script)).endInput();
+  }
+
   String tool(String name) {
     return jdk.resolve("bin").resolve(name).toString();
   }
