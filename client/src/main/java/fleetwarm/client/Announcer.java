@@ -48,7 +48,7 @@ final class Announcer {
   synchronized void saw(Note note) {
     if (note.kind() == Note.Kind.NAME) {
       nameStored |= note.text().equals(name);
-    } else if (note.kind() == Note.Kind.SEEDED) {
+    } else if (note.kind() == Note.Kind.SEEDED && note.subject().equals(name)) {
       storedPercent = Math.max(storedPercent, note.number());
     } else if (note.kind() == Note.Kind.TRAITS) {
       traitsStored = true;
@@ -91,7 +91,7 @@ final class Announcer {
       notes.add(new Note(Note.Kind.NAME, name, System.currentTimeMillis() / 1_000));
     }
     if (owesShare()) {
-      notes.add(Note.seeded(percent));
+      notes.add(Note.seeded(name, percent));
     }
     if (owesTraits()) {
       notes.add(new Note(Note.Kind.TRAITS, traits.text(), 0));

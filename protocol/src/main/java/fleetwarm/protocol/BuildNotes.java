@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * What a build's {@link Note}s come to. Notes may be added in any order and any number of times, so
  * the views of several nodes merge.
  *
- * @param notes the highest of each kind; of names the latest few
+ * @param notes the highest of each kind; of names the latest few, and the highest share of each
  */
 public record BuildNotes(List<Note> notes) {
   public static final BuildNotes NONE = new BuildNotes(List.of());
@@ -24,9 +25,10 @@ public record BuildNotes(List<Note> notes) {
     sorted.sort(Comparator.comparingLong(Note::number).reversed().thenComparing(Note::text));
     List<Note> kept = new ArrayList<>();
     for (Note.Kind kind : Note.Kind.values()) {
-      Set<String> texts = new HashSet<>();
+      Set<String> topics = new HashSet<>();
       sorted.stream()
-          .filter(note -> note.kind() == kind && texts.add(note.text()))
+          .filter(note -> note.kind() == kind && topics.add(topicOf(note)))
+          .filter(note -> kind != Note.Kind.SEEDED || topics.size() == 1 || isNamed(note, kept))
           .limit(mostOf(kind))
           .forEach(kept::add);
     }
@@ -35,7 +37,21 @@ public record BuildNotes(List<Note> notes) {
 
   /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */
   public static int mostOf(Note.Kind kind) {
-    return kind == Note.Kind.NAME ? MAX_NAMES : kind == Note.Kind.TRAITS ? 0 : 1;
+    return switch (kind) {
+      case NAME, CANNOT_SEED -> MAX_NAMES;
+      case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
+      case PIN, MINORITY -> 1;
+      case TRAITS -> 0;
+    };
+  }
+
+  private static String topicOf(Note note) {
+    return note.kind() == Note.Kind.NAME ? note.text() : note.subject();
+  }
+
+  private static boolean isNamed(Note share, List<Note> notes) {
+    return notes.stream()
+        .anyMatch(note -> note.kind() == Note.Kind.NAME && note.text().equals(share.subject()));
   }
 
   public BuildNotes and(BuildNotes other) {
@@ -63,8 +79,26 @@ public record BuildNotes(List<Note> notes) {
     return names().isEmpty() ? 0 : namedAtS(names().get(0));
   }
 
+  /** The highest share under any name. */
   public long seededPercent() {
     return highest(Note.Kind.SEEDED);
+  }
+
+  /** The highest share of an instance that ran under this name. */
+  public long seededPercent(String name) {
+    return notes.stream()
+        .filter(note -> note.kind() == Note.Kind.SEEDED)
+        .filter(note -> note.subject().equals(name) || note.subject().isEmpty())
+        .mapToLong(Note::number)
+        .max()
+        .orElse(0);
+  }
+
+  /** The latest note that a seeder with this name cannot seed. */
+  public Optional<Note> cannotSeed(String name) {
+    return notes.stream()
+        .filter(note -> note.kind() == Note.Kind.CANNOT_SEED && note.subject().equals(name))
+        .findFirst();
   }
 
   public boolean pinned() {
@@ -82,7 +116,11 @@ public record BuildNotes(List<Note> notes) {
   }
 
   private long highest(Note.Kind kind) {
-    return notes.stream().filter(note -> note.kind() == kind).mapToLong(Note::number).sum();
+    return notes.stream()
+        .filter(note -> note.kind() == kind)
+        .mapToLong(Note::number)
+        .max()
+        .orElse(0);
   }
 
   static BuildNotes read(ByteReader in) {

@@ -16,6 +16,7 @@ public record Note(Kind kind, String text, long number) {
   public static final int SEEDED_PERCENT = 95;
 
   private static final int NAME_CHARS = 128;
+  private static final int REASON_CHARS = 400;
   private static final String MARK = "\0note ";
 
   /** The constants' names and order are part of the format. */
@@ -29,17 +30,39 @@ public record Note(Kind kind, String text, long number) {
     /** An instance named no majority of the nodes, at that second of the epoch. */
     MINORITY,
     /** The text is the {@link Traits} of an instance that saved code. */
-    TRAITS;
+    TRAITS,
+    /** See {@link Note#cannotSeed}. */
+    CANNOT_SEED;
 
     public String routine() {
       return MARK + name();
     }
   }
 
-  /** So much of an instance's work ran in saved code. */
-  public static Note seeded(int percent) {
+  /** So much of the work of an instance with this name ran in saved code. */
+  public static Note seeded(String name, int percent) {
     // Packs hold one entry of each text, and instances should see the highest.
-    return new Note(Kind.SEEDED, Integer.toString(percent), percent);
+    return new Note(Kind.SEEDED, percent + "\n" + name, percent);
+  }
+
+  /** A seeder with this name found, at that second of the epoch, that it can do nothing. */
+  public static Note cannotSeed(String name, String why, long atS) {
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < Math.min(why.length(), REASON_CHARS); i++) {
+      text.append(Character.isISOControl(why.charAt(i)) ? ' ' : why.charAt(i));
+    }
+    return new Note(Kind.CANNOT_SEED, text + "\n" + name, atS);
+  }
+
+  /** The name that a seeded share or a reason speaks for. It is empty in a share of version 0.1. */
+  public String subject() {
+    int end = text.indexOf('\n');
+    return end < 0 ? "" : text.substring(end + 1);
+  }
+
+  /** Why the {@link #subject} cannot seed. */
+  public String reason() {
+    return text.substring(0, Math.max(0, text.indexOf('\n')));
   }
 
   /** Throws {@link IllegalArgumentException} with a message for the user. Empty means no name. */

@@ -17,6 +17,7 @@ public final class ClientTransport implements Transport {
   private final Callable<CacheClient.Config> config;
   private final PrintStream log;
   private volatile boolean closed;
+  private volatile boolean expectsEntries = true;
   private @Nullable CacheClient client;
 
   /** The client's thread calls {@code config}, which may read the key and hash the build. */
@@ -54,6 +55,20 @@ public final class ClientTransport implements Transport {
   @Override
   public void reportSeeded(double share) {
     client().reportSeeded(share);
+  }
+
+  /** Tells {@code status} why this instance is not warm, or with "" that it is. */
+  public void reportCold(String reason) {
+    if (reason.isEmpty()) {
+      client().reportWarm();
+    } else {
+      client().reportCold(reason);
+    }
+  }
+
+  /** For a seeder, which is expected to find its build empty. */
+  public void expectNoEntries() {
+    expectsEntries = false;
   }
 
   @Override
@@ -160,6 +175,13 @@ public final class ClientTransport implements Transport {
     @Override
     public void booted() {
       inbox.packEnds();
+    }
+
+    @Override
+    public void unseeded(String difference) {
+      if (expectsEntries) {
+        warn("starting cold, as the cache has no code for this build: " + difference);
+      }
     }
 
     @Override

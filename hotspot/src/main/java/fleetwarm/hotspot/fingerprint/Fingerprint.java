@@ -25,7 +25,7 @@ public final class Fingerprint implements Supplier<Hash> {
    * Reads nothing yet.
    *
    * @param engine the jar of our own classes
-   * @param machine the JVM's traits that no code can be shared across
+   * @param machine the JVM's traits that no code can be shared across, its build among them
    */
   public Fingerprint(Launch launch, File engine, Map<String, String> machine) {
     this.launch = launch;
@@ -63,9 +63,6 @@ public final class Fingerprint implements Supplier<Hash> {
     Map<String, String> parts = new LinkedHashMap<>();
     parts.put("code", hex(code.digest()));
     parts.put("agents", agents());
-    parts.put("JDK", launch.property("java.vm.vendor") + " " + launch.property("java.vm.version"));
-    File jvm = new File(launch.property("java.home"), "lib/server/libjvm.so");
-    parts.put("JVM library", hex(BuildId.of(jvm)));
     parts.put("fleetwarm", hex(own.digest()));
     parts.putAll(machine);
 

@@ -14,8 +14,8 @@ import java.util.zip.Inflater;
 import java.util.zip.ZipException;
 
 /**
- * What a jar's index and manifest say. With ZipFile, which hashes and decodes every name, this takes
- * a cold JVM several times as long: see journal/starting-the-agent.md.
+ * What a jar's index and manifest say. With ZipFile, which hashes and decodes every name, this
+ * takes a cold JVM several times as long: see journal/starting-the-agent.md.
  */
 final class Jar {
   private static final long END = 0x06054b50;
@@ -37,7 +37,8 @@ final class Jar {
   private static final int MF = 0x464d2e54;
 
   /**
-   * The sum of what the classes and jars in it add. Names need not count: a class's is in its bytes.
+   * The sum of what the classes and jars in it add. Names need not count: a class's is in its
+   * bytes.
    */
   final long digest;
 
@@ -105,7 +106,10 @@ final class Jar {
 
   /** A leaf, since calls are most of what the scan costs before it is compiled. */
   private static int int4(byte[] in, int at) {
-    return (in[at] & 0xFF) | (in[at + 1] & 0xFF) << 8 | (in[at + 2] & 0xFF) << 16 | in[at + 3] << 24;
+    return (in[at] & 0xFF)
+        | (in[at + 1] & 0xFF) << 8
+        | (in[at + 2] & 0xFF) << 16
+        | in[at + 3] << 24;
   }
 
   private String manifest(RandomAccessFile file, Bytes index)

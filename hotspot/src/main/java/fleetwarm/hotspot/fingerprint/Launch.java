@@ -6,22 +6,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.UnaryOperator;
 
 /**
  * How a JVM was started, and so where its code lies.
  *
  * @param properties the system properties, from before the service could change them
+ * @param environment gives "" for a variable that is not set
  * @param arguments the JVM's options, from its command line, files and variables
  * @param named what the operator has named with {@code --code}
  */
 public record Launch(
-    Properties properties, List<String> arguments, List<File> named, long startedAtMs) {
+    Properties properties, UnaryOperator<String> environment, List<String> arguments, List<File> named, long startedAtMs) {
   /** Servlet containers: a property that names a folder, and the folders in that with code. */
   private static final String[][] CONTAINERS = {
     {"catalina.home", "lib"}, {"catalina.base", "lib", "webapps"}, {"jetty.base", "lib", "webapps"}
   };
 
-  String property(String name) {
+  private String property(String name) {
     return properties.getProperty(name, "");
   }
 
@@ -36,8 +38,7 @@ public record Launch(
     addTrees(property("jdk.module.upgrade.path"), File.pathSeparator, code);
     addTrees(property("jdk.module.path"), File.pathSeparator, code);
     // Spring Boot's PropertiesLauncher.
-    String variable = Objects.requireNonNullElse(System.getenv("LOADER_PATH"), "");
-    addTrees(properties.getProperty("loader.path", variable), ",", code);
+    addTrees(properties.getProperty("loader.path", environment.apply("LOADER_PATH")), ",", code);
     for (String[] container : CONTAINERS) {
       String home = property(container[0]);
       for (int i = 1; i < container.length && !home.isEmpty(); i++) {

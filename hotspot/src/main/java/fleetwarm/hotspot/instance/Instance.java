@@ -9,9 +9,10 @@ import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmConfig;
+import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
-import fleetwarm.sharing.ClientTransport;
+import fleetwarm.sharing.cli.CannotSeed;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
@@ -22,8 +23,8 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
-import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -91,13 +92,13 @@ public final class Instance implements Runnable {
         exit();
       }
     } catch (UsageException e) {
-      log.println("fleetwarm: running as plain java: " + e.getMessage());
+      runPlain(String.valueOf(e.getMessage()));
     } catch (RuntimeException | LinkageError e) {
       UnsupportedJvm unsupported = UnsupportedJvm.behind(e);
       if (unsupported == null) {
         throw e;
       }
-      log.println("fleetwarm: running as plain java: " + unsupported.getMessage());
+      runPlain(String.valueOf(unsupported.getMessage()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -114,6 +115,10 @@ public final class Instance implements Runnable {
         options.seed
             ? SEEDER_WAIT_MS
             : options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS;
+    if (options.metrics != null) {
+      MetricsPort port = new MetricsPort(options.metrics, options.cache.name(), monitor, log);
+      threads.newThread("metrics", port).start();
+    }
     // A seeder must see the first compiles, whatever the cache does.
     boolean sharing = options.cache.namesACache() && (options.seed || awaitNode(options));
     if (!sharing && options.statsFile == null) {
@@ -121,22 +126,40 @@ public final class Instance implements Runnable {
     }
     String obstacle = openVm();
     if (obstacle != null) {
-      log.println("fleetwarm: running as plain java: " + obstacle);
+      runPlain(obstacle);
       return;
     }
     Wire.useCrypto(instrumentation);
     Fingerprint build = new Fingerprint(launch(options), engine, VmConfig.machine());
     fingerprint = build;
     options.seedOnlyIfAble(log);
-    Callable<CacheClient.Config> config = options.cache.config(build);
-    if (sharing && config != null) {
-      Work.share(this, options, new ClientTransport(config, log), monitor);
+    if (sharing) {
+      Work.share(this, options, monitor.connect(options, build, log), monitor);
+    }
+  }
+
+  /** For a seeder that finds that it can publish nothing. It tells {@code await} too. */
+  void cannotSeed(String why) {
+    log.println("fleetwarm: not seeding: " + why);
+    tellAwait(why);
+  }
+
+  private void runPlain(String why) {
+    log.println("fleetwarm: running as plain java: " + why);
+    tellAwait(why);
+  }
+
+  /** The options may not have been read. */
+  private void tellAwait(String why) {
+    String all = ";" + words + ";";
+    if (all.contains(";--seed;") && all.contains(";--name") && Ancestry.jvmWithOptions(words) == 0) {
+      CannotSeed.start(properties.getProperty("java.home"), engine, why, words);
     }
   }
 
   private Launch launch(Options options) {
     List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
-    return new Launch(properties, arguments, options.code, startedAtMs);
+    return new Launch(properties, new Environment(), arguments, options.code, startedAtMs);
   }
 
   /** Returns once a node has answered, or false if the JVM exits first. */

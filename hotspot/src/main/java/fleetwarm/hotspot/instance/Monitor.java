@@ -1,9 +1,21 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.client.CacheClient;
+import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.protocol.Traits;
+import fleetwarm.sharing.ClientTransport;
+import fleetwarm.sharing.Transport;
+import java.io.IOException;
+import java.io.PrintStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
-/** Samples an instance's statistics on the gate's thread, for the threads that report them. */
+/**
+ * Lets operators see how an instance fares. It samples the statistics on the gate's thread, for the
+ * threads that report them, and tells the cache whether the instance is warm.
+ */
 final class Monitor {
   private static final long PERIOD_NS = 1_000_000_000L;
 
@@ -12,8 +24,28 @@ final class Monitor {
     void addStatistics(Map<String, Number> statistics);
   }
 
-  private volatile Map<String, Number> latest = Map.of("cache_reachable", 0);
+  private volatile Map<String, Number> latest = Map.of("cache_reachable", 0, "warm", 0);
   private long dueNs = System.nanoTime() + PERIOD_NS;
+  private @Nullable ClientTransport transport;
+  private boolean seeding;
+
+  /** Makes the way to the cache. The client's thread will read the key and the service's code. */
+  Transport connect(Options options, Fingerprint build, PrintStream log) {
+    Callable<CacheClient.Config> config =
+        new Callable<>() {
+          @Override
+          public CacheClient.Config call() throws IOException {
+            return options.cache.config(build.get(), Traits.of(build.traits()));
+          }
+        };
+    ClientTransport made = new ClientTransport(config, log);
+    seeding = options.seed;
+    if (seeding) {
+      made.expectNoEntries();
+    }
+    transport = made;
+    return made;
+  }
 
   /** Samples, if that is due. */
   void work(Source source, long nowNs) {
@@ -26,11 +58,29 @@ final class Monitor {
   void sample(Source source) {
     Map<String, Number> statistics = new LinkedHashMap<>();
     source.addStatistics(statistics);
+    String cold = seeding ? "seeding" : whyCold(statistics);
+    statistics.put("warm", cold.isEmpty() ? 1 : 0);
     latest = statistics;
+    if (transport != null) {
+      transport.reportCold(cold);
+    }
   }
 
   /** Any thread may call this. */
   Map<String, Number> latest() {
     return latest;
+  }
+
+  /** Returns "" if more entries have gone in than were refused. Many are never needed. */
+  static String whyCold(Map<String, Number> statistics) {
+    long installed = statistics.getOrDefault("installed_from_cache", 0).longValue();
+    if (statistics.getOrDefault("rejected", 0).longValue() > installed) {
+      return "most entries' claims fail";
+    } else if (installed > 0) {
+      return "";
+    }
+    return statistics.getOrDefault("entries_received", 0).longValue() > 0
+        ? "has not yet run a method that has an entry"
+        : "no entries";
   }
 }

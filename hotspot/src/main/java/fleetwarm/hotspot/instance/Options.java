@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.client.Address;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
@@ -19,6 +20,7 @@ final class Options {
   final List<File> code = new ArrayList<>();
   volatile boolean seed;
   @Nullable File statsFile;
+  @Nullable Address metrics;
 
   /** Takes the words with semicolons between them. */
   Options(String words, PrintStream log) throws UsageException {
@@ -29,6 +31,7 @@ final class Options {
         case "--seed" -> seed = true;
         case "--public" -> publicPatterns.add(arguments.value());
         case "--code" -> code.add(new File(arguments.value()));
+        case "--metrics" -> metrics = address(arguments.value());
         case "--stats" -> statsFile = new File(arguments.value());
         case "--name" -> cache.setName(arguments.value());
         default -> {
@@ -55,9 +58,17 @@ final class Options {
     }
   }
 
+  private static Address address(String text) throws UsageException {
+    try {
+      return Address.parseList(text).getFirst();
+    } catch (IllegalArgumentException e) {
+      throw new UsageException("--metrics needs HOST:PORT, not '" + text + "'");
+    }
+  }
+
   /** A JVM that the service starts may take code, but is not the one that these were meant for. */
   private void dropIfInherited(String words, PrintStream log) {
-    if (!seed && statsFile == null && cache.name().isEmpty()) {
+    if (!seed && statsFile == null && metrics == null && cache.name().isEmpty()) {
       return;
     }
     int ancestor = Ancestry.jvmWithOptions(words);
@@ -67,6 +78,7 @@ final class Options {
       }
       seed = false;
       statsFile = null;
+      metrics = null;
       cache.setName("");
     }
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Libjvm;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class VmConfig {
   /** What no code can be shared across, in public words: the collector and pointer encodings. */
   public static Map<String, String> machine() {
     Map<String, String> machine = new LinkedHashMap<>();
+    machine.put("JDK", System.getProperty("java.vm.version") + " " + Libjvm.buildId());
     for (String collector : List.of("Serial", "Parallel", "G1")) {
       if (setting("Use" + collector + "GC").equals("true")) {
         machine.put("collector", collector);

@@ -166,21 +166,10 @@ class FingerprintTest {
                 "-agentpath:DIR/libprobe.so=secret")
             .traits();
 
-    assertThat(traits.keySet()).startsWith("main class", "code", "agents", "JDK");
+    assertThat(traits.keySet()).startsWith("main class", "code", "agents");
     assertThat(traits).containsEntry("main class", "shop.Main").containsEntry("collector", "G1");
     assertThat(traits.get("agents")).matches("Spy \\p{XDigit}+, libprobe.so");
     assertThat(traits.toString()).doesNotContain("secret", folder.toString());
-  }
-
-  @Test
-  void buildId_ignoresAllButTheSegmentsAndTheId() throws IOException {
-    Path library = Path.of(System.getProperty("java.home"), "lib/server/libjvm.so");
-    Path copy = Files.copy(library, folder.resolve("libjvm.so"));
-    Files.write(copy, "debug information".getBytes(UTF_8), APPEND);
-
-    assertThat(BuildId.of(copy.toFile()))
-        .isEqualTo(BuildId.of(library.toFile()))
-        .isNotEqualTo(BuildId.of(library.resolveSibling("../libjava.so").toFile()));
   }
 
   private Hash of(String classPath) {
@@ -189,7 +178,6 @@ class FingerprintTest {
 
   private Fingerprint launched(String... options) {
     Properties properties = new Properties();
-    properties.setProperty("java.home", System.getProperty("java.home"));
     List<String> arguments = new ArrayList<>();
     List<File> named = new ArrayList<>();
     for (String option : options) {
@@ -202,7 +190,7 @@ class FingerprintTest {
         arguments.add(String.join("=", halves));
       }
     }
-    Launch launch = new Launch(properties, arguments, named, startedAtMs);
+    Launch launch = new Launch(properties, variable -> "", arguments, named, startedAtMs);
     return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"));
   }
 

@@ -32,6 +32,12 @@ import picocli.CommandLine.Spec;
 final class AwaitCommand implements Callable<Integer> {
   private static final int POLL_MS = 250;
 
+  /** A seeder that gave up longer before our start may have a successor on its way. */
+  private static final int FRESH_S = 60;
+
+  /** A seeder that gives up may still name its build within this time. */
+  private static final int NAMING_S = 2;
+
   @Mixin CacheOptions cache = new CacheOptions();
 
   @Option(names = "--name", paramLabel = "LABEL", required = true, description = "The build.")
@@ -62,6 +68,7 @@ final class AwaitCommand implements Callable<Integer> {
     }
     Note.checkName(name);
     long startNs = System.nanoTime();
+    long startS = System.currentTimeMillis() / 1_000;
     try (CacheAdmin admin = cache.connect()) {
       while (true) {
         Survey survey = new Survey(admin.status());
@@ -71,8 +78,13 @@ final class AwaitCommand implements Callable<Integer> {
         if (survey.isServing() && build.filter(this::isSeeded).isPresent()) {
           command.getOut().println(progress(build.get(), "is seeded"));
           return 0;
+        }
+        Optional<Note> refusal = refusal(survey, build);
+        if (refusal.filter(note -> note.number() >= startS - FRESH_S).isPresent()) {
+          throw new IOException(words(refusal.get()));
         } else if (timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNs)) <= 0) {
-          throw new IOException(reason(survey, build));
+          throw new IOException(
+              reason(survey, build) + refusal.map(note -> "; " + words(note)).orElse(""));
         }
         Thread.sleep(POLL_MS);
       }
@@ -80,7 +92,22 @@ final class AwaitCommand implements Callable<Integer> {
   }
 
   private boolean isSeeded(Build build) {
-    return build.entries() > 0 && build.notes().seededPercent() >= percent;
+    return build.entries() > 0 && build.notes().seededPercent(name) >= percent;
+  }
+
+  /** The word of a seeder that cannot seed, unless another has named a build since. */
+  private Optional<Note> refusal(Survey survey, Optional<Build> named) {
+    long namedAtS = named.map(build -> build.notes().namedAtS(name)).orElse(0L);
+    return survey.builds().stream()
+        .flatMap(build -> build.notes().cannotSeed(name).stream())
+        .filter(note -> note.number() + NAMING_S >= namedAtS)
+        .findAny();
+  }
+
+  private String words(Note refusal) {
+    long agoMs = Math.max(0, System.currentTimeMillis() - 1_000 * refusal.number());
+    return "%s ago, the seeder of '%s' found that it cannot seed: %s"
+        .formatted(Units.time(agoMs), name, refusal.reason());
   }
 
   private String reason(Survey survey, Optional<Build> named) {
@@ -100,6 +127,6 @@ final class AwaitCommand implements Callable<Integer> {
   private String progress(Build build, String verdict) {
     return "'%s' (%.16s) %s: %s entries are saved, in which %s%% of an instance's work ran"
         .formatted(
-            name, build.fingerprint(), verdict, build.entries(), build.notes().seededPercent());
+            name, build.fingerprint(), verdict, build.entries(), build.notes().seededPercent(name));
   }
 }

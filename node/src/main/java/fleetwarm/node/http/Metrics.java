@@ -128,7 +128,7 @@ final class Metrics {
       for (String name : build.notes().names()) {
         seeded
             .labelValues("%.16s".formatted(build.fingerprint()), name)
-            .set(build.notes().seededPercent() / 100.0);
+            .set(build.notes().seededPercent(name) / 100.0);
       }
     }
     gauge("minority_seen_timestamp_seconds", "When an instance last named too few nodes, or 0.")

@@ -15,6 +15,7 @@ import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Note;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
@@ -73,6 +74,36 @@ class PipelineTest {
       work(canary, 1);
       assertNotSeeded("v1", "in which 0% of");
     }
+  }
+
+  @Test
+  void await_buildSeededUnderAnotherName_waitsForASeederOfThisOne() throws Exception {
+    cluster.startAll();
+    seed(BUILD, "shop", 1);
+    seed(BUILD, "blog", 0);
+    assertNotSeeded("blog", "in which 0% of");
+
+    seed(BUILD, "blog", 0.96);
+
+    assertThat(run("await", "--name=blog", "--timeout=30s").out()).contains("is seeded", "96%");
+    assertThat(run("await", "--name=shop", "--timeout=30s").out()).contains("is seeded", "100%");
+  }
+
+  @Test
+  void await_seederCannotSeed_saysWhyAtOnceUnlessThatIsLongAgo() throws Exception {
+    cluster.startAll();
+    long nowS = System.currentTimeMillis() / 1_000;
+    try (CacheAdmin admin = cluster.admin()) {
+      admin.save(OTHER_BUILD, Note.cannotSeed("new", "its JDK\nis odd", nowS));
+      admin.save(OTHER_BUILD, Note.cannotSeed("old", "it was odd", nowS - 3_600));
+    }
+
+    assertThat(run("await", "--name=new", "--timeout=1h").err())
+        .contains("cannot seed: its JDK is odd");
+    assertThat(run("await", "--name=old", "--timeout=1s").err())
+        .contains("no build is named 'old'", "cannot seed: it was odd");
+    seed(BUILD, "old", 0.5);
+    assertThat(run("await", "--name=old", "--timeout=0s").err()).doesNotContain("cannot seed");
   }
 
   @Test

@@ -9,6 +9,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Variables;
+import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -102,9 +103,14 @@ public final class CacheOptions {
     return new Callable<>() {
       @Override
       public CacheClient.Config call() throws IOException {
-        return new CacheClient.Config(addresses, key(), fingerprint.get(), cohort, name);
+        return config(fingerprint.get(), Traits.NONE);
       }
     };
+  }
+
+  /** For an instance that names a cache. It reads the key. */
+  public CacheClient.Config config(Hash fingerprint, Traits traits) throws IOException {
+    return new CacheClient.Config(addresses, key(), fingerprint, cohort, name, traits);
   }
 
   /** For a tool that fetches a pack, and must not count as one of the build's instances. */

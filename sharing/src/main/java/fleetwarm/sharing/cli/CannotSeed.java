@@ -1,0 +1,58 @@
+package fleetwarm.sharing.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Note;
+import java.io.File;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Tells the cache why a seeder with a name cannot seed, so that {@code await} need not wait. It is a
+ * process of its own: the seeder's JVM may be one in which nothing of ours works.
+ */
+public final class CannotSeed {
+  private CannotSeed() {}
+
+  /** Takes the reason, and the options of {@code fleetwarm java} with semicolons between them. */
+  public static void main(String[] words) throws UsageException, IOException, InterruptedException {
+    CacheOptions cache = new CacheOptions();
+    Arguments arguments = new Arguments(("java;" + words[1]).split(";", -1));
+    for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
+      if (option.equals("--name")) {
+        cache.setName(arguments.value());
+      } else if (!option.equals("--seed") && !cache.read(option, arguments)) {
+        var unused = arguments.value();
+      }
+    }
+    cache.check();
+    if (!cache.name().isEmpty()) {
+      // Such a JVM may have no fingerprint, so all these notes go to one build with no code.
+      Hash nowhere = Hash.of("cannot seed".getBytes(UTF_8));
+      long nowS = System.currentTimeMillis() / 1_000;
+      try (CacheAdmin admin = cache.admin()) {
+        admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], nowS));
+      }
+    }
+  }
+
+  /** Starts that process, as conf/java.sh does, from a jar that has this class. */
+  public static void start(String javaHome, File jar, String why, String options) {
+    String java = javaHome + "/bin/java";
+    String main = CannotSeed.class.getName();
+    ProcessBuilder teller =
+        new ProcessBuilder(java, "-Xmx32m", "-cp", jar.getPath(), main, why, options)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    for (String variable : List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")) {
+      teller.environment().remove(variable);
+    }
+    try {
+      teller.start();
+    } catch (IOException e) {
+      // The seeder's log has the reason, and await says that nothing is seeded.
+    }
+  }
+}
