@@ -76,7 +76,7 @@ public final class SignOfLife implements Runnable {
   /** Returns false if every node has failed, or has had its time. */
   private synchronized boolean awaitAnswerOrFailures() throws InterruptedException {
     for (int i = 0; i < addresses.size() && !over; i++) {
-      Thread thread = new Thread(null, this, "fleetwarm-probe", 0, false);
+      Thread thread = new Thread(this, "fleetwarm-probe");
       thread.setDaemon(true);
       thread.start();
       wait(STAGGER_MS);

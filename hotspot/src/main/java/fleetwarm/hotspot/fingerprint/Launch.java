@@ -4,7 +4,6 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.function.UnaryOperator;
 
@@ -17,7 +16,11 @@ import java.util.function.UnaryOperator;
  * @param named what the operator has named with {@code --code}
  */
 public record Launch(
-    Properties properties, UnaryOperator<String> environment, List<String> arguments, List<File> named, long startedAtMs) {
+    Properties properties,
+    UnaryOperator<String> environment,
+    List<String> arguments,
+    List<File> named,
+    long startedAtMs) {
   /** Servlet containers: a property that names a folder, and the folders in that with code. */
   private static final String[][] CONTAINERS = {
     {"catalina.home", "lib"}, {"catalina.base", "lib", "webapps"}, {"jetty.base", "lib", "webapps"}

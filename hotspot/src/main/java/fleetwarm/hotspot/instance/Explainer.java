@@ -69,7 +69,7 @@ final class Explainer implements Runnable {
     remove(); // Of an earlier process with this number.
     try {
       listener = Listener.inNewFolder(path.getPath());
-      Thread thread = new Thread(null, this, "fleetwarm-explain", 0, false);
+      Thread thread = new Thread(this, "fleetwarm-explain");
       thread.setDaemon(true);
       thread.start();
     } catch (IOException noSuchFolder) {

@@ -2,11 +2,10 @@ package fleetwarm.hotspot.instance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.client.CacheClient;
 import fleetwarm.client.SignOfLife;
-import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmConfig;
 import fleetwarm.hotspot.wire.Environment;
@@ -23,7 +22,6 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +150,9 @@ public final class Instance implements Runnable {
   /** The options may not have been read. */
   private void tellAwait(String why) {
     String all = ";" + words + ";";
-    if (all.contains(";--seed;") && all.contains(";--name") && Ancestry.jvmWithOptions(words) == 0) {
+    if (all.contains(";--seed;")
+        && all.contains(";--name")
+        && Ancestry.jvmWithOptions(words) == 0) {
       CannotSeed.start(properties.getProperty("java.home"), engine, why, words);
     }
   }

@@ -31,7 +31,7 @@ class OperatorIT {
   void coldInstance_saysInOneLineWhatDiffers() throws Exception {
     shop.stage.box.run("keygen --reader cold.key");
     Guest guest = shop.with("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders");
-Jvm instance = guest.withOptions("--key-file", "cold.key").instance();
+    Jvm instance = guest.withOptions("--key-file", "cold.key").instance();
 
     Sandbox.await(() -> instance.running().err().contains("\n"));
 
@@ -52,8 +52,7 @@ Jvm instance = guest.withOptions("--key-file", "cold.key").instance();
     assertThat(scrape(address))
         .containsPattern("\nfleetwarm_instance_installed_from_cache_total [1-9]")
         .contains("\nfleetwarm_instance_cache_reachable 1\n");
-    Sandbox.await(
-        () -> shop.stage.shell("\"$FLEETWARM\" status --json").out().matches(SOME_WARM));
+    Sandbox.await(() -> shop.stage.shell("\"$FLEETWARM\" status --json").out().matches(SOME_WARM));
     Jvm second = shop.with().withOptions("--metrics", address).instance();
     second.awaitCachedCode(ORDER);
     assertThat(second.end().err()).contains("cannot offer metrics at " + address).hasLineCount(1);

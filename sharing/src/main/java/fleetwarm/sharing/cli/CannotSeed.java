@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Tells the cache why a seeder with a name cannot seed, so that {@code await} need not wait. It is a
- * process of its own: the seeder's JVM may be one in which nothing of ours works.
+ * Tells the cache why a seeder with a name cannot seed, so that {@code await} need not wait. It is
+ * a process of its own: the seeder's JVM may be one in which nothing of ours works.
  */
 public final class CannotSeed {
   private CannotSeed() {}
