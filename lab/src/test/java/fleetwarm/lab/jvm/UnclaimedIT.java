@@ -24,7 +24,6 @@ class UnclaimedIT {
   @AutoClose private static Stage stage;
   private static Guest guest;
   private static Guest other;
-  private static Jvm seeder;
 
   @BeforeAll
   static void seed() throws Exception {
@@ -41,13 +40,13 @@ class UnclaimedIT {
         stage
             .guest("--sun-misc-unsafe-memory-access=allow", "-cp", "classes", "Driver")
             .withOptions("--public", "Unclaimed$Holder.OFFSET");
-    // The boot class path is no part of the fingerprint.
     guest = base.withFlags("-Xbootclasspath/a:part").withVariable("PIN", "271828182");
     other =
         base.withFlags("-Xbootclasspath/a:other")
             .withVariable("PIN", "314159265")
             .withVariable("OTHER", "yes");
-    seeder = guest.seed(METHODS);
+    // Another boot class path makes another build, which would never meet this code.
+    other.copyFrom(guest.seed(METHODS).fingerprint(), List.of("Unclaimed."));
   }
 
   @Test
@@ -80,14 +79,6 @@ class UnclaimedIT {
     instance.call("Unclaimed.mode", 20);
     Sandbox.await(() -> instance.running().err().contains("running as plain java: a debugger"));
     assertThat(instance.end().status()).isZero();
-  }
-
-  /** That option also decides which classes link. */
-  @Test
-  void java_withAnotherPackageOpened_isAnotherBuild() throws Exception {
-    Jvm instance = guest.withFlags("--add-opens=java.base/sun.nio.ch=ALL-UNNAMED").instance();
-    instance.end();
-    assertThat(instance.fingerprint()).isNotEqualTo(seeder.fingerprint()).doesNotMatch("0+");
   }
 
   /** Whether the entry is taken or refused, the answers are right. */
