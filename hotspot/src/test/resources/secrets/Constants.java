@@ -76,6 +76,7 @@ class Constants {
     static final Charset DEEP_CHARSET = Charset.forName("UTF-8");
     static final Pattern DEEP_PATTERN = Pattern.compile("a+");
     static final Object DEEP_MARKER = new Object();
+    static final Class<?> DEEP_CLASS_OF = DEEP_MARKER.getClass();
     static final int DEEP_CHOSEN = DEEP_LENGTH > 3 ? 1 : 2;
     static final int DEEP_CHECKED = checked(5);
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import jdk.internal.vm.annotation.Stable;
 
 /** Ways from a secret to a static. The first word of each static's name is its level. */
 class Leaks {
@@ -406,11 +407,142 @@ class Leaks {
     static final MutableCallSite PRIVATE_SITE =
         new MutableCallSite(MethodHandles.constant(int.class, 1));
     static final MethodHandle PRIVATE_INVOKER = PRIVATE_SITE.dynamicInvoker();
+    static final Pair DEEP_WITH_CLASS = new Pair(Leaks.class, 1);
     static final ThreadLocal<String> VALUE_HAS_A_HASH = new ThreadLocal<>();
 
     static IntSupplier capture(int value) {
       return () -> value;
     }
+  }
+
+  static class Aliases {
+    static final int PRIVATE_EITHER_ARRAY;
+    static final int PRIVATE_EITHER_OBJECT;
+    static final int PRIVATE_IN_SHARED_ARRAY;
+    static final int PRIVATE_IN_SHARED_OBJECT;
+    static final int PRIVATE_BY_HASH_CODE;
+    static final int PRIVATE_IN_A_CROWD;
+    static final int PRIVATE_AFTER_BOUNDS_CHECK;
+
+    static class Node {
+      static final Object[] SLOTS = new Object[1];
+      static final Node ROOT = new Node();
+      int[] link;
+      int number;
+
+      static void fill() {
+        ((int[]) SLOTS[0])[0] = secret();
+        ROOT.link[0] = secret();
+      }
+
+      @Override
+      public int hashCode() {
+        return number = secret();
+      }
+    }
+
+    static {
+      int[] array = {0};
+      (secret() > 3 ? array : new int[1])[0] = 1;
+      PRIVATE_EITHER_ARRAY = array[0];
+      Node node = new Node();
+      (secret() > 3 ? node : new Node()).number = 1;
+      PRIVATE_EITHER_OBJECT = node.number;
+      int[] slotted = {0};
+      int[] linked = {0};
+      Node.SLOTS[0] = slotted;
+      Node.ROOT.link = linked;
+      Node.fill();
+      PRIVATE_IN_SHARED_ARRAY = slotted[0];
+      PRIVATE_IN_SHARED_OBJECT = linked[0];
+      Node hashed = new Node();
+      Set.of(hashed, 1, 2);
+      PRIVATE_BY_HASH_CODE = hashed.number;
+      Object[] crowd = new Object[2];
+      addSixteen(crowd);
+      addSixteen(crowd);
+      addSixteen(crowd);
+      addSixteen(crowd);
+      int[] last = {0};
+      crowd[1] = last;
+      ((int[]) crowd[1])[0] = secret();
+      PRIVATE_IN_A_CROWD = last[0];
+      int[] reached = {0};
+      int index = secret();
+      try {
+        (new int[3])[index] = 0;
+        reached[0] = 1;
+      } catch (ArrayIndexOutOfBoundsException e) {
+        // The secret is 3 or more.
+      }
+      PRIVATE_AFTER_BOUNDS_CHECK = reached[0];
+    }
+
+    static void addSixteen(Object[] crowd) {
+      addFour(crowd);
+      addFour(crowd);
+      addFour(crowd);
+      addFour(crowd);
+    }
+
+    static void addFour(Object[] crowd) {
+      crowd[0] = new Object();
+      crowd[0] = new Object();
+      crowd[0] = new Object();
+      crowd[0] = new Object();
+    }
+  }
+
+  /** The constructor lies deeper than calls are followed. */
+  static class Unfollowed {
+    static final Pair VALUE_PAIR = first();
+    static final int PRIVATE_COMPONENT = VALUE_PAIR.right();
+
+    static Pair first() {
+      return second();
+    }
+
+    static Pair second() {
+      return third();
+    }
+
+    static Pair third() {
+      return fourth();
+    }
+
+    static Pair fourth() {
+      return fifth();
+    }
+
+    static Pair fifth() {
+      return sixth();
+    }
+
+    static Pair sixth() {
+      return seventh();
+    }
+
+    static Pair seventh() {
+      return eighth();
+    }
+
+    static Pair eighth() {
+      return new Pair("a", secret());
+    }
+  }
+
+  static class Lazy {
+    static final Lazy VALUE_FILLED_LATER = new Lazy();
+    static final Table VALUE_STABLE_ELEMENTS = new Table(new int[1]);
+    @Stable int pin;
+
+    record Table(@Stable int[] elements) {}
+  }
+
+  static class Mirrors {
+    static final Object PRIVATE_LOADER =
+        ((Class<?>) Holders.DEEP_WITH_CLASS.left()).getClassLoader();
+    static final String PRIVATE_WITH_ADDRESS = ((Runnable) () -> {}).getClass().getName();
   }
 
   /** The values depend on which of the two is initialized first. */

@@ -5,39 +5,69 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.StringTokenizer;
 
 /**
- * The texts in the agents' advice, which they copy into the methods that they weave. Only classes
- * with "Advice" in their names are read: all of an agent's would take a second.
+ * What agents copy into the classes that they weave: the texts in their advice and templates, and
+ * the words in the names of classes. Reading all of an agent's classes would take a second.
  */
 final class Advice {
-  private final long[] digests;
+  private final long[] texts;
+  private final long[] words;
 
   Advice(List<Jar> agents) {
-    Set<String> texts = new HashSet<>();
+    Set<String> allTexts = new HashSet<>();
+    Set<String> allWords = new HashSet<>();
     for (Jar agent : agents) {
       try {
-        for (String name : agent.namesWith("Advice")) {
-          byte[] bytes =
-              name.contains(".class") && !name.contains("net/bytebuddy/") ? agent.read(name) : null;
+        for (String name : agent.names()) {
+          addWords(name, allWords);
+          byte[] bytes = isCopiedFrom(name) ? agent.read(name) : null;
           if (bytes != null) {
-            texts.addAll(new ParsedClass(bytes).texts());
+            allTexts.addAll(new ParsedClass(bytes).texts());
           }
         }
       } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
         // The rest of a damaged jar vouches for nothing.
       }
     }
-    digests = new long[texts.size()];
+    for (String text : allTexts) {
+      if (text.contains("/")) {
+        addWords(text, allWords);
+      }
+    }
+    texts = digests(allTexts);
+    words = digests(allWords);
+  }
+
+  private static boolean isCopiedFrom(String entry) {
+    return (entry.contains("Advice") || entry.contains("Template"))
+        && entry.contains(".class")
+        && !entry.contains("net/bytebuddy/");
+  }
+
+  private static void addWords(String name, Set<String> words) {
+    for (StringTokenizer pieces = new StringTokenizer(name, "/$.;"); pieces.hasMoreTokens(); ) {
+      words.add(pieces.nextToken());
+    }
+  }
+
+  boolean mentions(String text) {
+    return Arrays.binarySearch(texts, digest(text)) >= 0;
+  }
+
+  boolean hasWord(String word) {
+    return Arrays.binarySearch(words, digest(word)) >= 0;
+  }
+
+  private static long[] digests(Set<String> texts) {
+    long[] digests = new long[texts.size()];
     int count = 0;
     for (String text : texts) {
       digests[count++] = digest(text);
     }
     Arrays.sort(digests);
-  }
-
-  boolean mentions(String text) {
-    return Arrays.binarySearch(digests, digest(text)) >= 0;
+    return digests;
   }
 
   private static long digest(String text) {

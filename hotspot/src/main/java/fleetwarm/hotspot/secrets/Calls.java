@@ -63,7 +63,7 @@ final class Calls {
             : Value.privateBy("a call of " + call.owner + "." + call.name);
     if (constructs) {
       heap.spoil(heap.read(step.input(0)), cause);
-      if (Library.kindConstructed(call.owner) != null) {
+      if (Library.isTextClass(call.owner)) {
         heap.add(step.input(0), cause);
       }
     }

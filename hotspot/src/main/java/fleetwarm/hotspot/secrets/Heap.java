@@ -145,7 +145,8 @@ final class Heap {
   }
 
   private static boolean isPublicIn(Kind kind, Declared field) {
-    return field.isSafeFromReflection() && (kind == Kind.FIRM || field.holder == Enum.class);
+    boolean isKnown = kind == Kind.FIRM ? field.holder != Class.class : field.holder == Enum.class;
+    return isKnown && field.isSafeFromReflection();
   }
 
   void storeField(Value object, Declared field, Value value) {

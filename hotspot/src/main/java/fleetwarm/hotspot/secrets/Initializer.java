@@ -152,9 +152,8 @@ final class Initializer {
   }
 
   private Value instantiate(Step step, String name) {
-    Kind kind = Library.kindConstructed(name);
-    if (kind != null) {
-      return Given.value(kind);
+    if (Library.isTextClass(name)) {
+      return Given.value(Kind.TEXT);
     }
     if (Library.isBuilder(name)) {
       return Value.of(step.sequence(false));
@@ -198,7 +197,7 @@ final class Initializer {
   private Value readStatic(Declared field) {
     String name = field.member.name();
     boolean isFinal = field.member.is(ACC_FINAL);
-    Kind kind = statics.declaredKind(field.holder, field.member);
+    Kind kind = statics.declaredKind(field);
     if (kind == null && isFinal && field.holder == holder) {
       return heap.read(cellOf(field.member));
     }

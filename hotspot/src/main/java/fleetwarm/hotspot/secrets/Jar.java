@@ -105,14 +105,11 @@ final class Jar {
     return hash;
   }
 
-  List<String> namesWith(String part) throws IOException {
+  List<String> names() throws IOException {
     List<String> names = new ArrayList<>();
     byte[] headers = directory.read(0, directory.length);
     for (int at = 0; at + HEADER_SIZE <= headers.length; at = next(headers, at)) {
-      String name = new String(headers, at + HEADER_SIZE, (int) number(headers, at + 28, 2), UTF_8);
-      if (name.contains(part)) {
-        names.add(name);
-      }
+      names.add(new String(headers, at + HEADER_SIZE, (int) number(headers, at + 28, 2), UTF_8));
     }
     return names;
   }

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.secrets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
 /**
@@ -98,9 +97,9 @@ final class Library {
     return name.equals("java/lang/StringBuilder") || name.equals("java/lang/StringBuffer");
   }
 
-  /** The kind of a new object whose constructor is never followed, or null if it may be. */
-  static @Nullable Kind kindConstructed(String name) {
-    return isText("L" + name + ";") ? Kind.TEXT : null;
+  /** The constructors of such a class are never followed. */
+  static boolean isTextClass(String name) {
+    return isText("L" + name + ";");
   }
 
   /**
@@ -115,7 +114,7 @@ final class Library {
             ? names.contains(name)
             : owner.equals("java/lang/Math")
                 || owner.equals("java/lang/StrictMath")
-                || kindConstructed(owner) != null;
+                || isTextClass(owner);
     if (!isNamed || (names == null && !isPureInText(owner, name, descriptor))) {
       return false;
     }

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.secrets;
 
 import fleetwarm.hotspot.secrets.Thing.Given;
 import fleetwarm.hotspot.secrets.Thing.Holder;
+import fleetwarm.hotspot.secrets.Thing.Instance;
 import fleetwarm.hotspot.secrets.Thing.Sequence;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,10 +58,22 @@ final class LibraryCalls {
           heap.elementsOf(input(step, 0)).given(range).given(heap.read(step.control())));
       return Value.PUBLIC;
     }
+    if (call.name.equals("getClass") && call.desc.equals("()Ljava/lang/Class;")) {
+      return classOf(input(step, 0));
+    }
     if (Library.isFunction(call.owner, call.name, call.desc)) {
       return apply(step, call);
     }
     return Library.makesHolder(call.owner, call.name, call.desc) ? makeHolder(step, call) : null;
+  }
+
+  /** Other things may be lambdas, and the name of a lambda's class holds an address. */
+  private static Value classOf(Value object) {
+    Value type = Given.value(Kind.SEALED).given(object);
+    for (Thing thing : object.things) {
+      type = thing instanceof Instance || thing instanceof Sequence ? type : type.given(NOT_PLAIN);
+    }
+    return type;
   }
 
   private Value concatenate(Step step, Type[] parts) {

@@ -72,10 +72,21 @@ final class Originals {
         return named(name, bytes == null && path.contains("%") ? read(path, entry) : bytes);
       }
       String module = type.getModule().getName();
-      return module == null ? null : named(name, image().read(module, entry));
+      return module == null ? onClassPath(name) : named(name, image().read(module, entry));
     } catch (IOException e) {
       return null;
     }
+  }
+
+  /** A loader that defines the class path's classes anew often gives them no code source. */
+  private @Nullable ParsedClass onClassPath(String name) throws IOException {
+    for (String location : System.getProperty("java.class.path", "").split(File.pathSeparator)) {
+      byte[] bytes = read(location.isEmpty() ? "." : location, name + ".class");
+      if (bytes != null) {
+        return named(name, bytes);
+      }
+    }
+    return null;
   }
 
   private static @Nullable ParsedClass named(String name, byte @Nullable [] bytes) {

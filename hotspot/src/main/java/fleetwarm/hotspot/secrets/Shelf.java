@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * younger is full. It keeps no class from being unloaded.
  */
 final class Shelf {
-  private static final int GENERATION_BYTES = 600_000;
+  private static final int GENERATION_BYTES = 350_000;
 
   private Map<Class<?>, ParsedClass> young = new WeakHashMap<>();
   private Map<Class<?>, ParsedClass> old = new WeakHashMap<>();

@@ -66,11 +66,12 @@ final class Statics {
   }
 
   /** The kind that a static has whatever its initializer does, or null. */
-  @Nullable Kind declaredKind(Class<?> holder, Member field) {
-    if (declaredPublic.cover(holder, field.name())) {
-      return JdkStatics.deep(field.descriptor());
+  @Nullable Kind declaredKind(Declared field) {
+    Member member = field.member;
+    if (declaredPublic.cover(field.holder, member.name())) {
+      return JdkStatics.deep(member.descriptor());
     }
-    return field.is(ACC_FINAL) ? JdkStatics.kindOf(holder, field) : null;
+    return member.is(ACC_FINAL) ? JdkStatics.kindOf(field.holder, field.file, member) : null;
   }
 
   private static String encode(Map<String, Kind> kinds) {
@@ -102,7 +103,7 @@ final class Statics {
     Kind enumTable = Kind.FIRM_TABLE;
     for (Member field : file.fields()) {
       if (field.is(ACC_STATIC)) {
-        Kind kind = field.is(ACC_FINAL) ? JdkStatics.kindOf(holder, field) : Kind.PRIVATE;
+        Kind kind = field.is(ACC_FINAL) ? JdkStatics.kindOf(holder, file, field) : Kind.PRIVATE;
         kind = kind != null ? kind : initializer.kindOf(field);
         // An obfuscator may give two fields one name.
         kinds.put(field.name(), kinds.containsKey(field.name()) ? Kind.PRIVATE : kind);

@@ -41,7 +41,7 @@ final class Translator extends Interpreter<Slot> {
 
   /** What the branch at the end of the block looked at. */
   Op condition() {
-    return isGuarded ? body.unknown : condition;
+    return condition;
   }
 
   @Override

@@ -14,7 +14,9 @@ import org.objectweb.asm.Handle;
  * agents' advice. Each check returns the first name or literal that none of them has, or null.
  */
 final class Wording {
-  /** What the JDK, CGLIB, ByteBuddy, Hibernate and OpenTelemetry put into the names they make. */
+  /**
+   * What the JDK, JFR, CGLIB, ByteBuddy, Hibernate and OpenTelemetry put into the names they make.
+   */
   private static final Set<String> GENERATORS_WORDS =
       Set.of(
           ("<init> <clinit> arg get Lambda LAMBDA INSTANCE TypeSwitch typeSwitch InjectedInvoker"
@@ -24,8 +26,12 @@ final class Wording {
                   + " Method Proxy emptyArgs findMethodProxy beanFactory"
                   + " ByteBuddy HibernateProxy HibernateInstantiator HibernateAccessOptimizer"
                   + " hibernate interceptor read write"
-                  + " opentelemetryVirtualField set")
+                  + " opentelemetryVirtualField VirtualFieldImpl VirtualFieldAccessor field set"
+                  + " eventConfiguration startTime duration begin end commit shouldCommit isEnabled")
               .split(" "));
+
+  /** OpenTelemetry weaves this into each method, with the name of its class after it. */
+  private static final String ADVICE_FAILED = "Failed to handle exception in instrumentation for ";
 
   /** Generators number what they make. Longer numbers may be anything. */
   private static final int MOST_DIGITS = 3;
@@ -160,6 +166,7 @@ final class Wording {
     return text.isEmpty()
         || text.equals("_") // The name of a dynamic constant that needs none.
         || isInSources(text)
+        || text.equals(ADVICE_FAILED + file.name().replace('/', '.'))
         || isLoadedAndTravels(text.replace('.', '/'));
   }
 
@@ -215,7 +222,10 @@ final class Wording {
     return GENERATORS_WORDS.contains(name) || isInSources(name) || isMadeOfWords(name);
   }
 
-  /** Tells whether a class's name is that of a class of the build, with known words after it. */
+  /**
+   * Tells whether a class's name is that of a class of the build with known words after it, or is
+   * all known words.
+   */
   private boolean isMadeOfKnownNames(String name) {
     for (int end = name.length(); end > 0; end = name.lastIndexOf('$', end - 1)) {
       String stem = name.substring(0, end);
@@ -223,7 +233,7 @@ final class Wording {
         return true;
       }
     }
-    return false;
+    return name.contains("/") && isMadeOfWords(name.replace('/', '$'));
   }
 
   private boolean isBuildClass(String name) {
@@ -251,6 +261,9 @@ final class Wording {
         && Character.isDigit(piece.charAt(end - 1))) {
       end--;
     }
-    return end == 0 || GENERATORS_WORDS.contains(piece.substring(0, end)) || isInSources(piece);
+    return end == 0
+        || GENERATORS_WORDS.contains(piece.substring(0, end))
+        || isInSources(piece)
+        || provenance.advice().hasWord(piece);
   }
 }

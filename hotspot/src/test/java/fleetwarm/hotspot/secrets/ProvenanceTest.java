@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.hotspot.secrets.Publicity.Level;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.StackWalker.Option;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -18,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.Label;
@@ -262,6 +265,11 @@ class ProvenanceTest {
   }
 
   @Test
+  void mayTravel_ofTheClassPathWithoutACodeSource_isTrue() {
+    assertThat(provenance.mayTravel(files.define(files.bytesOf(Rule.class), null))).isTrue();
+  }
+
+  @Test
   void mayTravel_namedByTheOperator_isTrue() {
     Class<?> type = files.define(new Rule("rules/R17").loading("run", SECRET).bytes(), null);
 
@@ -296,6 +304,34 @@ class ProvenanceTest {
 
     assertThat(publicity.of(type, "A")).isEqualTo(Level.PRIVATE);
     assertThat(publicity.of(type, "B")).isEqualTo(Level.DEEP);
+  }
+
+  private static Class<?> callingLambdaForm() {
+    return StackWalker.getInstance(Set.of(Option.SHOW_HIDDEN_FRAMES, Option.RETAIN_CLASS_REFERENCE))
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getDeclaringClass)
+                    .filter(type -> type.getName().startsWith("java.lang.invoke.LambdaForm$"))
+                    .findFirst())
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, VALUE", "false, DEEP"})
+  void publicity_ofAHandleInALambdaForm_isDeepUnlessCustomized(boolean isCustomized, Level level) {
+    Class<?> form = callingLambdaForm();
+    Consumer<MethodVisitor> invoke =
+        code -> {
+          code.visitFieldInsn(Opcodes.GETSTATIC, "Form", "_D_0", "Ljava/lang/invoke/MethodHandle;");
+          if (isCustomized) {
+            code.visitVarInsn(Opcodes.ASTORE, 0);
+          }
+        };
+    files.redefine(form, new Rule("Form").handle("_D_0").method("run", invoke).bytes());
+
+    assertThat(runTravels(form)).isTrue();
+    assertThat(publicity.of(form, "_D_0")).isEqualTo(level);
   }
 
   @Test

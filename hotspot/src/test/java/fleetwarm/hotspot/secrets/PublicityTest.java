@@ -1,8 +1,10 @@
 package fleetwarm.hotspot.secrets;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.hotspot.secrets.Publicity.Level;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -32,21 +34,20 @@ class PublicityTest {
     Path sources = Path.of(PublicityTest.class.getResource("/secrets").toURI());
     for (String concatenation : List.of("inline", "indyWithConstants")) {
       Path classes = folder.resolve(concatenation);
+      ByteArrayOutputStream messages = new ByteArrayOutputStream();
       int status =
           ToolProvider.getSystemJavaCompiler()
               .run(
                   null,
                   null,
-                  null,
-                  "-nowarn",
-                  "-Xlint:-removal",
-                  "-XDignore.symbol.file",
+                  messages,
+                  "--add-exports=java.base/jdk.internal.vm.annotation=ALL-UNNAMED",
                   "-XDstringConcat=" + concatenation,
                   "-d",
                   classes.toString(),
                   sources.resolve("Leaks.java").toString(),
                   sources.resolve("Constants.java").toString());
-      assertThat(status).isZero();
+      assertThat(status).as(messages.toString(UTF_8)).isZero();
       for (File file : classes.toFile().listFiles()) {
         assertThat(file.setLastModified(1_000_000)).isTrue();
       }

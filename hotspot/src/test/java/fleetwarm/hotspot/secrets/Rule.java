@@ -39,6 +39,11 @@ final class Rule {
     return this;
   }
 
+  Rule handle(String name) {
+    writer.visitField(ACC_STATIC | ACC_FINAL, name, "Ljava/lang/invoke/MethodHandle;", null, null);
+    return this;
+  }
+
   byte[] bytes() {
     return writer.toByteArray();
   }
