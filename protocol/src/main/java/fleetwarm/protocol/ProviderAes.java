@@ -16,6 +16,8 @@ final class ProviderAes implements Crypto.Aes {
   /** The JIT compiles the cipher after so many calls and not after so many bytes. */
   private static final int PIECE_BYTES = 256;
 
+  private static final int RUN_BYTES = 64 * PIECE_BYTES;
+
   private final SecretKeySpec key;
   private @Nullable Cipher blockCipher;
 
@@ -70,13 +72,16 @@ final class ProviderAes implements Crypto.Aes {
   public void decryptUnchecked(byte[] nonce, byte[] frame, int at, int length) {
     byte[] counter = Crypto.counter(nonce, Crypto.FIRST_COUNTER);
     // The provider would make a copy of every piece that it has to decrypt in place.
-    byte[] piece = new byte[PIECE_BYTES];
+    byte[] run = new byte[Math.min(length, RUN_BYTES)];
     try {
       Cipher ctr = Cipher.getInstance("AES/CTR/NoPadding");
       ctr.init(Cipher.DECRYPT_MODE, key, new IvParameterSpec(counter));
-      for (int done = 0; done < length; done += PIECE_BYTES) {
-        int count = ctr.update(frame, at + done, Math.min(PIECE_BYTES, length - done), piece, 0);
-        System.arraycopy(piece, 0, frame, at + done, count);
+      for (int start = at; start < at + length; start += RUN_BYTES) {
+        int count = Math.min(RUN_BYTES, at + length - start);
+        for (int done = 0; done < count; done += PIECE_BYTES) {
+          ctr.update(frame, start + done, Math.min(PIECE_BYTES, count - done), run, done);
+        }
+        System.arraycopy(run, 0, frame, start, count);
       }
     } catch (GeneralSecurityException e) {
       throw unavailable(e);

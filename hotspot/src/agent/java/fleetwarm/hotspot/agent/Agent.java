@@ -41,10 +41,11 @@ public final class Agent {
           (";" + words + ";").contains(";--seed;")
               ? loadGraal(new File(home, "graal"))
               : ClassLoader.getPlatformClassLoader();
+      // With this method's own parameters, reflection need generate no classes for the call.
       new EngineLoader(jar, parent)
           .loadClass("fleetwarm.hotspot.instance.Instance")
-          .getMethod("start", String.class, File.class, Instrumentation.class)
-          .invoke(null, words, jar, instrumentation);
+          .getMethod("start", String.class, Instrumentation.class)
+          .invoke(null, words, instrumentation);
     } catch (Exception | LinkageError e) {
       giveUp(String.valueOf(e.getCause() != null ? e.getCause() : e));
     }

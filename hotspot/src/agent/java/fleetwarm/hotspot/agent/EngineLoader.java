@@ -3,6 +3,7 @@ package fleetwarm.hotspot.agent;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
@@ -10,7 +11,7 @@ import java.util.zip.ZipFile;
  * Loads our classes from one jar, and never asks a loader of the service's. A URLClassLoader would
  * ask its parent first, and make a URL, a code source and a package for each class.
  */
-final class EngineLoader extends ClassLoader {
+final class EngineLoader extends ClassLoader implements Supplier<File> {
   private final ZipFile jar;
 
   EngineLoader(File jar, ClassLoader parent) throws IOException {
@@ -18,6 +19,12 @@ final class EngineLoader extends ClassLoader {
     this.jar = new ZipFile(jar);
     // The service's -ea is not meant for us.
     clearAssertionStatus();
+  }
+
+  /** The jar. */
+  @Override
+  public File get() {
+    return new File(jar.getName());
   }
 
   @Override

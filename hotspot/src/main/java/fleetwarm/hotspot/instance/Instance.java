@@ -24,6 +24,7 @@ import java.lang.instrument.Instrumentation;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,8 @@ public final class Instance implements Runnable {
   }
 
   /** Called by the agent, before the service's main method. It returns at once. */
-  public static void start(String words, File engine, Instrumentation instrumentation) {
+  public static void start(String words, Instrumentation instrumentation) {
+    File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     Instance instance = new Instance(words, engine, instrumentation);
     Runtime.getRuntime().addShutdownHook(instance.threads.newThread("exit", instance));
     instance.gate.start();
