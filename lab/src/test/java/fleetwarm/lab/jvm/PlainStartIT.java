@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import fleetwarm.lab.badcache.BadCache;
 import fleetwarm.lab.badcache.BadCache.Fault;
 import fleetwarm.lab.instance.Sandbox;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,6 +29,28 @@ class PlainStartIT {
   void badCache(Fault fault) throws Exception {
     try (BadCache bad = new BadCache(fault, shop.stage.cache, shop.stage.box.path(""))) {
       expectPlain(shop.with().withOptions("--cache", bad.address()), "the cache is away");
+    }
+  }
+
+  /** Each class of ours costs the service's start a third of a millisecond or more. */
+  @Test
+  @Execution(CONCURRENT)
+  void silentCache_costsOnlyTheWait_andIsUsedOnceItAnswers() throws Exception {
+    Path log = shop.stage.box.path("silent-cache.log");
+    try (var bad = new BadCache(Fault.STAYS_SILENT, shop.stage.cache, shop.stage.box.path(""))) {
+      Jvm instance =
+          shop.with("-Xlog:class+load:file=" + log + ":none:filecount=0")
+              .withOptions("--cache", bad.address())
+              .instance();
+      Sandbox.await(() -> instance.running().err().contains("the cache is away"));
+
+      assertThat(Files.readAllLines(log))
+          .filteredOn(line -> line.startsWith("fleetwarm."))
+          .hasSizeBetween(1, 50)
+          .noneMatch(line -> line.matches("\\S*\\.(Fingerprint|Sealer|Sharing|Symbols) .*"));
+      bad.heal();
+      instance.awaitCachedCode(ORDER);
+      assertThat(instance.end().err()).contains("the cache is back").hasLineCount(2);
     }
   }
 
