@@ -224,8 +224,8 @@ public final class CacheClient implements AutoCloseable {
   }
 
   /**
-   * Stops receiving, and tries to save what is queued. It gives up within 200 ms of the last
-   * answer, and after 5 s in any case.
+   * Stops receiving, and tries to save what is queued. It waits less than 200 ms for a slow or
+   * silent cache, and goes on for up to 5 s while a fast one keeps answering.
    */
   @Override
   public void close() {

@@ -55,6 +55,7 @@ final class Call implements Runnable {
   private boolean aborted;
   private int heartbeatsLeft;
   private long heldNs;
+  private long sentNs;
   private @Nullable Connection connection;
   private @Nullable Outgoing outgoing;
   private @Nullable Frames frames;
@@ -115,7 +116,6 @@ final class Call implements Runnable {
       link.failures = Math.max(1, link.failures + 1);
       fail(e);
     } finally {
-      link.markActive();
       finished = true;
       events.add(new Event(this, outcome));
     }
@@ -228,6 +228,7 @@ final class Call implements Runnable {
       }
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
+        link.answered(System.nanoTime() - sentNs);
         frames = new Frames(current);
         readAnswerUnlessLarge();
         return;
@@ -322,11 +323,11 @@ final class Call implements Runnable {
     try {
       outgoing = new Outgoing(link.network.sealer(), link.key, request);
     } finally {
-      link.markActive();
       excuseSince(startNs);
       sealing = false;
     }
     link.network.markAsked();
+    sentNs = System.nanoTime();
     chosen.post(link.address, outgoing.body());
     for (long sinceNs = System.nanoTime();
         chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));

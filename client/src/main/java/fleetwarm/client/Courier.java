@@ -94,17 +94,22 @@ final class Courier {
     }
   }
 
-  void markActive() {
-    links.get(0).markActive();
+  /** Whether this process is busy with a request. Any thread may ask this, and the next. */
+  boolean isWorking() {
+    for (Link link : links) {
+      if (link.isWorking()) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** How long nothing has happened on any link. Any thread may ask. */
-  long quietMs() {
-    long quietMs = Long.MAX_VALUE;
+  int promptAnswers() {
+    int count = 0;
     for (Link link : links) {
-      quietMs = Math.min(quietMs, link.quietMs());
+      count += link.promptAnswers();
     }
-    return quietMs;
+    return count;
   }
 
   /** The note is never saved, but the nodes that do get it pass it on for {@code status}. */

@@ -23,9 +23,7 @@ final class Link implements Runnable {
   /** The newest call, which may be read on its owner's thread. */
   volatile @Nullable Call latest;
 
-  /** When a request last left or an answer came. */
-  private volatile long activeNs = System.nanoTime();
-
+  private int promptAnswers;
   private @Nullable Connection idle;
   private @Nullable Call running;
   private @Nullable Call waiting;
@@ -67,14 +65,19 @@ final class Link implements Runnable {
     }
   }
 
-  void markActive() {
-    activeNs = System.nanoTime();
+  /** Notes how long after its request an answer began. */
+  synchronized void answered(long ns) {
+    network.meters.addAnswer(ns);
+    promptAnswers += ns <= Flush.ALLOWANCE_NS ? 1 : 0;
   }
 
-  /** How long nothing has happened here, not counting this process's own work on a request. */
-  synchronized long quietMs() {
-    boolean working = running != null ? running.sealing() : waiting != null;
-    return working ? 0 : Clock.msSince(activeNs);
+  synchronized int promptAnswers() {
+    return promptAnswers;
+  }
+
+  /** Whether this process has yet to do its part of a call. */
+  synchronized boolean isWorking() {
+    return running != null ? running.sealing() : waiting != null;
   }
 
   synchronized @Nullable Connection takeIdle() {

@@ -18,6 +18,7 @@ final class Meters {
   volatile long queued;
   volatile boolean reachable;
   private volatile long roundTripNs;
+  private volatile long fastestAnswerNs = Long.MAX_VALUE;
   volatile boolean full;
   volatile String problem = "";
   volatile long bootNs;
@@ -32,6 +33,14 @@ final class Meters {
   /** The least time that it took to connect to any node, so that no slow one can raise it. */
   long roundTripNs() {
     return roundTripNs;
+  }
+
+  void addAnswer(long ns) {
+    fastestAnswerNs = Math.min(fastestAnswerNs, ns);
+  }
+
+  long fastestAnswerNs() {
+    return fastestAnswerNs;
   }
 
   Counters snapshot() {

@@ -15,10 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Publisher extends Thread {
   private static final int MAX_BATCH = 256;
   private static final int IDLE_CHECK_MS = 1_000;
-  private static final int FLUSH_MS = 5_000;
-
-  /** Leaves time for the rest of an exit within 200 ms. */
-  private static final int FLUSH_SILENCE_MS = 160;
 
   /** Room comes by an operator's hand, so a full cache is asked less often than an absent one. */
   private static final int FULL_PAUSE_FACTOR = 2;
@@ -48,15 +44,11 @@ final class Publisher extends Thread {
     courier = new Courier(config, network, new Warnings());
   }
 
-  /** Sends what is left, until an attempt fails, the cache falls silent or the time is up. */
+  /** Sends what is left, until an attempt fails or the {@link Flush} is over. */
   void flush(long sinceNs) throws InterruptedException {
-    long deadlineNs = sinceNs + FLUSH_MS * 1_000_000L;
-    long graceNs = sinceNs + FLUSH_SILENCE_MS * 1_000_000L;
+    Flush flush = new Flush(network, sinceNs, courier.promptAnswers());
     finishUp();
-    while (isAlive() && Clock.msUntil(deadlineNs) > 0 && !network.isKnownSilent()) {
-      if (Clock.msUntil(graceNs) == 0 && isSilent()) {
-        break;
-      }
+    while (isAlive() && !flush.isOver(encoding || courier.isWorking(), courier.promptAnswers())) {
       join(2);
     }
   }
@@ -65,12 +57,6 @@ final class Publisher extends Thread {
   void finishUp() {
     closing = true;
     outbox.wake();
-  }
-
-  /** This process's own work is no silence, but nor does it excuse a cache that never answered. */
-  private boolean isSilent() {
-    return (!network.meters.reachable && network.unansweredMs() >= FLUSH_SILENCE_MS)
-        || (!encoding && courier.quietMs() >= FLUSH_SILENCE_MS);
   }
 
   @Override
@@ -168,7 +154,6 @@ final class Publisher extends Thread {
         }
       }
     } finally {
-      courier.markActive();
       encoding = false;
     }
     return batch;

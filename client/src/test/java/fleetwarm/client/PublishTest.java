@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -298,6 +299,41 @@ class PublishTest extends Fixture {
 
     assertThat(Clock.msUntil(attemptEndsNs)).isPositive();
     assertThat(publication.state()).isEqualTo(State.ABANDONED);
+  }
+
+  @Test
+  void close_slowCacheThatKeepsAnswering_doesNotWaitForOneAnswerAfterAnother() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    nodes.get(0).delayMs = 100;
+    CacheClient client = client(nodes);
+    eventually(() -> recorder.booted);
+    holdFourBatches(client);
+
+    client.close();
+
+    assertThat(client.counters().saved()).isLessThan(1_000);
+  }
+
+  @Test
+  void close_fastCacheThatTakesLongerForBatches_savesThemAll() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    CacheClient client = client(nodes);
+    eventually(() -> recorder.booted);
+    for (int i = 0; i < 10; i++) {
+      assertThat(publish(client, "early" + i).await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    }
+    nodes.get(0).onRequest = request -> LockSupport.parkNanos(40_000_000);
+    holdFourBatches(client);
+
+    client.close();
+
+    assertThat(client.counters().saved()).isEqualTo(1_010);
+  }
+
+  private static void holdFourBatches(CacheClient client) {
+    for (int i = 0; i < 1_000; i++) {
+      client.publish("r" + i, 1, content("code", new ArrayList<>()), Clock.after(PATIENCE_MS));
+    }
   }
 
   private static Publication.Content content(String code, List<String> encoded) {
