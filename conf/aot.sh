@@ -25,11 +25,12 @@ name_jars() {
   done
 }
 
-# Takes the number of bytes, and then the files.
+# Takes the number of bytes, and then the files. Their places count too: beside a copy of a jar, its
+# manifest names other jars.
 sum_ends() {
   bytes=$1
   shift
-  tail -q -c "$bytes" -- "$@" 2>&1 | cksum
+  { realpath -- "$@" && tail -q -c "$bytes" -- "$@"; } 2>&1 | cksum
 }
 
 # Leaves in $misfit why the folder does not fit this start.
@@ -39,7 +40,7 @@ aot_fits() {
   misfit="the JVM's options name an archive or a class path of their own"
   [ -z "$has_archive$hidden_path" ] || return 1
   name_jars
-  misfit="it was made for other jars"
+  misfit="it was made for other jars, or in another place"
   {
     read -r sum && read -r bytes && IFS= read -r made_for && IFS= read -r extracted || return 1
     while IFS= read -r file; do set -- "$@" "$file"; done
@@ -48,10 +49,18 @@ aot_fits() {
   [ "$made_for" = "$named" ] && [ "$(sum_ends "$bytes" "$aot/$aot_cache" "$@")" = "$sum" ]
 }
 
-# Runs the service, for as long as $traffic does if there is one.
+list_jars() {
+  unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
+  "$java" --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED \
+    -cp "$home/lib/hotspot/hotspot.jar" fleetwarm.hotspot.fingerprint.JarListing "$1"
+}
+
+# Runs the service, for as long as $traffic does if there is one. Recorded profiles would have the
+# JVM compile early what shared code is about to replace.
 train() {
   set -- "@$home/conf/java.options" ${add_module:+"$add_module"} ${heap_base:+"$heap_base"} \
-    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining "-XX:AOTCacheOutput=$aot/$aot_cache" "$@"
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining -Xlog:aot=error \
+    "-XX:AOTCacheOutput=$aot/$aot_cache" "$@"
   if [ -z "$traffic" ]; then
     "$java" "$@" || fail "the service ended with the status $?, so no cache was made."
     return
@@ -95,17 +104,14 @@ prepare_aot() {
 
   mkdir -p "$aot"
   rm -f "$aot/fleetwarm.key" "$aot/$aot_cache"
-  listing=$(
-    unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
-    "$java" --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED \
-      -cp "$home/lib/hotspot/hotspot.jar" fleetwarm.hotspot.fingerprint.JarListing "$named"
-  ) || exit
+  listing=$(list_jars "$named") || exit
   extracted=''
   # The JDK caches only classes that its own loaders read, so none from a jar within a jar.
   if [ -n "$jar" ] && [ "${listing%%[!a-z]*}" = nested ]; then
     extracted=fleetwarm-jars/${jar##*/}
     "$java" -Djarmode=tools -jar "$jar" extract --force --destination "$aot/fleetwarm-jars" >&2 ||
       fail "cannot extract $jar. That takes Spring Boot 3.3 or later; else extract it yourself."
+    listing=$(list_jars "$named:$aot/$extracted") || exit
     count=0
     for word; do
       if [ $((count += 1)) = "$jar_at" ]; then word=$aot/$extracted; fi
