@@ -1,0 +1,181 @@
+# A JVM service from deploy/service.Dockerfile, beside the nodes of deploy/kubernetes.yaml.
+# docs/deploys.md has the commands for a rollout and a rollback. "v42" stands for the version.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: shop-fleetwarm
+  labels: {stage: seed}
+data:
+  FLEETWARM_CACHE: fleetwarm-0.fleetwarm:7400,fleetwarm-1.fleetwarm:7400,fleetwarm-2.fleetwarm:7400,fleetwarm-3.fleetwarm:7400,fleetwarm-4.fleetwarm:7400
+  FLEETWARM_KEY_FILE: /etc/fleetwarm/key
+---
+# Seeders serve real traffic as any other instance does.
+apiVersion: v1
+kind: Service
+metadata:
+  name: shop
+  labels: {stage: seed}
+spec:
+  selector: {app: shop}
+  ports:
+    - {name: http, port: 80, targetPort: http}
+---
+# Only these hold the key that can publish.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: shop-seeder
+  labels: {stage: seed}
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: shop, role: seeder}
+  template:
+    metadata:
+      labels: {app: shop, role: seeder}
+      annotations:
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "9404"
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        seccompProfile:
+          type: RuntimeDefault
+      containers:
+        - name: shop
+          image: shop:v42
+          envFrom:
+            - configMapRef: {name: shop-fleetwarm}
+          env:
+            - name: FLEETWARM_OPTIONS
+              value: --seed --name v42 --metrics 0.0.0.0:9404
+          ports:
+            - {name: http, containerPort: 8080}
+            - {name: fleetwarm, containerPort: 9404}
+          readinessProbe:
+            tcpSocket: {port: http}
+            periodSeconds: 1
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: key
+          secret:
+            secretName: fleetwarm-key
+            defaultMode: 0440
+            items: [{key: fleet.key, path: key}]
+        - name: tmp
+          emptyDir: {}
+---
+# It completes once the build is seeded, and otherwise fails with the reason in its log.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: shop-await-v42
+  labels: {stage: seed}
+spec:
+  backoffLimit: 0
+  ttlSecondsAfterFinished: 3600
+  template:
+    spec:
+      restartPolicy: Never
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        seccompProfile:
+          type: RuntimeDefault
+      containers:
+        - name: await
+          image: fleetwarm:0.1.0
+          args: [await, --name, v42, --timeout, 10m]
+          envFrom:
+            - configMapRef: {name: shop-fleetwarm}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: key
+          secret:
+            secretName: fleetwarm-reader-key
+            defaultMode: 0440
+            items: [{key: reader.key, path: key}]
+        - name: tmp
+          emptyDir: {}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: shop
+  labels: {stage: roll}
+spec:
+  replicas: 20
+  selector:
+    matchLabels: {app: shop, role: instance}
+  template:
+    metadata:
+      labels: {app: shop, role: instance}
+      annotations:
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "9404"
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        seccompProfile:
+          type: RuntimeDefault
+      containers:
+        - name: shop
+          image: shop:v42
+          envFrom:
+            - configMapRef: {name: shop-fleetwarm}
+          env:
+            - name: FLEETWARM_OPTIONS
+              value: --metrics 0.0.0.0:9404
+          ports:
+            - {name: http, containerPort: 8080}
+            - {name: fleetwarm, containerPort: 9404}
+          readinessProbe:
+            tcpSocket: {port: http}
+            periodSeconds: 1
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: key
+          secret:
+            secretName: fleetwarm-reader-key
+            defaultMode: 0440
+            items: [{key: reader.key, path: key}]
+        - name: tmp
+          emptyDir: {}
