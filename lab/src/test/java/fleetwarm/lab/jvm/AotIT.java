@@ -31,7 +31,7 @@ class AotIT {
     stage.box.jar("old", "old.jar", 0);
     stage.box.jar("new", "new.jar", 0);
     Files.writeString(
-        stage.box.path("manifest"), "Main-Class: hi.Greeter\nClass-Path: my%20lib/a.jar\n");
+        stage.box.path("manifest"), "Main-Class: hi.Greeter\nClass-Path: lib/a.jar\n");
   }
 
   @AfterAll
@@ -45,19 +45,19 @@ class AotIT {
   @ValueSource(
       strings = {
         "-jar main.jar",
-        "-cp 'my lib/a.jar' hi.Greeter",
-        "-cp 'my lib/*' hi.Greeter",
-        "-p 'my lib' -m greeter/hi.Greeter"
+        "-cp lib/a.jar hi.Greeter",
+        "-cp 'lib/*' hi.Greeter",
+        "-p lib -m greeter/hi.Greeter"
       })
   void cache_isUsedUntilAJarChanges(String arguments) throws Exception {
-    String folder = "cd '" + Files.createTempDirectory(stage.box.path(""), "aot") + "'\n";
+    String folder = "cd '" + Files.createTempDirectory(stage.box.path(""), "an app") + "'\n";
     String start =
         "\"$FLEETWARM\" java --aot 'a cache' --stats stats -- -Xlog:class+load:stderr " + arguments;
     Result made =
         stage.shell(
             folder
                 + """
-                mkdir 'my lib'; cp ../old.jar 'my lib/a.jar'; touch -d @1000000 'my lib/a.jar'
+                mkdir lib; cp ../old.jar lib/a.jar; touch -d @1000000 lib/a.jar
                 "$JAVA_HOME/bin/jar" cfm main.jar ../manifest
                 "$FLEETWARM" prepare --aot 'a cache' -- \
                 """
@@ -68,7 +68,7 @@ class AotIT {
     assertThat(warm.out()).isEqualTo("1111 0\n");
     assertThat(warm.err()).contains(FROM_CACHE).containsPattern("\"fingerprint\": \"(?!0{64})");
 
-    String change = "cp ../new.jar 'my lib/a.jar'; touch -d @1000000 'my lib/a.jar'; ";
+    String change = "cp ../new.jar lib/a.jar; touch -d @1000000 lib/a.jar; ";
     Result changed = stage.shell(folder + change + start);
     assertThat(changed.out()).isEqualTo("2222 0\n");
     assertThat(changed.err()).contains("it was made for other jars").doesNotContain(FROM_CACHE);
