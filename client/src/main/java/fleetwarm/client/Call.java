@@ -272,6 +272,7 @@ final class Call implements Runnable {
     Connection fresh = connect();
     if (!send(fresh)) {
       events.add(new Event(this, Kind.SILENT));
+      fresh.awaitResponse(deadlineNs); // A few bytes of a large answer must not win the race.
     }
     return fresh;
   }
