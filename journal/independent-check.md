@@ -78,10 +78,10 @@ command. The harness was not yet committed for the first three.
    cores, 6 of 288,381 deliveries took up to 2,061 ms. The local miss of 2,144 ms was also at the start.
    Both predate f76839f, and no run has missed since. The slowest delivery since took 1,736 ms, so the margin on
    starved machines is thin, and one run on the virtual machines does not prove the miss gone.
-6. **Open: when every store is damaged at once, the nodes form a new cluster unasked.** In the control, power loss
+6. **When every store is damaged at once, the nodes form a new cluster unasked.** In the control, power loss
    damaged the stores. Each node set its own aside, and they became ready with nothing, and said "absent". That takes disks
    that lie about syncs or a loss of all disks, so no promise is broken, and instances only start cold. But the table of faults says
-   that nodes wait for an operator after the loss of a majority, and here they knew of the damage and did not.
+   that nodes wait for an operator after the loss of a majority, and here they knew of the damage and did not. Fixed since: see [damaged-everywhere.md](damaged-everywhere.md).
 
 ## Faults of the check itself
 
@@ -192,9 +192,9 @@ the disk that a compaction takes, a recorded publish, a `Receiver` that throws a
    `NullPointerException` at its exit. Both were gone at 2924262.
 10. **Open: a new follower can wait more than 2 s for the end of a large pack.** At 60 MB it took up to 4.7 s at a load of 65 to 108, and 2.6 s at 39 to 74, with the
     recorder never stalled. Fetches by name took 305 ms at most. The later pass had a quieter machine, and no fix. The guarantees now say so.
-11. **Partly open: links that are thin only towards the followers.** Another model found this. A follower gave each thin node 1 s, then 2 s, with pauses. With three of seven
+11. **Links that are thin only towards the followers.** Another model found this. A follower gave each thin node 1 s, then 2 s, with pauses. With three of seven
     at 20 kB/s an entry of 100 kB took 4.4 s. Since 3dc8a2d the nodes after the first get a glance. Two of five then cost up to 2.0 s, where they had cost 2.4. Three of
-    seven still took over 2 s in four tries of six, and 2.3 s at worst. A shorter first wait would do, but could not be tried on a herd.
+    seven still took over 2 s in four tries of six, and 2.3 s at worst. A shorter first wait would do, but could not be tried on a herd. Fixed since: see [slow-nodes.md](slow-nodes.md).
 12. **Open: 200 ms on the stock JVM with one core.** At 222a5f2 and a load of 20 to 26, the payments sample first answered after 1,592 ms on plain `java`, 1,782 with a dead cache
     and 1,846 with a silent one (medians of 11). With all cores the delays were 22 and 64 ms. The small runtime's were 67 to 86 ms in `lab bad-cache --runs 9`. Two of its 81
     starts were over 500 ms late, on a core that other runs used too.

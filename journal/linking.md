@@ -41,8 +41,23 @@ method by the declared class, ran it. Code from a compiler can go stale in only 
 We wanted it free, and it is not. With two hash sets in `Mentions` it cost 58 ms, since the host runs all this cold. Keeping `TypeFlow` from the
 host's compilers made it slower. Cached code pays nothing: it exists only for routines that passed in the same build.
 
-The verdict must not depend on when a routine is decoded, so it ignores plugins, which come and go. A build class that names a plugin's class
-in its own code is therefore not checked against that class's supertypes.
+The verdict must not depend on when a routine is decoded, so it cannot look at plugins, which come and go.
+
+### Where the build names a plugin's class
+
+That left a gap: the build passes a plugin's `B` for an `A`, which it no longer extends. In `StaleBuildTest`'s 13 ways the interpreter threw the wrong
+error 11 times, and twice used `B`'s field as `A`'s.
+
+| Option | Result |
+| --- | --- |
+| Load the plugins and check when the routine is entered | Not built. A routine that uses a plugin on one path would fail on all paths while that plugin is missing. |
+| Check when a plugin loads | Not sound. An instance that runs cached code has not decoded the routines that name it. |
+| Keep such routines interpreted | Not built: slower, and their callers with them. |
+| A constant before the instruction, whose resolution is the check | Chosen (`Conversion`). |
+
+The interpreter, the optimizer and the claims needed no change: an unresolved constant is already an exit, and a resolved class already claims its plugins.
+Only routines with such a place are decoded twice, and optimized code drops the constant. Which places get one depends on the build alone, since
+frame states name instructions by index. So a class that this library cannot load gets its constant too, and passes when that is resolved.
 
 ### Other checks
 
