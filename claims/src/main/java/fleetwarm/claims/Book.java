@@ -125,7 +125,8 @@ final class Book<W> {
   private long checkAgain(Cell<W> cell) {
     cell.stale = false;
     byte before = states[cell.index];
-    if (before == BROKEN || before == FINAL) {
+    // A cell is not kept if it is final, or if the heap ran out in its first check.
+    if (before == BROKEN || cells.get(cell.index) != cell) {
       return 0;
     }
     byte after = check(cell);

@@ -11,6 +11,11 @@ public final class Ticket<W> {
   final int[] partIndexes;
   private Verdict verdict = Verdict.NOT_YET;
   private int partsRead;
+
+  /** The first parts, whose claims {@link #join} has counted in passing. */
+  private int partsCounted;
+
+  private int claimsCounted;
   private int waitingParts;
   private boolean released;
 
@@ -32,10 +37,10 @@ public final class Ticket<W> {
 
   /** The number of distinct claims. The parts of a sealed set have no claim in common. */
   public int claimCount() {
-    int count = 0;
-    for (int index : partIndexes) {
+    int count = claimsCounted;
+    for (int i = partsCounted; i < partIndexes.length; i++) {
       try {
-        count += book.origin.partSize(index);
+        count += book.origin.partSize(partIndexes[i]);
       } catch (RuntimeException e) {
         count++; // The flaw stands for it.
       }
@@ -99,11 +104,17 @@ public final class Ticket<W> {
    */
   void join() {
     while (partsRead < partIndexes.length && (waitingParts == 0 || !book.lasting)) {
-      Part part = read(partIndexes[partsRead++]);
+      int index = partIndexes[partsRead++];
+      Part part = read(index);
       if (part.verdict == Verdict.BROKEN) {
         verdict = Verdict.BROKEN;
         return;
-      } else if (part != Part.FINAL) {
+      }
+      partsCounted++;
+      if (part == Part.FINAL) {
+        claimsCounted += book.origin.partSize(index);
+      } else {
+        claimsCounted += part.claims.length;
         part.addHolder(this);
         waitingParts += part.verdict == Verdict.NOT_YET ? 1 : 0;
       }

@@ -1,8 +1,6 @@
 package fleetwarm.codec;
 
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Memory in plain arrays, which are read without a copy. */
 public final class HeapMemory implements Memory {
@@ -17,7 +15,9 @@ public final class HeapMemory implements Memory {
   }
 
   private static final class HeapBlocks implements Blocks {
-    private @Nullable Object[] arrays = new Object[16];
+    /** Written under the lock. Whoever has a handle sees its array without. */
+    private volatile Object[] arrays = new Object[16];
+
     private int[] freed = new int[16];
     private int freedCount;
     private int next = NONE + 1;
@@ -34,28 +34,29 @@ public final class HeapMemory implements Memory {
 
     @Override
     public int size(int block) {
-      Object array = arrayOf(block);
+      Object array = arrays[block];
       return array instanceof int[] ints ? Integer.BYTES * ints.length : ((byte[]) array).length;
     }
 
     @Override
     public ByteReader read(int block, int offset, int length) {
-      return new ByteReader((byte[]) arrayOf(block), offset, length);
+      return new ByteReader((byte[]) arrays[block], offset, length);
+    }
+
+    @Override
+    public ByteReader read(int block) {
+      return new ByteReader((byte[]) arrays[block]);
     }
 
     @Override
     public int[] readInts(int block) {
-      return (int[]) arrayOf(block);
+      return (int[]) arrays[block];
     }
 
     @Override
     public synchronized void free(int block) {
       arrays[block] = null;
       freed[freedCount++] = block;
-    }
-
-    private synchronized Object arrayOf(int block) {
-      return Objects.requireNonNull(arrays[block]);
     }
 
     private synchronized int keep(Object array) {

@@ -77,7 +77,9 @@ final class Stock {
       before = after;
       after = next(after);
     }
-    if (!sources.contains(arrival.claims)) {
+    int source = sources.indexOf(arrival.claims);
+    if (source < 0) {
+      source = sources.size();
       sources.add(arrival.claims);
     }
     int[] row = new int[WORDS];
@@ -88,10 +90,11 @@ final class Stock {
     row[VARIANT_LOW] = (int) arrival.variant;
     row[PAYLOAD] = arrival.payload;
     row[PARTS] = arrival.parts;
-    row[SOURCE] = sources.indexOf(arrival.claims);
+    row[SOURCE] = source;
     row[SERIAL] = serial++;
     int entry = firstFreeRow == NONE ? rows : firstFreeRow;
     int nextFreeRow = next(entry);
+    firsts.set(routine, first(routine)); // If that runs out of memory, no row is left unchained.
     words.setAll(WORDS * entry, row);
     firstFreeRow = nextFreeRow;
     rows = Math.max(rows, entry + 1);
