@@ -126,7 +126,12 @@ check_jdk() {
   elif [ ! -r "$agent" ]; then
     obstacle="fleetwarm was built without a JDK 25"
   fi
-  case $agent in *=*) obstacle="the JVM takes no agent from a path with '=', such as $agent" ;; esac
+  case $agent in
+  *=*) obstacle="the JVM takes no agent from a path with '=', such as $agent" ;;
+  *[!\ -~]*)
+    [ "$(locale charmap 2>/dev/null)" = UTF-8 ] || obstacle="the JVM needs a UTF-8 locale to read $agent"
+    ;;
+  esac
 
   # Only for as long as the agent rests on JVMCI.
   [ -d "$home/lib/hotspot/graal" ] || return 0

@@ -133,6 +133,22 @@ class JvmOptionsIT {
     assertThat(result.err()).containsPattern("\"fingerprint\": \"(?!0{64})");
   }
 
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @CsvSource({"a=b, a path with '='", "caf\\303\\251, UTF-8 locale"})
+  void installedWhereTheJvmFindsNoAgent_startsWithout(String folder, String words)
+      throws Exception {
+    String install =
+        """
+        home=$PWD/$N$(printf 'FOLDER'); mkdir -p "$home/lib"
+        (cd "${FLEETWARM%/*}"; cp -r fleetwarm conf "$home"; cp -r lib/hotspot "$home/lib")
+        FLEETWARM=$home/fleetwarm
+        LC_ALL=C JAVA -jar app.jar
+        """;
+
+    assertThat(expectSameAsPlain(install.replace("FOLDER", folder), "")).contains(words);
+  }
+
   @Test
   @Execution(CONCURRENT)
   void agentNamedTwice_runsOnce() throws Exception {
