@@ -13,12 +13,12 @@ import java.io.PrintStream;
  * The process's standard output and error. Output is buffered for speed, yet never held back for
  * long: it goes out some 10 ms after it was printed, and ahead of any later error output.
  */
-public final class GuestOutput {
+final class GuestOutput {
   private static final long DELAY_MS = 10;
 
   private final Buffer buffer = new Buffer();
-  public final PrintStream out = new PrintStream(buffer, false, UTF_8);
-  public final PrintStream err = new PrintStream(new Errors(), true, UTF_8);
+  final PrintStream out = new PrintStream(buffer, false, UTF_8);
+  final PrintStream err = new PrintStream(new Errors(), true, UTF_8);
 
   /** Flushes, but gives up after {@code limitMs} if nobody is reading the output. */
   void flushWithin(long limitMs) throws InterruptedException {

@@ -10,12 +10,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the runtime its classes, and any thread the fingerprint of those in the build. */
-public final class InstanceClasses implements ClassSource, Supplier<Hash> {
+final class InstanceClasses implements ClassSource, Supplier<Hash> {
   private final Classes build;
   private final PluginPath plugins;
   private @Nullable Hash fingerprint;
 
-  public InstanceClasses(Classes build, PluginPath plugins) {
+  InstanceClasses(Classes build, PluginPath plugins) {
     this.build = build;
     this.plugins = plugins;
   }

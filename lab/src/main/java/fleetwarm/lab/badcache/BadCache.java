@@ -3,11 +3,13 @@ package fleetwarm.lab.badcache;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.client.Address;
+import fleetwarm.lab.net.Endpoint;
+import fleetwarm.lab.net.Pipe;
 import fleetwarm.lab.support.LabException;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -21,6 +23,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Stands in front of a real node and fails in one way, until it is healed. */
 public final class BadCache implements AutoCloseable {
@@ -38,7 +42,7 @@ public final class BadCache implements AutoCloseable {
   }
 
   private static final String NAME = "cache.invalid";
-  private static final int TRICKLE_MS = 50;
+  private static final int TRICKLE_BYTES_A_SECOND = 20;
   private static final int END_OF_ANSWER_MS = 30;
   private static final int GARBAGE_BYTES = 1 << 20;
 
@@ -47,6 +51,8 @@ public final class BadCache implements AutoCloseable {
   private final Path namesFile;
   private final int port;
   private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("bad cache", /* daemon= */ true));
   private volatile boolean healed;
 
   /** Keeps a file in {@code folder}, whose path must have no spaces. */
@@ -103,6 +109,7 @@ public final class BadCache implements AutoCloseable {
     for (Closeable socket = open.poll(); socket != null; socket = open.poll()) {
       socket.close();
     }
+    threads.shutdownNow();
   }
 
   private boolean isHealedByName() {
@@ -118,39 +125,42 @@ public final class BadCache implements AutoCloseable {
           while (true) {
             Socket client = listener.accept();
             open.add(client);
-            inBackground(client, () -> serve(client));
+            try {
+              serve(client);
+            } catch (IOException nodeIsDown) {
+              client.close();
+            }
           }
         });
     return listener;
   }
 
-  private void serve(Socket client) throws IOException, InterruptedException {
+  private void serve(Socket client) throws IOException {
     OutputStream out = client.getOutputStream();
     if (healed) {
-      forward(client).getInputStream().transferTo(out);
+      relay(client, new Endpoint());
       return;
     }
     switch (fault) {
-      case TRICKLES -> trickle(forward(client).getInputStream(), out);
-      case DIES_MID_PACK -> cutShort(forward(client), out);
-      case ANSWERS_GARBAGE -> out.write(garbage());
-      default -> client.getInputStream().transferTo(OutputStream.nullOutputStream());
+      case TRICKLES -> relay(client, new Endpoint().trickling(TRICKLE_BYTES_A_SECOND));
+      case DIES_MID_PACK -> inBackground(client, () -> cutShort(forward(client), out));
+      case ANSWERS_GARBAGE -> inBackground(client, () -> out.write(garbage()));
+      default ->
+          inBackground(
+              client, () -> client.getInputStream().transferTo(OutputStream.nullOutputStream()));
     }
+  }
+
+  /** The node's answers come over the given link. */
+  private void relay(Socket client, Endpoint link) throws IOException {
+    new Pipe(forward(client), link, client, new Endpoint()).start(threads);
   }
 
   private Socket forward(Socket client) throws IOException {
     Socket upstream = new Socket(node.host(), node.port());
     open.add(upstream);
-    inBackground(upstream, () -> client.getInputStream().transferTo(upstream.getOutputStream()));
+    new Pipe(client, new Endpoint(), upstream, new Endpoint()).start(threads);
     return upstream;
-  }
-
-  private static void trickle(InputStream in, OutputStream out)
-      throws IOException, InterruptedException {
-    for (int next = in.read(); next >= 0; next = in.read()) {
-      out.write(next);
-      Thread.sleep(TRICKLE_MS);
-    }
   }
 
   /** Passes on the first half of the node's answer. */
@@ -178,7 +188,7 @@ public final class BadCache implements AutoCloseable {
   }
 
   private interface SocketWork {
-    void run() throws IOException, InterruptedException;
+    void run() throws IOException;
   }
 
   /** Does the work on a new thread, and then closes its socket. */
@@ -187,12 +197,10 @@ public final class BadCache implements AutoCloseable {
         () -> {
           try (socket) {
             work.run();
-          } catch (IOException | InterruptedException closedByEitherEnd) {
+          } catch (IOException closedByEitherEnd) {
             open.remove(socket);
           }
         };
-    Thread thread = new Thread(task, "bad cache");
-    thread.setDaemon(true);
-    thread.start();
+    threads.execute(task);
   }
 }

@@ -1,19 +1,19 @@
 package fleetwarm.lab.badcache;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.lab.net.HttpCaller;
 import fleetwarm.lab.services.Script;
 import fleetwarm.lab.services.Workload;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URLConnection;
 import java.util.Iterator;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 
 /**
@@ -42,7 +42,7 @@ record TimedStart(double firstResponseMs, double firstCodeMs, double exitMs) {
       long metricsNs = launchNs;
       while (process.isAlive() && System.nanoTime() - launchNs < LIMIT_NS) {
         try {
-          check(post(address, request), responses.next());
+          check(ask(address, "POST", "/handle", request), responses.next());
         } catch (ConnectException notListeningYet) {
           Thread.sleep(2);
           continue;
@@ -52,7 +52,7 @@ record TimedStart(double firstResponseMs, double firstCodeMs, double exitMs) {
         firstResponseNs = firstResponseNs == 0 ? nowNs - launchNs : firstResponseNs;
         if (nowNs - metricsNs >= METRICS_EVERY_NS) {
           metricsNs = nowNs;
-          if (HAS_CODE.matcher(read(connect(address, "/metrics"))).find()) {
+          if (HAS_CODE.matcher(ask(address, "GET", "/metrics", "")).find()) {
             long codeNs = System.nanoTime();
             process.destroy();
             process.waitFor();
@@ -80,25 +80,17 @@ record TimedStart(double firstResponseMs, double firstCodeMs, double exitMs) {
     return text.lines().toList().iterator();
   }
 
-  private static String post(String address, String request) throws IOException {
-    URLConnection connection = connect(address, "/handle");
-    connection.setDoOutput(true);
-    connection.getOutputStream().write(request.getBytes(UTF_8));
-    return read(connection);
-  }
-
-  private static URLConnection connect(String address, String path) throws IOException {
-    URLConnection connection =
-        URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
-    connection.setReadTimeout((int) (LIMIT_NS / 1_000_000));
-    return connection;
-  }
-
-  private static String read(URLConnection connection) throws IOException {
-    HttpURLConnection http = (HttpURLConnection) connection;
-    boolean thrown = http.getResponseCode() == HttpURLConnection.HTTP_INTERNAL_ERROR;
-    try (InputStream in = thrown ? http.getErrorStream() : http.getInputStream()) {
-      return new String(in.readAllBytes(), UTF_8);
+  /** Throws {@link ConnectException} if nothing listens. */
+  private static String ask(String address, String method, String path, String body)
+      throws IOException, InterruptedException {
+    try {
+      String bytes =
+          HttpCaller.askOnce(address, method, path, body)
+              .get(LIMIT_NS, TimeUnit.NANOSECONDS)
+              .body();
+      return new String(bytes.getBytes(ISO_8859_1), UTF_8);
+    } catch (ExecutionException | TimeoutException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }
   }
 }

@@ -2,6 +2,7 @@ package fleetwarm.lab.faults;
 
 import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
+import fleetwarm.lab.net.Endpoint;
 import java.util.List;
 
 /** The steps that need the {@link Switchboard}. */

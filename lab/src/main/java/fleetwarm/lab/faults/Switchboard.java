@@ -3,6 +3,8 @@ package fleetwarm.lab.faults;
 import fleetwarm.client.Address;
 import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
+import fleetwarm.lab.net.Endpoint;
+import fleetwarm.lab.net.Pipe;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -25,7 +27,7 @@ import java.util.stream.IntStream;
 final class Switchboard implements Nodes.Wiring, AutoCloseable {
   private static final int BACKLOG = 1_024;
 
-  final Endpoint clients = new Endpoint("127.0.0.1", "");
+  final Endpoint clients = new Endpoint();
 
   private final Path folder;
   private final List<Integer> ports;

@@ -12,9 +12,8 @@ import java.util.List;
 final class Child {
   private final Process process;
 
-  Child(Stage stage, List<String> pin, Object... arguments) throws IOException {
-    List<String> command = new ArrayList<>(pin);
-    command.addAll(List.of(Launcher.script(), "lab", "herd"));
+  Child(Stage stage, Object... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(Launcher.script(), "lab", "herd"));
     for (Object argument : arguments) {
       command.add(argument.toString());
     }

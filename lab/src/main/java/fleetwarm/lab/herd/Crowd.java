@@ -38,7 +38,6 @@ final class Crowd implements Callable<Integer> {
     List<Address> nodes = Address.parseList(addresses);
     LightFollower.Shared shared =
         new LightFollower.Shared(
-            Caller.newLoops(),
             new Sealer(FleetKey.read(Path.of(keyFile))),
             Stage.fingerprint(Followers.NEW_BUILD),
             new SegmentIndex(Stage.fingerprint(Followers.NEW_BUILD)),

@@ -5,6 +5,7 @@ import static fleetwarm.lab.measure.Figures.format;
 import fleetwarm.client.Address;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.lab.measure.Figures;
+import fleetwarm.lab.net.HttpCaller;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Outgoing;
@@ -150,7 +151,7 @@ final class Downloads extends Scenario {
   private static CompletableFuture<Long> boot(
       Stage stage, Sealer sealer, Address node, Consumer<ByteBuf> pieces) {
     Request request = new Request.Follow(Stage.fingerprint(0), "", Cursor.START, 0);
-    return HttpCaller.connect(stage.loops, node)
+    return HttpCaller.connect(node)
         .thenCompose(
             caller ->
                 caller
@@ -159,9 +160,9 @@ final class Downloads extends Scenario {
   }
 
   private static CompletableFuture<Long> get(Stage stage, Address nginx) {
-    return HttpCaller.connect(stage.loops, nginx)
+    return HttpCaller.connect(nginx)
         .thenCompose(
-            caller -> caller.get("/pack").whenComplete((bytes, failure) -> caller.close()));
+            caller -> caller.download("/pack").whenComplete((bytes, failure) -> caller.close()));
   }
 
   private static Server loadEtcd(Stage stage, Rival etcd, byte[] pack, int valueBytes) {
@@ -171,7 +172,7 @@ final class Downloads extends Scenario {
       values.put(
           folder + "/" + at, Arrays.copyOfRange(pack, at, Math.min(pack.length, at + valueBytes)));
     }
-    EtcdCaller loader = EtcdCaller.connect(stage.loops, etcd.addresses.get(0)).join();
+    EtcdCaller loader = EtcdCaller.connect(etcd.addresses.get(0)).join();
     loader.put(values).join();
     loader.close();
     return new Server(
@@ -179,7 +180,7 @@ final class Downloads extends Scenario {
         etcd.addresses,
         etcd::cpuSeconds,
         at ->
-            EtcdCaller.connect(stage.loops, at)
+            EtcdCaller.connect(at)
                 .thenCompose(
                     caller ->
                         caller

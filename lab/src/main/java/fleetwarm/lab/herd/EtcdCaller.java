@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.Address;
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.lab.net.Caller;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -41,11 +41,10 @@ final class EtcdCaller {
     this.channel = channel;
   }
 
-  static CompletableFuture<EtcdCaller> connect(EventLoopGroup loops, Address address) {
+  static CompletableFuture<EtcdCaller> connect(Address address) {
     Http2Settings settings =
         Http2Settings.defaultSettings().initialWindowSize(WINDOW_BYTES).maxFrameSize(1 << 20);
     return Caller.connect(
-            loops,
             address,
             Http2FrameCodecBuilder.forClient().initialSettings(settings).build(),
             new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()))

@@ -106,8 +106,7 @@ final class Followers extends Scenario {
     for (int left = light; left > 0; left -= CROWD_SIZE) {
       Cache cache = stage.nodes.cache();
       int size = Math.min(left, CROWD_SIZE);
-      crowds.add(
-          new Child(stage, List.of(), "crowd", cache.addresses(), cache.keyFile(), size, routines));
+      crowds.add(new Child(stage, "crowd", cache.addresses(), cache.keyFile(), size, routines));
     }
     return crowds;
   }

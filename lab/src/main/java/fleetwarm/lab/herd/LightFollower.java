@@ -1,6 +1,8 @@
 package fleetwarm.lab.herd;
 
 import fleetwarm.client.Address;
+import fleetwarm.lab.net.Caller;
+import fleetwarm.lab.net.HttpCaller;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
@@ -10,7 +12,6 @@ import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.EventLoopGroup;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CountDownLatch;
@@ -28,7 +29,6 @@ final class LightFollower {
 
   /** What all followers of a process share. */
   record Shared(
-      EventLoopGroup loops,
       Sealer sealer,
       Hash fingerprint,
       SegmentIndex index,
@@ -50,7 +50,7 @@ final class LightFollower {
 
   void connect() {
     var unused =
-        HttpCaller.connect(shared.loops(), node)
+        HttpCaller.connect(node)
             .whenComplete(
                 (caller, failure) -> {
                   if (failure == null) {
@@ -90,7 +90,7 @@ final class LightFollower {
 
   private void retry() {
     shared.failures().incrementAndGet();
-    var unused = shared.loops().schedule(this::connect, RETRY_MS, TimeUnit.MILLISECONDS);
+    var unused = Caller.LOOPS.schedule(this::connect, RETRY_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Counts all of a segment's new entries with the delay of its oldest. */

@@ -127,8 +127,7 @@ final class Publishes extends Scenario {
     try (Rival etcd = Rival.etcd(stage)) {
       List<EtcdCaller> callers = new ArrayList<>();
       for (int i = 0; i < publishers; i++) {
-        callers.add(
-            EtcdCaller.connect(stage.loops, etcd.addresses.get(i % etcd.addresses.size())).join());
+        callers.add(EtcdCaller.connect(etcd.addresses.get(i % etcd.addresses.size())).join());
       }
       byte[] partNames = new byte[stage.build.parts(0).size() * Hash.BYTES];
       new Random(1).nextBytes(partNames);

@@ -128,7 +128,7 @@ final class Rival implements AutoCloseable {
   private void awaitReady(String path) throws IOException, InterruptedException {
     long deadlineMs = System.currentTimeMillis() + READY_TIMEOUT_MS;
     for (Address address : addresses) {
-      while (!answers(address, path)) {
+      while (!Loopback.says200(address.toString(), path)) {
         if (System.currentTimeMillis() > deadlineMs) {
           throw new LabException(
               "a rival is not ready:\n" + Files.readString(folder.resolve("log")));
@@ -136,12 +136,5 @@ final class Rival implements AutoCloseable {
         Thread.sleep(100);
       }
     }
-  }
-
-  private boolean answers(Address address, String path) {
-    return HttpCaller.connect(stage.loops, address)
-        .thenCompose(caller -> caller.get(path).whenComplete((bytes, failure) -> caller.close()))
-        .handle((bytes, failure) -> failure == null)
-        .join();
   }
 }

@@ -23,8 +23,8 @@ abstract class Scenario implements Callable<Integer> {
     Cores cores =
         Cores.divide(serverCores, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
     cores.stepAside();
-    try (Scratch scratch = new Scratch();
-        Stage stage = new Stage(scratch, cores, nodeCount)) {
+    try (Scratch scratch = new Scratch()) {
+      Stage stage = new Stage(scratch, cores, nodeCount);
       System.out.printf("%d nodes on %d cores%n", nodeCount, cores.count());
       run(stage);
     }

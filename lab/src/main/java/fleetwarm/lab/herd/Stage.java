@@ -9,14 +9,13 @@ import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Real node processes, and what a scenario needs to load them. */
-final class Stage implements AutoCloseable {
+final class Stage {
   interface Action {
     void run() throws InterruptedException;
   }
@@ -36,7 +35,6 @@ final class Stage implements AutoCloseable {
   final List<Address> addresses;
   final FleetKey key;
   final SyntheticBuild build = new SyntheticBuild();
-  final EventLoopGroup loops = Caller.newLoops();
 
   Stage(Scratch scratch, Cores cores, int nodeCount) throws IOException, InterruptedException {
     this.scratch = scratch;
@@ -89,10 +87,5 @@ final class Stage implements AutoCloseable {
         .mapToDouble(nodes::peakResidentMb)
         .max()
         .orElse(Double.NaN);
-  }
-
-  @Override
-  public void close() {
-    var unused = loops.shutdownGracefully();
   }
 }

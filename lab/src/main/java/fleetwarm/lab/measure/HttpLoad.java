@@ -1,20 +1,30 @@
 package fleetwarm.lab.measure;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import fleetwarm.lab.net.HttpCaller;
 import fleetwarm.lab.services.Script;
+import fleetwarm.lab.support.LabException;
 import java.io.File;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Connections to a server, each of which sends its next request once the last is answered. */
-final class HttpLoad extends Load {
+class HttpLoad extends Load {
   private static final int POLL_MS = 20;
+  private static final int TRICKLE_PAUSE_MS = 250;
+  private static final int SILENCE_TIMEOUT_S = 120;
 
   private final String address;
   private final List<Script> requests;
   private final List<Answers> answers;
   private final CountDownLatch talking;
+  private volatile boolean eased;
   private volatile boolean lastCycle;
   private volatile boolean stopped;
 
@@ -38,7 +48,7 @@ final class HttpLoad extends Load {
 
   @Override
   void ease() {
-    setPaused(true);
+    eased = true;
   }
 
   @Override
@@ -70,35 +80,104 @@ final class HttpLoad extends Load {
     awaitExit(process, true);
   }
 
+  /** Sends one connection's requests, once the server listens, and checks the answers. */
+  void converse(Script script, Answers check, Arrivals arrivals)
+      throws IOException, InterruptedException {
+    var conversation = new Conversation(script, check, arrivals);
+    while (!conversation.isOver()) {
+      HttpCaller caller = HttpCaller.connect(address).join();
+      var rests = new CompletableFuture<Boolean>();
+      conversation.goOn(caller, rests);
+      rests.join();
+      // A server would close an idle connection just as the next request is sent.
+      caller.close();
+      awaitUnpaused();
+      Thread.sleep(eased ? TRICKLE_PAUSE_MS : 0);
+    }
+  }
+
+  final String address() {
+    return address;
+  }
+
   private void talk(Script script, Answers check, Process process, Arrivals arrivals) {
-    try (var connection = new HttpConnection(address)) {
-      while (!connection.tryToOpen()) {
+    try {
+      while (!listens()) {
         if (stopped || !process.isAlive()) {
           fail("it never listened on " + address);
           return;
         }
         Thread.sleep(POLL_MS);
       }
-      int cycle = script.cycleLines();
-      long inCycles = -Script.countLines(script.opening(), 0, script.opening().length);
-      for (var lines = script.lines(); !stopped && failure() == null; inCycles++) {
-        if (lastCycle && inCycles >= 0 && inCycles % cycle == 0) {
-          return;
-        }
-        String request = lines.next();
-        byte[] answer = connection.ask(request);
-        check.findWrong(answer, answer.length).ifPresent(wrong -> fail(wrong + " to " + request));
-        arrivals.add(1);
-        if (isPaused()) {
-          // A server would close an idle connection just as the next request is sent.
-          connection.hangUp();
-          awaitUnpaused();
-        }
-      }
+      converse(script, check, arrivals);
     } catch (IOException | InterruptedException | RuntimeException e) {
       fail("a request failed (" + e + ")");
     } finally {
       talking.countDown();
+    }
+  }
+
+  private boolean listens() {
+    return HttpCaller.connect(address)
+        .thenAccept(HttpCaller::close)
+        .handle((closed, failure) -> failure == null)
+        .join();
+  }
+
+  /** Each answer sends the next request from the event loop, so that no other thread must wake. */
+  private final class Conversation {
+    private final Iterator<String> lines;
+    private final int cycleLines;
+    private final Answers check;
+    private final Arrivals arrivals;
+    private long linesIntoCycles;
+
+    Conversation(Script script, Answers check, Arrivals arrivals) {
+      this.check = check;
+      this.arrivals = arrivals;
+      lines = script.lines();
+      cycleLines = script.cycleLines();
+      linesIntoCycles = -Script.countLines(script.opening(), 0, script.opening().length);
+    }
+
+    boolean isOver() {
+      boolean cycleEnds = linesIntoCycles >= 0 && linesIntoCycles % cycleLines == 0;
+      return stopped || failure() != null || (lastCycle && cycleEnds);
+    }
+
+    /** Completes {@code rests} once this connection is to send no more. */
+    void goOn(HttpCaller caller, CompletableFuture<Boolean> rests) {
+      String request = lines.next();
+      linesIntoCycles++;
+      String[] parts = request.split(" ", 3);
+      if (parts.length < 2) {
+        throw new LabException("'" + request + "' is not METHOD PATH [JSON]");
+      }
+      var unused =
+          caller
+              .ask(parts[0], parts[1], parts.length > 2 ? parts[2] : "")
+              .orTimeout(SILENCE_TIMEOUT_S, TimeUnit.SECONDS)
+              .thenAccept(
+                  reply -> {
+                    take(reply, request);
+                    if (reply.keepsAlive() && !eased && !isPaused() && !isOver()) {
+                      goOn(caller, rests);
+                    } else {
+                      rests.complete(true);
+                    }
+                  })
+              .exceptionally(
+                  failure -> {
+                    rests.completeExceptionally(failure);
+                    return null;
+                  });
+    }
+
+    private void take(HttpCaller.Reply reply, String request) {
+      byte[] answer =
+          (reply.status() + " " + reply.body().replace("\n", "\\n") + "\n").getBytes(ISO_8859_1);
+      check.findWrong(answer, answer.length).ifPresent(wrong -> fail(wrong + " to " + request));
+      arrivals.add(1);
     }
   }
 }

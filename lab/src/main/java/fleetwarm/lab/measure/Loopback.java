@@ -1,13 +1,13 @@
 package fleetwarm.lab.measure;
 
+import fleetwarm.lab.net.HttpCaller;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /** Addresses on this machine for the servers that the lab starts. */
 public final class Loopback {
@@ -38,18 +38,17 @@ public final class Loopback {
     return says200(address, "/live");
   }
 
-  private static boolean says200(String address, String path) {
-    try {
-      var probe =
-          (HttpURLConnection) URI.create("http://" + address + path).toURL().openConnection();
-      probe.setConnectTimeout(PROBE_TIMEOUT_MS);
-      probe.setReadTimeout(PROBE_TIMEOUT_MS);
-      int status = probe.getResponseCode();
-      probe.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
-    } catch (IOException e) {
-      return false;
-    }
+  public static boolean says200(String address, String path) {
+    return HttpCaller.connect(address)
+        .thenCompose(
+            caller ->
+                caller
+                    .download(path)
+                    .orTimeout(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .whenComplete((bytes, failure) -> caller.close()))
+        .orTimeout(2 * PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .handle((bytes, failure) -> failure == null)
+        .join();
   }
 
   private static boolean isFree(int port) {

@@ -2,32 +2,20 @@ package fleetwarm.lab.rollout;
 
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.report.Results.Mark;
+import fleetwarm.lab.support.Background;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 
 /** Injects faults from a thread of its own, so that launching instances cannot delay them. */
 final class FaultSchedule {
-  private final FutureTask<List<Mark>> injection;
+  private FaultSchedule() {}
 
-  FaultSchedule(List<Fault> faults, Nodes nodes, Clock clock) {
-    injection = new FutureTask<>(() -> inject(faults, nodes, clock));
-    Thread thread = new Thread(injection, "faults");
-    thread.setDaemon(true);
-    thread.start();
-  }
-
-  /** Waits for the last fault, and returns what happened when. */
-  List<Mark> await() throws IOException, InterruptedException {
-    try {
-      return injection.get();
-    } catch (ExecutionException e) {
-      throw new IOException("a fault could not be injected", e.getCause());
-    }
+  /** Its result is what happened when. */
+  static Background<List<Mark>> start(List<Fault> faults, Nodes nodes, Clock clock) {
+    return new Background<>("faults", () -> inject(faults, nodes, clock));
   }
 
   private static List<Mark> inject(List<Fault> faults, Nodes nodes, Clock clock)

@@ -36,7 +36,7 @@ import picocli.CommandLine.Option;
 public final class RolloutCommand implements Callable<Integer> {
   @Mixin ServiceOptions serviceOptions = new ServiceOptions();
   @Mixin Plan plan = new Plan();
-  @Mixin CacheOptions cacheOptions = new CacheOptions();
+  @Mixin NodeOptions nodeOptions = new NodeOptions();
 
   @Option(
       names = "--start-at",
@@ -70,13 +70,13 @@ public final class RolloutCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     plan.check();
-    List<Fault> faults = cacheOptions.faults();
+    List<Fault> faults = nodeOptions.faults();
     try (Scratch scratch = new Scratch()) {
       if (prepareOnly) {
         prepare(serviceOptions.open(scratch));
         return 0;
       }
-      Cache given = cacheOptions.given();
+      Cache given = nodeOptions.given();
       if (plan.shares > 1 && (given == null || startAt == null)) {
         throw new LabException("the shares of a rollout need a common --cache and --start-at");
       }
@@ -91,7 +91,7 @@ public final class RolloutCommand implements Callable<Integer> {
         share.roll(given, seedAndSetClock(share, given));
         runs.addAll(share.finish());
       } else {
-        rollOnOwnNodes(share, Nodes.start(scratch, cacheOptions.nodes), faults);
+        rollOnOwnNodes(share, Nodes.start(scratch, nodeOptions.nodes), faults);
       }
       System.out.println("Timing cache-free twins");
       List<Run> twins = share.baseline(longRuns.forSteadySpeed());
@@ -126,7 +126,7 @@ public final class RolloutCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     double cpuSecondsBefore = nodes.cpuSeconds();
     Clock clock = seedAndSetClock(share, nodes.cache());
-    FaultSchedule schedule = new FaultSchedule(faults, nodes, clock);
+    var schedule = FaultSchedule.start(faults, nodes, clock);
     share.roll(nodes.cache(), clock);
     marks.addAll(schedule.await());
     runs.addAll(share.finish());

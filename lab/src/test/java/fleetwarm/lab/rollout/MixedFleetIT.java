@@ -1,6 +1,5 @@
 package fleetwarm.lab.rollout;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.lab.measure.Cache;
@@ -12,6 +11,7 @@ import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
 import fleetwarm.lab.measure.Patience;
+import fleetwarm.lab.net.HttpCaller;
 import fleetwarm.lab.services.Guest;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Oddity;
@@ -22,8 +22,6 @@ import fleetwarm.lab.services.Traffic;
 import fleetwarm.lab.services.Workload;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.support.Scratch;
-import java.io.InputStream;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -110,14 +108,14 @@ final class MixedFleetIT {
   }
 
   private static double metric(String address, String name) throws Exception {
-    try (InputStream in = URI.create("http://" + address + "/metrics").toURL().openStream()) {
-      return new String(in.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("fleetwarm_instance_" + name))
-          .mapToDouble(line -> Double.parseDouble(line.split(" ")[1]))
-          .findFirst()
-          .orElseThrow();
-    }
+    return HttpCaller.askOnce(address, "GET", "/metrics", "")
+        .get()
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("fleetwarm_instance_" + name))
+        .mapToDouble(line -> Double.parseDouble(line.split(" ")[1]))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static String fingerprint(Outcome outcome) {

@@ -120,10 +120,6 @@ public final class Body {
     return caseCounts[table][index];
   }
 
-  public void setCaseCount(int table, int index, char count) {
-    caseCounts[table][index] = count;
-  }
-
   public void noteThrow(int pc) {
     if (thrown == null) {
       thrown = new boolean[instructions.length];
@@ -146,10 +142,6 @@ public final class Body {
     } else if (seen[2 * pc] != type && seen[2 * pc + 1] != type) {
       seen[2 * pc + 1] = seen[2 * pc + 1] == null ? type : MANY;
     }
-  }
-
-  public boolean hasManyReceivers(int pc) {
-    return receivers != null && receivers[2 * pc + 1] == MANY;
   }
 
   /** Returns the one or two receiver types that a call has seen, or none if it saw more. */

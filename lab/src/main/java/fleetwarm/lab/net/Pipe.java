@@ -1,4 +1,4 @@
-package fleetwarm.lab.faults;
+package fleetwarm.lab.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -14,9 +14,9 @@ import java.util.concurrent.LinkedBlockingQueue;
  * One direction of a connection between two machines, at the rate and with the delay of their
  * links. Across a partition it holds the bytes back, as TCP would until the partition ends.
  */
-final class Pipe {
+public final class Pipe {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int PACKET_BYTES = 1_500;
+
   private static final int BUFFERS_UNDER_WAY = 64;
   private static final int POLL_MS = 20;
 
@@ -29,7 +29,7 @@ final class Pipe {
   private final Endpoint from;
   private final Endpoint to;
 
-  Pipe(Socket source, Endpoint from, Socket sink, Endpoint to) {
+  public Pipe(Socket source, Endpoint from, Socket sink, Endpoint to) {
     this.source = source;
     this.from = from;
     this.sink = sink;
@@ -37,7 +37,7 @@ final class Pipe {
   }
 
   /** Runs on two threads until the source ends, and then closes the sink. */
-  void start(Executor threads) {
+  public void start(Executor threads) {
     threads.execute(() -> untilInterrupted(this::read));
     threads.execute(() -> untilInterrupted(this::write));
   }
@@ -59,7 +59,7 @@ final class Pipe {
     int count;
     do {
       try {
-        int wanted = from.isLimited() || to.isLimited() ? PACKET_BYTES : BUFFER_BYTES;
+        int wanted = Math.min(from.mostAtOnce(BUFFER_BYTES), to.mostAtOnce(BUFFER_BYTES));
         count = Math.max(0, source.getInputStream().read(buffer, 0, wanted));
       } catch (IOException reset) {
         count = 0;
@@ -87,7 +87,7 @@ final class Pipe {
     close(sink);
   }
 
-  static void close(AutoCloseable socket) {
+  public static void close(AutoCloseable socket) {
     try {
       socket.close();
     } catch (Exception e) {

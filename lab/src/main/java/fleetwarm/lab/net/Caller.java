@@ -1,4 +1,4 @@
-package fleetwarm.lab.herd;
+package fleetwarm.lab.net;
 
 import fleetwarm.client.Address;
 import io.netty.bootstrap.Bootstrap;
@@ -15,22 +15,20 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 
-/** Connects the light clients, alike for every kind of server. They need no thread of their own. */
-final class Caller {
+/** Connects clients, alike for every kind of server. They need no thread of their own. */
+public final class Caller {
+  public static final EventLoopGroup LOOPS =
+      new MultiThreadIoEventLoopGroup(
+          Runtime.getRuntime().availableProcessors(),
+          new DefaultThreadFactory("load", /* daemon= */ true),
+          NioIoHandler.newFactory());
+
   private Caller() {}
 
-  static EventLoopGroup newLoops() {
-    return new MultiThreadIoEventLoopGroup(
-        Runtime.getRuntime().availableProcessors(),
-        new DefaultThreadFactory("load", /* daemon= */ true),
-        NioIoHandler.newFactory());
-  }
-
-  static CompletableFuture<Channel> connect(
-      EventLoopGroup loops, Address address, ChannelHandler... handlers) {
+  public static CompletableFuture<Channel> connect(Address address, ChannelHandler... handlers) {
     ChannelFuture connecting =
         new Bootstrap()
-            .group(loops)
+            .group(LOOPS)
             .channel(NioSocketChannel.class)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,

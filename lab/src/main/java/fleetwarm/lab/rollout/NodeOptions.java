@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which cache a rollout uses: nodes of its own, which it can make fail, or given ones. */
-final class CacheOptions {
+final class NodeOptions {
   @Option(names = "--nodes", description = "How many nodes to start on this machine: 3, 5 or 7.")
   int nodes = 3;
 
