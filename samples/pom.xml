@@ -14,6 +14,7 @@
     <module>payments</module>
     <module>documents</module>
     <module>shop</module>
+    <module>parcels</module>
   </modules>
 
   <properties>

@@ -124,6 +124,7 @@ final class Publisher extends Thread {
       }
       backoff.reset();
       batchLimit = Math.min(2 * batchLimit, MAX_BATCH);
+      Receipts.note(config.fingerprint(), batch);
       return true;
     }
     if (outcome == Courier.Outcome.FULL) {

@@ -57,7 +57,7 @@ final class BenchOptions {
   @Option(
       names = "--pair-seconds",
       description =
-          "How long a start then shares a core with its twin (default: 10, or 30 with --steady).")
+          "The least time for which a start then shares a core with its twin (default: 10, or 30 with --steady).")
   @Nullable Double pairSeconds;
 
   @Option(

@@ -5,6 +5,7 @@ import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Gauge;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Patience;
+import fleetwarm.lab.measure.Timetable;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.services.WorkspaceOption;
 import fleetwarm.lab.stock.AotCache;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,6 +71,7 @@ final class JavaBenchCommand implements Callable<Integer> {
   boolean floor;
 
   @Mixin BenchOptions options = new BenchOptions();
+  @Mixin Latencies latencies = new Latencies();
   @Mixin SeededCaches caches = new SeededCaches();
 
   @Option(
@@ -100,6 +103,12 @@ final class JavaBenchCommand implements Callable<Integer> {
       cores.stepAside();
 
       var entrants = new Entrants(oracle.notebook(), spare, cores.count() / options.atOnce);
+      Timetable timetable = null;
+      if (latencies.wanted) {
+        timetable = latencies.timetable(entrants.cold("plain", subject), scratch);
+        subject = subject.on(timetable);
+      }
+      Entrant plain = entrants.cold("plain", subject);
       List<Entrant> others = new ArrayList<>();
       for (Start start : starts.stream().distinct().toList()) {
         others.add(entrants.of(start, subject));
@@ -110,7 +119,14 @@ final class JavaBenchCommand implements Callable<Integer> {
         }
         return 0;
       }
-      var bench = new Bench(options, subject, entrants.cold("plain", subject), others, spare);
+      if (timetable != null) {
+        Latencies.run(
+            Stream.concat(Stream.of(plain), others.stream()).toList(),
+            cores.split(options.atOnce),
+            timetable);
+        return 0;
+      }
+      var bench = new Bench(options, subject, plain, others, spare);
       List<Column> columns = bench.run(workspace, cores).report(System.out);
       showFloors(columns, workspace, cores.split(options.atOnce).get(0));
       Standings.printLosses(columns, System.out);

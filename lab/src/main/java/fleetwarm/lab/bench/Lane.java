@@ -9,13 +9,13 @@ import fleetwarm.lab.measure.Trace;
 import fleetwarm.lab.services.Workspace;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cores of one instance at a time, with their gauge. A thread of its own runs each lane. */
 final class Lane {
   private static final int SETTLE_MS = 500;
-  private static final int COMPILERS_EXIST_MS = 1_500;
+  private static final int POLL_MS = 20;
 
   /** An instance that has warmed up, and is paused. */
   record Settled(Entrant entrant, Instance instance, Timeline timeline, double residentMb) {}
@@ -38,7 +38,7 @@ final class Lane {
     Instance instance = entrant.launch().on(cores);
     Trace trace = new Trace(instance, cores);
     if (forCompilers != null) {
-      Thread.sleep(COMPILERS_EXIST_MS);
+
       instance.moveCompilersTo(forCompilers);
     }
     patience.awaitSteady(entrant.name() + " on " + this, instance);
@@ -47,7 +47,8 @@ final class Lane {
 
   /**
    * Lets two instances share one core, so that whatever slows one slows the other. Returns the
-   * other's answers per CPU-second, as a share of the twin's.
+   * other's answers per CPU-second, as a share of the twin's. Requests differ in cost along their
+   * cycle, so both go on for the same number of whole cycles.
    */
   double pair(Instance twin, Instance other, double seconds)
       throws IOException, InterruptedException {
@@ -57,12 +58,16 @@ final class Lane {
       instance.resume();
     }
     Thread.sleep(SETTLE_MS);
-    DoubleSupplier ofTwin = answersPerCpuSecond(twin);
-    DoubleSupplier ofOther = answersPerCpuSecond(other);
+    var ofTwin = new Stint(twin);
+    var ofOther = new Stint(other);
     Thread.sleep(Math.round(1e3 * seconds));
-    double share = ofOther.getAsDouble() / ofTwin.getAsDouble();
+    long cycle = twin.cycleLength();
+    long goal = (Math.max(ofTwin.answers(), ofOther.answers()) / cycle + 1) * cycle;
+    while (Stream.of(ofTwin, ofOther).filter(stint -> !stint.endsAt(goal)).count() > 0) {
+      Thread.sleep(POLL_MS);
+    }
     twin.pause();
-    return share;
+    return ofOther.answersPerCpuSecond / ofTwin.answersPerCpuSecond;
   }
 
   @Override
@@ -70,10 +75,29 @@ final class Lane {
     return "cores " + cores.numbers();
   }
 
-  /** From now on. The scheduler shares a core between threads, and not between processes. */
-  private static DoubleSupplier answersPerCpuSecond(Instance instance) {
-    long answers = instance.answers();
-    double cpuSeconds = instance.cpuSeconds();
-    return () -> (instance.answers() - answers) / (instance.cpuSeconds() - cpuSeconds);
+  /** An instance's work from now on. The scheduler shares a core between threads, not processes. */
+  private static final class Stint {
+    private final Instance instance;
+    private final long answersBefore;
+    private final double cpuSecondsBefore;
+    private double answersPerCpuSecond = Double.NaN;
+
+    Stint(Instance instance) {
+      this.instance = instance;
+      answersBefore = instance.answers();
+      cpuSecondsBefore = instance.cpuSeconds();
+    }
+
+    long answers() {
+      return instance.answers() - answersBefore;
+    }
+
+    /** Takes its figure at the first call after so many answers. One that fails gets none. */
+    boolean endsAt(long goal) {
+      if (Double.isNaN(answersPerCpuSecond) && answers() >= goal) {
+        answersPerCpuSecond = answers() / (instance.cpuSeconds() - cpuSecondsBefore);
+      }
+      return answers() >= goal || instance.hasFailed();
+    }
   }
 }

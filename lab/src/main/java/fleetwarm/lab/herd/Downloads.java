@@ -59,8 +59,7 @@ final class Downloads extends Scenario {
     stage.seed(0, SyntheticBuild.ROUTINES);
     Sealer sealer = new Sealer(stage.key);
     ByteWriter body = new ByteWriter();
-    boot(stage, sealer, stage.addresses.get(0), piece -> body.raw(ByteBufUtil.getBytes(piece)))
-        .join();
+    boot(sealer, stage.addresses.get(0), piece -> body.raw(ByteBufUtil.getBytes(piece))).join();
     byte[] pack = body.toByteArray();
     System.out.printf("%,d clients fetch %,d bytes each%n", clients, pack.length);
 
@@ -71,18 +70,18 @@ final class Downloads extends Scenario {
             "fleetwarm",
             stage.addresses,
             stage.nodes::cpuSeconds,
-            at -> boot(stage, sealer, at, piece -> {})));
+            at -> boot(sealer, at, piece -> {})));
     try {
       if (Rival.isInstalled("nginx")) {
         Rival nginx = Rival.nginx(stage, pack, stage.serverCores);
         rivals.add(nginx);
-        servers.add(new Server("nginx", nginx.addresses, nginx::cpuSeconds, at -> get(stage, at)));
+        servers.add(new Server("nginx", nginx.addresses, nginx::cpuSeconds, at -> get(at)));
       }
       if (Rival.isInstalled("etcd")) {
         Rival etcd = Rival.etcd(stage);
         rivals.add(etcd);
         for (int valueBytes : ETCD_VALUE_BYTES) {
-          servers.add(loadEtcd(stage, etcd, pack, valueBytes));
+          servers.add(loadEtcd(etcd, pack, valueBytes));
         }
       }
       compare(servers, pack.length);
@@ -149,7 +148,7 @@ final class Downloads extends Scenario {
   }
 
   private static CompletableFuture<Long> boot(
-      Stage stage, Sealer sealer, Address node, Consumer<ByteBuf> pieces) {
+      Sealer sealer, Address node, Consumer<ByteBuf> pieces) {
     Request request = new Request.Follow(Stage.fingerprint(0), "", Cursor.START, 0);
     return HttpCaller.connect(node)
         .thenCompose(
@@ -159,13 +158,13 @@ final class Downloads extends Scenario {
                     .whenComplete((bytes, failure) -> caller.close()));
   }
 
-  private static CompletableFuture<Long> get(Stage stage, Address nginx) {
+  private static CompletableFuture<Long> get(Address nginx) {
     return HttpCaller.connect(nginx)
         .thenCompose(
             caller -> caller.download("/pack").whenComplete((bytes, failure) -> caller.close()));
   }
 
-  private static Server loadEtcd(Stage stage, Rival etcd, byte[] pack, int valueBytes) {
+  private static Server loadEtcd(Rival etcd, byte[] pack, int valueBytes) {
     String folder = "pack-" + valueBytes;
     Map<String, byte[]> values = new LinkedHashMap<>();
     for (int at = 0; at < pack.length; at += valueBytes) {

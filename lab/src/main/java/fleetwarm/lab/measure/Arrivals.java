@@ -5,8 +5,13 @@ import java.util.Arrays;
 /** Counts answers as they arrive. One thread adds while others read. */
 final class Arrivals {
   private final long launchNs = System.nanoTime();
+  private final long cycleLength;
   private int[] servedInTick = new int[1024];
   private long total;
+
+  Arrivals(long cycleLength) {
+    this.cycleLength = cycleLength;
+  }
 
   synchronized void add(int answers) {
     int tick = now();
@@ -22,7 +27,7 @@ final class Arrivals {
   }
 
   synchronized Curve curve() {
-    return new Curve(launchNs, Arrays.copyOf(servedInTick, now()));
+    return new Curve(launchNs, Arrays.copyOf(servedInTick, now()), cycleLength);
   }
 
   private int now() {

@@ -17,8 +17,10 @@ public final class Curve {
 
   private final long launchNs;
   private final long[] servedBefore;
+  private final long cycleLength;
 
-  Curve(long launchNs, int[] servedInTick) {
+  Curve(long launchNs, int[] servedInTick, long cycleLength) {
+    this.cycleLength = cycleLength;
     this.launchNs = launchNs;
     servedBefore = new long[servedInTick.length + 1];
     for (int tick = 0; tick < servedInTick.length; tick++) {
@@ -50,9 +52,19 @@ public final class Curve {
     return Start.NEVER;
   }
 
-  /** Requests a second from {@link #steadyFromSeconds} on. */
+  /**
+   * Requests a second from {@link #steadyFromSeconds} on. Requests differ in cost along their
+   * cycle, so it counts the last whole cycles, if that period has one.
+   */
   public double steadySpeed() {
-    return speedBetween(steadyFromSeconds(), lengthSeconds());
+    int from = tick(steadyFromSeconds());
+    long served = servedBefore[ticks()] - servedBefore[from];
+    long skipped = served < cycleLength ? 0 : served % cycleLength;
+    long start = servedBefore[from] + skipped;
+    while (skipped > 0 && servedBefore[from + 1] <= start) {
+      from++;
+    }
+    return rate(from, ticks());
   }
 
   public double steadyFromSeconds() {
@@ -82,7 +94,7 @@ public final class Curve {
       served[(int) now] += (int) (servedBefore[tick + 1] - servedBefore[tick]);
       now += pace.applyAsDouble(launchNs + tick * TICK_NS);
     }
-    return new Curve(launchNs, Arrays.copyOf(served, (int) now));
+    return new Curve(launchNs, Arrays.copyOf(served, (int) now), cycleLength);
   }
 
   private double meanOverTime(LongToDoubleFunction valueAtNs) {

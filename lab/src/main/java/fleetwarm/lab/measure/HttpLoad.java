@@ -29,6 +29,7 @@ class HttpLoad extends Load {
   private volatile boolean stopped;
 
   HttpLoad(String address, List<Script> requests, List<Answers> answers) {
+    super(requests);
     this.address = address;
     this.requests = requests;
     this.answers = answers;

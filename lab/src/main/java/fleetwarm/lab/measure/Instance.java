@@ -30,7 +30,7 @@ public final class Instance {
   private final Arrivals arrivals;
   private final Process process;
   private final ThreadTimes threadTimes;
-  private @Nullable Curve whileBusy;
+  private volatile @Nullable Curve whileBusy;
   private double peakResidentMb = Double.NaN;
 
   /** The statistics file stays empty if the process writes none. */
@@ -41,7 +41,7 @@ public final class Instance {
     errorFile = scratch.newFile(".log");
     ProcessBuilder builder = Launcher.process(command);
     load.redirect(builder, errorFile.toFile());
-    arrivals = new Arrivals();
+    arrivals = new Arrivals(load.cycleLength);
     process = scratch.start(builder);
     threadTimes = new ThreadTimes(process);
     load.start(process, arrivals);
@@ -74,6 +74,10 @@ public final class Instance {
     return before != null
         && compiling - before.getValue().compiling()
             <= STEADY_COMPILE_SHARE * (all - before.getValue().all());
+  }
+
+  boolean isTimed() {
+    return whileBusy == null;
   }
 
   public boolean hasFailed() {
@@ -111,12 +115,25 @@ public final class Instance {
     }
   }
 
+  /** Waits for the end of its timetable, and returns each request's latency. */
+  public double[] awaitLatenciesMs() throws InterruptedException {
+    while (!hasFailed() && !load.hasSentAll()) {
+      Thread.sleep(SILENCE_MS);
+    }
+    return load.latenciesMs();
+  }
+
   public void moveTo(Cores cores) throws IOException, InterruptedException {
     cores.takeProcess(process.pid());
   }
 
   /** The JVM still counts the processors that its other threads have. */
   public void moveCompilersTo(Cores cores) throws IOException, InterruptedException {
+    // They exist by its first answer or its first second of work, and any later one takes after
+    // them.
+    while (!hasFailed() && answers() == 0 && cpuSeconds() < 1) {
+      Thread.sleep(SILENCE_MS);
+    }
     threadTimes.sample();
     for (String thread : threadTimes.compilers()) {
       cores.takeThread(thread);
@@ -125,6 +142,11 @@ public final class Instance {
 
   ThreadTimes threadTimes() {
     return threadTimes;
+  }
+
+  /** The requests after which its work repeats. */
+  public long cycleLength() {
+    return load.cycleLength;
   }
 
   public long pid() {

@@ -15,7 +15,12 @@ public abstract class Load {
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private boolean paused;
 
-  Load() {}
+  /** The requests in one cycle of every connection. */
+  final long cycleLength;
+
+  Load(List<Script> requests) {
+    cycleLength = requests.stream().mapToLong(Script::cycleLines).sum();
+  }
 
   /** Lines on standard input and output. */
   public static Load overPipes(Script requests, Answers answers) {
@@ -26,6 +31,17 @@ public abstract class Load {
   public static Load overHttp(
       String address, List<Script> requests, List<? extends Answers> answers) {
     return new HttpLoad(address, requests, List.copyOf(answers));
+  }
+
+  /** The same at a fixed rate, until the timetable ends. It needs {@code wrk}. */
+  public static Load onTimetable(
+      String address, List<Script> requests, List<Answers> answers, Timetable timetable) {
+    return new WrkLoad(address, requests, answers, timetable);
+  }
+
+  /** Of each request, once all are answered. Only a load on a timetable times them. */
+  double[] latenciesMs() {
+    return new double[0];
   }
 
   /** Sends the process's own messages to the log. */

@@ -12,7 +12,7 @@ public final class LongRuns {
   @Option(
       names = "--most-seconds",
       description = "Canaries and cache-free runs end after this long, even if they still compile.")
-  double mostSeconds = 300;
+  double mostSeconds = 1_200;
 
   public Patience forSteadySpeed() {
     return new Patience(leastSeconds, mostSeconds, System.out);

@@ -2,6 +2,7 @@ package fleetwarm.lab.measure;
 
 import com.google.gson.JsonObject;
 import fleetwarm.lab.support.LabException;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ public record Outcome(
   /** A figure from the statistics, or NaN if they lack it. */
   public double statistic(String key) {
     return statistics.has(key) ? statistics.get(key).getAsDouble() : Double.NaN;
+  }
+
+  /** The CPU time of the JVM's compilers and of fleetwarm's. */
+  public double compilerSeconds() {
+    return cpuSecondsByThread.entrySet().stream()
+        .filter(thread -> ThreadTimes.compiles(thread.getKey()))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
   }
 
   /** A figure from a run that failed is void, so a failure ends the command. */

@@ -4,6 +4,7 @@ import fleetwarm.lab.services.Script;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class PipeLoad extends Load {
   private volatile @Nullable IOException brokenPipe;
 
   PipeLoad(Script requests, Answers answers) {
+    super(List.of(requests));
     this.feeder = new Feeder(requests);
     this.answers = answers;
   }

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 final class ThreadTimes {
   private record Seen(String name, double seconds, double waitedSeconds) {
     boolean compiles() {
-      return name.toLowerCase(Locale.ROOT).contains("compi");
+      return ThreadTimes.compiles(name);
     }
   }
 
@@ -27,6 +27,10 @@ final class ThreadTimes {
 
   ThreadTimes(Process process) {
     threads = Path.of("/proc/" + process.pid() + "/task");
+  }
+
+  static boolean compiles(String threadName) {
+    return threadName.toLowerCase(Locale.ROOT).contains("compi");
   }
 
   synchronized void sample() {

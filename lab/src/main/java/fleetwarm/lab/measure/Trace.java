@@ -29,7 +29,7 @@ public final class Trace {
   private final List<Sample> samples = new ArrayList<>();
   private final CountDownLatch ended = new CountDownLatch(1);
 
-  /** Follows an instance that has just been launched. */
+  /** Follows an instance that has just been launched, until its curve ends. */
   public Trace(Instance instance, Cores cores) {
     this.instance = instance;
     this.cores = cores;
@@ -42,17 +42,23 @@ public final class Trace {
 
   /** Call it once the instance's curve has ended. */
   public synchronized Timeline end(Gauge gauge) throws IOException, InterruptedException {
+    if (ended.getCount() > 0) {
+      sample();
+    }
     ended.countDown();
-    sample();
     return new Timeline(
-        instance.curve(), samples, gauge.pace(samples.get(0).ns(), System.nanoTime()));
+        instance.curve(),
+        samples,
+        gauge.pace(samples.get(0).ns(), samples.get(samples.size() - 1).ns()));
   }
 
   private void follow() {
     try {
-      while (!ended.await(STEP_MS, TimeUnit.MILLISECONDS)) {
+      for (boolean timed = true; timed && !ended.await(STEP_MS, TimeUnit.MILLISECONDS); ) {
+        timed = instance.isTimed();
         sample();
       }
+      ended.countDown();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -18,6 +18,7 @@ public record Life(
     Timing timing,
     long answersChecked,
     double peakResidentMb,
+    double compilerCpuSeconds,
     JsonObject statistics,
     @Nullable String failure) {
   public static final double STEP_SECONDS = 0.25;
@@ -34,7 +35,8 @@ public record Life(
     CACHE_FREE
   }
 
-  public record Setup(int build, Mix mix, Oddity oddity, boolean lateChanges, int shard) {}
+  public record Setup(
+      int build, Mix mix, Oddity oddity, boolean lateChanges, int shard, boolean seeds) {}
 
   /**
    * A start judged by the instance's own steady speed, for machines whose cores drift apart.

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes a rollout's results for programs, for a terminal and for a browser. */
 public final class Report {
@@ -48,16 +49,20 @@ public final class Report {
 
   private Report() {}
 
-  /** Returns whether every instance answered rightly and ended cleanly. */
+  /**
+   * Returns whether every instance answered rightly and ended cleanly, and nothing saved is lost.
+   */
   public static boolean write(Results results, Path folder, PrintStream out) throws IOException {
     Files.createDirectories(folder);
     Files.writeString(folder.resolve("results.json"), results.toJson());
     Summary summary = new Summary(results);
     Plots plots = new Plots(results);
     List<String> failures =
-        results.failed().stream()
+        Stream.concat(
+                results.failed().stream()
+                    .map(life -> life.role() + " " + life.setup() + ": " + life.failure()),
+                results.audit().problems().stream())
             .limit(FAILURES_SHOWN)
-            .map(life -> life.role() + " " + life.setup() + ": " + life.failure())
             .toList();
     String capacity = plots.capacity();
     Files.writeString(folder.resolve("capacity.svg"), capacity);

@@ -25,7 +25,20 @@ public record Results(
     List<Integer> sharesIncluded,
     List<Mark> marks,
     double nodeCpuSeconds,
+    Audit audit,
     List<Life> lives) {
+  /**
+   * The saved publishes that were fetched by name after the rollout, and what was wrong with them.
+   */
+  public record Audit(long fetched, List<String> problems) {
+    public static final Audit NONE = new Audit(0, List.of());
+
+    Audit and(Audit other) {
+      return new Audit(
+          fetched + other.fetched,
+          Stream.concat(problems.stream(), other.problems.stream()).toList());
+    }
+  }
 
   /** A fault, so many seconds after the start of the rollout. */
   public record Mark(double seconds, String text) {}
@@ -44,8 +57,8 @@ public record Results(
   public static Results read(Path file) throws IOException {
     try {
       Results results = GSON.fromJson(Files.readString(file), Results.class);
-      if (results == null || results.lives() == null) {
-        throw new JsonParseException("it lists no instances");
+      if (results == null || results.lives() == null || results.audit() == null) {
+        throw new JsonParseException("it lacks instances or an audit");
       }
       return results;
     } catch (JsonParseException e) {
@@ -70,6 +83,7 @@ public record Results(
         included,
         Stream.concat(parts.stream().flatMap(p -> p.marks.stream()), moreMarks.stream()).toList(),
         Double.isNaN(nodeCpuSeconds) ? first.nodeCpuSeconds : nodeCpuSeconds,
+        parts.stream().map(Results::audit).reduce(Audit.NONE, Audit::and),
         parts.stream().flatMap(part -> part.lives.stream()).toList());
   }
 

@@ -33,10 +33,18 @@ final class Summary {
 
   String verdict() {
     double answers = sum(results.lives(), life -> (double) life.answersChecked());
-    return results.failed().isEmpty()
-        ? "All %s answers of %s instances match the stock JVM's."
+    if (!results.failed().isEmpty()) {
+      return results.failed().size() + " instances FAILED, so these figures are void.";
+    }
+    if (!results.audit().problems().isEmpty()) {
+      return "The check of saved publishes FAILED, so these figures are void.";
+    }
+    long fetched = results.audit().fetched();
+    return "All %s answers of %s instances match the stock JVM's."
             .formatted(format(answers, 0), format(results.lives().size(), 0))
-        : results.failed().size() + " instances FAILED, so these figures are void.";
+        + (fetched == 0
+            ? ""
+            : " All " + format((double) fetched, 0) + " saved publishes were fetched by name.");
   }
 
   List<List<String>> starts() {
@@ -54,7 +62,8 @@ final class Summary {
             0,
             lives -> sum(lives, life -> Double.isInfinite(lost(life)) ? 1 : 0)),
         compare("routines compiled, mean", 0, lives -> mean(lives, "compiled_locally")),
-        compare("compile CPU, mean (ms)", 0, lives -> mean(lives, "compile_cpu_ms")),
+        compare(
+            "compiler threads' CPU, mean (s)", 2, lives -> mean(lives, Life::compilerCpuSeconds)),
         compare("installed from the cache, mean", 0, lives -> mean(lives, "installed_from_cache")),
         compare("validation CPU, mean (ms)", 0, lives -> mean(lives, "validation_cpu_ms")),
         compare("peak resident, worst (MB)", 0, lives -> most(lives, Life::peakResidentMb)));
@@ -94,7 +103,9 @@ final class Summary {
     int starts = freshAndCanaries.size();
     long builds = fresh.stream().map(life -> life.setup().build()).distinct().count();
     double compiles = sum(freshAndCanaries, life -> life.statistic("compiled_locally"));
-    double eachRoutine = compiles / (double) builds / mean(cacheFree, "compiled_locally");
+    // Plain java reports no compiles.
+    double alone = mean(cacheFree, "compiled_locally");
+    double eachRoutine = alone == 0 ? Double.NaN : compiles / (double) builds / alone;
     double saved = sum(results.lives(), life -> life.statistic("published_saved"));
     return List.of(
         List.of("The rollout, with canaries and nodes", "to full speed", "while timed"),
@@ -168,6 +179,9 @@ final class Summary {
   private static String kind(Life life) {
     Life.Setup setup = life.setup();
     String kind = "build " + setup.build() + ", ";
+    if (setup.seeds()) {
+      return kind + "seeder";
+    }
     if (setup.oddity() != Oddity.NONE) {
       return kind + setup.oddity().words();
     }

@@ -51,6 +51,11 @@ final class Plan {
   @Option(names = "--seeded", description = "Share 0 first runs a canary of each build and mix.")
   boolean seeded;
 
+  @Option(
+      names = "--seeders",
+      description = "On the stock JVM: so many first new instances of each build and mix seed.")
+  int seeders;
+
   @Option(names = "--running", description = "Instances that run before the rollout starts.")
   int running;
 
@@ -82,6 +87,7 @@ final class Plan {
         IntStream.of(oddPercent, latePercent, runningOddPercent).allMatch(p -> p >= 0 && p <= 100)
             && oddPercent + latePercent <= 100,
         "percentages lie between 0 and 100, also --odd-percent and --late-percent together");
+    require(seeders >= 0, "--seeders cannot be negative");
     require(streams >= 1, "--streams must be 1 or more");
     require(busySeconds >= 2, "--seconds must be 2 or more");
     require(overSeconds >= 0 && headStartSeconds >= 0, "a period cannot be negative");
@@ -92,7 +98,7 @@ final class Plan {
     for (int build : seeded && share == 0 ? builds : List.<Integer>of()) {
       for (Mix mix : mixes) {
         var variant = new Member.Variant(build, Oddity.NONE, new Traffic(mix, CANARY_SEED, false));
-        canaries.add(new Member(variant, shard(canaries.size()), 0));
+        canaries.add(new Member(variant, shard(canaries.size()), 0, true));
       }
     }
     return canaries;
@@ -101,16 +107,26 @@ final class Plan {
   List<Member> alreadyRunning() {
     List<Member.Variant> variants = variants(running, runningBuilds, runningOddPercent, 0);
     return mine(running)
-        .mapToObj(i -> new Member(variants.get(i), shard(100 + instances + i), -headStartSeconds))
+        .mapToObj(
+            i -> new Member(variants.get(i), shard(100 + instances + i), -headStartSeconds, false))
         .toList();
   }
 
   /** This share's new instances, in the order of their launch. */
   List<Member> fresh() {
     List<Member.Variant> variants = variants(instances, builds, oddPercent, latePercent);
+    int seeding = seeders * builds.size() * mixes.size();
     return mine(instances)
-        .mapToObj(i -> new Member(variants.get(i), shard(100 + i), overSeconds * i / instances))
+        .mapToObj(
+            i ->
+                new Member(
+                    variants.get(i), shard(100 + i), overSeconds * i / instances, i < seeding))
         .toList();
+  }
+
+  /** All of this share. */
+  List<Member> members() {
+    return Stream.of(canaries(), alreadyRunning(), fresh()).flatMap(List::stream).toList();
   }
 
   /** The most of this share's new instances that are busy at one time. */
@@ -129,7 +145,8 @@ final class Plan {
             + " numbers. Each is kept busy and timed for %.0f s.%s",
         instances,
         overSeconds == 0 ? "at once" : "over " + Math.round(overSeconds) + " s",
-        seeded ? "after canaries" : "without canaries",
+        (seeded ? "after canaries" : "without canaries")
+            + (seeders == 0 ? "" : ", with " + seeders + " seeding for each build and mix"),
         builds,
         mixes.stream().map(Mix::cohort).toList(),
         oddPercent,

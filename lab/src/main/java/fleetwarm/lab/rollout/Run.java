@@ -10,11 +10,18 @@ import java.util.stream.IntStream;
  * A member's finished run, yet to be judged by the full speed of cache-free ones.
  *
  * @param sharers the busy instances on its core, itself included
+ * @param curve its outcome's, corrected for drift if it had a core to itself
  */
-record Run(Life.Role role, Member member, double launchSeconds, int sharers, Outcome outcome) {
+record Run(
+    Life.Role role,
+    Member member,
+    double launchSeconds,
+    int sharers,
+    Outcome outcome,
+    Curve curve) {
   Life judge(List<Run> cacheFree) {
     double fullSpeed = fullSpeedOfACore(cacheFree) / sharers;
-    Curve curve = outcome.curve();
+
     Curve.Start start = curve.start(fullSpeed);
     Curve.Start own = curve.start(curve.steadySpeed());
     int[] percents =
@@ -32,7 +39,8 @@ record Run(Life.Role role, Member member, double launchSeconds, int sharers, Out
             variant.traffic().mix(),
             variant.oddity(),
             variant.traffic().lateChanges(),
-            member.shard()),
+            member.shard(),
+            member.seeds()),
         new Life.Timing(
             launchSeconds,
             sharers,
@@ -43,6 +51,7 @@ record Run(Life.Role role, Member member, double launchSeconds, int sharers, Out
             percents),
         outcome.answersChecked(),
         outcome.peakResidentMb(),
+        outcome.compilerSeconds(),
         outcome.statistics(),
         outcome.failure());
   }
@@ -53,9 +62,6 @@ record Run(Life.Role role, Member member, double launchSeconds, int sharers, Out
     List<Run> alike =
         cacheFree.stream().filter(run -> run.member.variant().label().equals(label)).toList();
     return (alike.isEmpty() ? cacheFree : alike)
-        .stream()
-            .mapToDouble(run -> run.outcome.curve().steadySpeed() * run.sharers)
-            .average()
-            .orElseThrow();
+        .stream().mapToDouble(run -> run.curve.steadySpeed() * run.sharers).average().orElseThrow();
   }
 }

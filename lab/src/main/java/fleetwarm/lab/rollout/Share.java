@@ -1,16 +1,18 @@
 package fleetwarm.lab.rollout;
 
 import fleetwarm.lab.measure.Cache;
+import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Instance;
-import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Outcome;
 import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.report.Life.Role;
+import fleetwarm.lab.services.Workspace;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -25,19 +27,27 @@ final class Share {
   private static final double HANDOVER_S = 1;
 
   private record Started(
-      Role role, Member member, double launchSeconds, int sharers, Instance it) {}
+      Role role,
+      Member member,
+      double launchSeconds,
+      int sharers,
+      Instance it,
+      Seats.Recording recording) {}
 
   private final Plan plan;
-  private final Workloads workloads;
-  private final Launcher launcher;
+  private final Fleet fleet;
+  private final Seats seats;
   private final List<Started> started = new ArrayList<>();
   private final Deque<Started> busy = new ArrayDeque<>();
   private double nextProgressSeconds;
 
-  Share(Plan plan, Workloads workloads, Launcher launcher) {
+  Share(Plan plan, Fleet fleet, Cores cores, Workspace workspace)
+      throws IOException, InterruptedException {
     this.plan = plan;
-    this.workloads = workloads;
-    this.launcher = launcher;
+    this.fleet = fleet;
+    int mostAtOnce =
+        Math.max(plan.busyAtOnce(), Math.max(plan.canaries().size(), plan.alreadyRunning().size()));
+    seats = new Seats(cores, mostAtOnce, workspace);
   }
 
   List<Run> seed(Cache cache, Patience patience) throws IOException, InterruptedException {
@@ -45,11 +55,11 @@ final class Share {
     if (members.isEmpty()) {
       return List.of();
     }
-    List<Instance> canaries = new ArrayList<>();
-    for (Member member : members) {
-      canaries.add(launcher.cached(canaries.size(), workloads.of(member), cache));
-    }
-    return runs(Role.CANARY, members, patience.untilSeeded(canaries, cache));
+    List<Cores> cores = IntStream.range(0, members.size()).mapToObj(seats::core).toList();
+    List<Seats.Recording> recordings = new ArrayList<>();
+    Consumer<Instance> watcher = canary -> recordings.add(seats.follow(recordings.size(), canary));
+    return runs(
+        Role.CANARY, members, fleet.seed(members, cores, cache, patience, watcher), recordings);
   }
 
   /** Launches every member on time, and returns when the last of the fleet has had its turn. */
@@ -68,10 +78,18 @@ final class Share {
   }
 
   List<Run> finish() throws IOException, InterruptedException {
-    started.forEach(one -> one.it.stop());
+    started.stream().filter(one -> !one.member.seeds()).forEach(one -> one.it.stop());
     List<Run> runs = new ArrayList<>();
     for (Started one : started) {
-      runs.add(new Run(one.role, one.member, one.launchSeconds, one.sharers, one.it.finish()));
+      Outcome outcome = one.member.seeds() ? one.it.terminate() : one.it.finish();
+      runs.add(
+          new Run(
+              one.role,
+              one.member,
+              one.launchSeconds,
+              one.sharers,
+              outcome,
+              one.recording.curve()));
     }
     return runs;
   }
@@ -80,18 +98,23 @@ final class Share {
   List<Run> baseline(Patience patience) throws IOException, InterruptedException {
     List<Member> members = plan.fresh().subList(0, plan.busyAtOnce());
     List<Instance> twins = new ArrayList<>();
+    List<Seats.Recording> recordings = new ArrayList<>();
     for (Member member : members) {
-      twins.add(launcher.cacheFree(twins.size(), workloads.of(member)));
+      Instance twin = fleet.cacheFree(member, seats.core(twins.size()));
+      recordings.add(seats.follow(twins.size(), twin));
+      twins.add(twin);
     }
-    return runs(Role.CACHE_FREE, members, patience.untilSteady("cache-free", twins));
+    return runs(Role.CACHE_FREE, members, patience.untilSteady("cache-free", twins), recordings);
   }
 
   private void launch(Role role, Member member, int slot, int atOnce, Cache cache, Clock clock)
       throws IOException, InterruptedException {
     tendUntil(member.launchSeconds(), clock);
     double now = clock.now();
-    Instance instance = launcher.cached(slot, workloads.of(member), cache);
-    Started one = new Started(role, member, now, sharers(slot, atOnce), instance);
+    Instance instance = fleet.cached(member, seats.core(slot), cache);
+    Started one =
+        new Started(
+            role, member, now, seats.sharers(slot, atOnce), instance, seats.follow(slot, instance));
     started.add(one);
     busy.add(one);
   }
@@ -120,16 +143,20 @@ final class Share {
     return one.role == Role.RUNNING ? -HANDOVER_S : one.launchSeconds + plan.busySeconds;
   }
 
-  private List<Run> runs(Role role, List<Member> members, List<Outcome> outcomes) {
-    return IntStream.range(0, members.size())
-        .mapToObj(
-            i -> new Run(role, members.get(i), 0, sharers(i, members.size()), outcomes.get(i)))
-        .toList();
-  }
-
-  /** How many of so many busy instances, dealt round the cores, are on the core of this slot. */
-  private int sharers(int slot, int atOnce) {
-    int cores = launcher.cores().count();
-    return Math.max(1, atOnce / cores + (slot % cores < atOnce % cores ? 1 : 0));
+  private List<Run> runs(
+      Role role, List<Member> members, List<Outcome> outcomes, List<Seats.Recording> recordings)
+      throws IOException, InterruptedException {
+    List<Run> runs = new ArrayList<>();
+    for (int i = 0; i < members.size(); i++) {
+      runs.add(
+          new Run(
+              role,
+              members.get(i),
+              0,
+              seats.sharers(i, members.size()),
+              outcomes.get(i),
+              recordings.get(i).curve()));
+    }
+    return runs;
   }
 }

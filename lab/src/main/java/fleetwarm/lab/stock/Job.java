@@ -26,6 +26,11 @@ public record Job(
   /** Stands for a free port on the loopback address. */
   public static final String PORT = "{port}";
 
+  /** Stands for an instance's own copy of the folder {@link #TEMPLATE} beside its jar. */
+  static final String FOLDER = "{folder}";
+
+  static final String TEMPLATE = "template";
+
   /**
    * A user's own service. Each file is sent over and over, and only its first answers may differ.
    */

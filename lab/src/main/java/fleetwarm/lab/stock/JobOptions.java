@@ -39,6 +39,11 @@ public final class JobOptions {
   boolean oddSeeder;
 
   @Option(
+      names = "--late-changes",
+      description = "Once it is hot, parcels is redeployed, and Lanternpay loads a plugin.")
+  boolean lateChanges;
+
+  @Option(
       names = "--requests",
       paramLabel = "FILE",
       description =
@@ -62,7 +67,7 @@ public final class JobOptions {
   public Job timed(Workspace workspace) throws IOException, InterruptedException {
     return isOwn()
         ? Job.own(arguments, requests)
-        : sample.job(workspace, size, new Traffic(mix, 2, false), false);
+        : sample.job(workspace, size, new Traffic(mix, 2, lateChanges), false);
   }
 
   public Job training(Workspace workspace) throws IOException, InterruptedException {

@@ -1,13 +1,13 @@
 package fleetwarm.lab.stock;
 
-import fleetwarm.lab.measure.Answers;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Launcher;
-import fleetwarm.lab.measure.Load;
 import fleetwarm.lab.measure.Loopback;
+import fleetwarm.lab.support.Folders;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,23 +36,18 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     return new Jvm(scratch, jdk, otherPin, options);
   }
 
-  public Instance plain(Checked work) throws IOException {
-    return plain(work.job(), work.answers());
-  }
-
-  Instance plain(Job job, List<? extends Answers> answers) throws IOException {
-    return start(List.of(jdk.java()), job, answers, scratch.newFile(".json"));
+  public Instance plain(Work work) throws IOException {
+    return start(List.of(jdk.java()), work, scratch.newFile(".json"));
   }
 
   /** Through {@code fleetwarm java}. */
-  public Instance cached(Checked work, Cache cache, List<String> fleetwarmOptions)
-      throws IOException {
+  public Instance cached(Work work, Cache cache, List<String> fleetwarmOptions) throws IOException {
     Path statistics = scratch.newFile(".json");
     List<String> program = new ArrayList<>(List.of(Launcher.script(), "java"));
     program.addAll(cache.arguments());
     program.addAll(fleetwarmOptions);
     program.addAll(List.of("--stats", statistics.toString(), "--"));
-    return start(program, work.job(), work.answers(), statistics);
+    return start(program, work, statistics);
   }
 
   /** What is left in an instance's heap after a full collection. */
@@ -66,9 +61,8 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     return Long.parseLong(words[words.length - 1]) / 1e6;
   }
 
-  private Instance start(
-      List<String> program, Job job, List<? extends Answers> answers, Path statistics)
-      throws IOException {
+  private Instance start(List<String> program, Work work, Path statistics) throws IOException {
+    Job job = work.job();
     String address = Loopback.freeAddresses(1).get(0);
     List<String> command = new ArrayList<>(pin);
     command.addAll(List.of("env", "JAVA_HOME=" + jdk.home()));
@@ -76,12 +70,18 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     command.addAll(program);
     command.addAll(TO_STANDARD_ERROR);
     command.addAll(options);
-    job.arguments()
-        .forEach(argument -> command.add(argument.replace(Job.PORT, address.split(":")[1])));
-    Load load =
-        job.isServer()
-            ? Load.overHttp(address, job.requests(), answers)
-            : Load.overPipes(job.requests().get(0), answers.get(0));
-    return new Instance(scratch, command, load, statistics);
+    for (String argument : job.arguments()) {
+      String word = argument.replace(Job.PORT, address.split(":")[1]);
+      command.add(word.contains(Job.FOLDER) ? word.replace(Job.FOLDER, ownFolder(job)) : word);
+    }
+    return new Instance(scratch, command, work.load(address), statistics);
+  }
+
+  private String ownFolder(Job job) throws IOException {
+    Path folder = Files.createTempDirectory(scratch.folder(), "");
+    if (job.jar() != null) {
+      Folders.copy(job.jar().resolveSibling(Job.TEMPLATE), folder);
+    }
+    return folder.toString();
   }
 }

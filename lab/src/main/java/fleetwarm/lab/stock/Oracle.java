@@ -58,7 +58,7 @@ public record Oracle(Jvm jvm, Notebook notebook) {
 
   private void record(Job job, Path file) throws IOException, InterruptedException {
     List<Recording> recordings = job.requests().stream().map(Recording::new).toList();
-    Instance plain = jvm.plain(job, recordings);
+    Instance plain = jvm.plain(new Work.Busy(job, recordings));
     while (!plain.hasFailed() && !recordings.stream().allMatch(Recording::isWhole)) {
       double seconds = plain.curve().lengthSeconds();
       if (seconds > SILENCE_TIMEOUT_S

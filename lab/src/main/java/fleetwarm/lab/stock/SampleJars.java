@@ -1,5 +1,6 @@
 package fleetwarm.lab.stock;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.lab.measure.Launcher;
@@ -8,20 +9,40 @@ import fleetwarm.lab.support.Folders;
 import fleetwarm.lab.support.LabException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
-/** The jars of the services in a checkout's {@code samples/}, which a quick build leaves out. */
-public final class SampleJars {
+/**
+ * The jars of the services in a checkout's {@code samples/}, which a quick build leaves out. The
+ * second build of each differs in one literal of a hot method, which shows in its answers.
+ */
+public enum SampleJars {
+  PAYMENTS("payments.jar", "com/example/payments/Pricing.class", "%,.2f %s", "%,.3f %s"),
+  DOCUMENTS("documents.jar", "com/example/documents/Article.class", "h1, h2, h3", "h1, h3, h4"),
+  SHOP("shop.jar", "BOOT-INF/classes/com/example/shop/Purchase.class", "4.90", "5.90"),
+  PARCELS("parcels.war", "WEB-INF/classes/com/example/parcels/Tariff.class", "0.0125", "0.0175");
+
   private static final String OPENTELEMETRY =
       "io.opentelemetry.javaagent:opentelemetry-javaagent:2.34.0";
 
-  private SampleJars() {}
+  private final String jar;
+  private final String changedClass;
+  private final String firstLiteral;
+  private final String secondLiteral;
+
+  SampleJars(String jar, String changedClass, String firstLiteral, String secondLiteral) {
+    this.jar = jar;
+    this.changedClass = changedClass;
+    this.firstLiteral = firstLiteral;
+    this.secondLiteral = secondLiteral;
+  }
 
   /** False in an installed distribution. */
   public static boolean areAtHand() {
@@ -53,16 +74,35 @@ public final class SampleJars {
    * A copy in the workspace, with its libraries in {@code lib} beside it. Its path and time stay
    * the same in every checkout with these sources, and so all that was kept about it stays good.
    */
-  static Path get(String name, Workspace workspace) throws IOException, InterruptedException {
+  Path get(int build, Workspace workspace) throws IOException, InterruptedException {
+    String name = name().toLowerCase(Locale.ROOT);
     if (!areAtHand()) {
       throw new LabException("the sample '" + name + "' comes only with fleetwarm's sources");
     }
     Path module = folder().resolve(name);
     List<byte[]> sources = new ArrayList<>(Folders.read(module.resolve("src")).values());
     sources.add(Files.readAllBytes(module.resolve("pom.xml")));
-    String jar = name + ".jar";
+
     Workspace.Maker copy = draft -> copy(module, jar, draft, workspace);
-    return Workspace.keepFolder(workspace.place(name, sources), copy).resolve(jar);
+    Path first = Workspace.keepFolder(workspace.place(name, sources), copy);
+    if (build == 1) {
+      return first.resolve(jar);
+    }
+    Path second = first.resolveSibling(first.getFileName() + "-2");
+    return Workspace.keepFolder(second, draft -> makeSecondBuild(first, draft)).resolve(jar);
+  }
+
+  private void makeSecondBuild(Path first, Path second) throws IOException {
+    Folders.copy(first.resolve("lib"), second.resolve("lib"));
+    try (var content =
+        FileSystems.newFileSystem(Files.copy(first.resolve(jar), second.resolve(jar)))) {
+      String bytes = Files.readString(content.getPath(changedClass), ISO_8859_1);
+      if (!bytes.contains(firstLiteral)) {
+        throw new LabException(changedClass + " no longer holds '" + firstLiteral + "'");
+      }
+      Files.writeString(
+          content.getPath(changedClass), bytes.replace(firstLiteral, secondLiteral), ISO_8859_1);
+    }
   }
 
   /**

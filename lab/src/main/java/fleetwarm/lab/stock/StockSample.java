@@ -4,16 +4,20 @@ import fleetwarm.lab.services.Guest;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Oddity;
 import fleetwarm.lab.services.Sample;
+import fleetwarm.lab.services.Script;
 import fleetwarm.lab.services.Service;
 import fleetwarm.lab.services.Size;
 import fleetwarm.lab.services.Traffic;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.stock.traffic.DocumentRequests;
+import fleetwarm.lab.stock.traffic.ParcelRequests;
 import fleetwarm.lab.stock.traffic.PaymentRequests;
 import fleetwarm.lab.stock.traffic.ShopRequests;
+import fleetwarm.lab.support.LabException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,24 +27,37 @@ public enum StockSample {
   PAYMENTS,
   DOCUMENTS,
   SHOP,
+  PARCELS,
   LANTERNPAY;
 
   private static final int CONNECTIONS = 8;
+
+  /** Its first build, with other settings than usual if {@code odd}. */
+  public Job job(Workspace workspace, Size size, Traffic traffic, boolean odd)
+      throws IOException, InterruptedException {
+    return job(workspace, size, traffic, odd ? Oddity.OTHER_FEE : Oddity.NONE, 1);
+  }
 
   /**
    * Builds the service if it must.
    *
    * @param size of Lanternpay, and of the others' cycles of requests
-   * @param odd whether it has other settings than usual
+   * @param traffic whose late change is a plugin in Lanternpay, and a redeploy in parcels
+   * @param oddity only Lanternpay has more than one way to be odd
+   * @param build 1 or 2
    */
-  public Job job(Workspace workspace, Size size, Traffic traffic, boolean odd)
+  public Job job(Workspace workspace, Size size, Traffic traffic, Oddity oddity, int build)
       throws IOException, InterruptedException {
+    if (traffic.lateChanges() && this != LANTERNPAY && this != PARCELS) {
+      throw new LabException("only lanternpay and parcels have late changes");
+    }
+    boolean odd = oddity != Oddity.NONE;
     Mix mix = traffic.mix();
     int seed = traffic.seed();
     int length = size.choose(2_000, 8_000, 20_000);
     return switch (this) {
       case PAYMENTS -> {
-        Path jar = SampleJars.get("payments", workspace);
+        Path jar = SampleJars.PAYMENTS.get(build, workspace);
         yield new Job(
             odd ? List.of("PAYMENTS_SIGNING_KEY=kept-in-a-vault") : List.of(),
             with(
@@ -52,7 +69,7 @@ public enum StockSample {
             jar);
       }
       case DOCUMENTS -> {
-        Path jar = SampleJars.get("documents", workspace);
+        Path jar = SampleJars.DOCUMENTS.get(build, workspace);
         String classPath = jar + File.pathSeparator + jar.resolveSibling("lib/*");
         yield new Job(
             List.of(),
@@ -66,7 +83,7 @@ public enum StockSample {
             jar);
       }
       case SHOP -> {
-        Path jar = SampleJars.get("shop", workspace);
+        Path jar = SampleJars.SHOP.get(build, workspace);
         yield new Job(
             List.of(),
             with(
@@ -80,10 +97,27 @@ public enum StockSample {
                 .toList(),
             jar);
       }
+      case PARCELS -> {
+        Path war = SampleJars.PARCELS.get(build, workspace);
+        List<Script> requests = new ArrayList<>();
+        for (int connection = 0; connection < CONNECTIONS; connection++) {
+          requests.add(ParcelRequests.cycle(mix, seed, connection, length / CONNECTIONS));
+        }
+        if (traffic.lateChanges()) {
+          requests.set(
+              0,
+              Tomcat.withRedeploy(requests.get(0), SampleJars.PARCELS.get(3 - build, workspace)));
+        }
+        String[] tomcat = Tomcat.arguments(war, traffic.lateChanges()).toArray(String[]::new);
+        yield new Job(
+            List.of(),
+            with(odd, "-Dparcels.fuel-percent=23 -Dparcels.saturdays=true", tomcat),
+            requests,
+            war);
+      }
       case LANTERNPAY -> {
         var sample = new Sample(Service.LANTERNPAY, size, workspace);
-        yield guestJob(
-            sample, sample.ordinary().withOddity(odd ? Oddity.OTHER_FEE : Oddity.NONE), traffic);
+        yield guestJob(sample, sample.ordinary().withOddity(oddity).withBuild(build), traffic);
       }
     };
   }

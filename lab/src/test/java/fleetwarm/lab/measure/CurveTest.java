@@ -16,7 +16,8 @@ final class CurveTest {
         0,
         Arrays.stream(percents)
             .flatMap(percent -> IntStream.generate(() -> percent).limit(Curve.TICKS_A_SECOND))
-            .toArray());
+            .toArray(),
+        1);
   }
 
   @Test
@@ -54,12 +55,19 @@ final class CurveTest {
   }
 
   @Test
+  void steadySpeed_withACheapAndADearHalfInEachCycle_countsWholeCycles() {
+    int[] served = IntStream.range(0, 1_000).map(tick -> tick / 100 % 2 == 0 ? 10 : 30).toArray();
+
+    assertThat(new Curve(0, served, 4_000).steadySpeed()).isEqualTo(2_000);
+  }
+
+  @Test
   void retimed_whenTheCoreHalvesItsSpeed_showsAnEvenRun() {
     int[] served = new int[400];
     Arrays.fill(served, 0, 200, 10);
     Arrays.fill(served, 200, 400, 5);
 
-    Curve even = new Curve(0, served).retimed(ns -> ns < 2e9 ? 1 : 0.5);
+    Curve even = new Curve(0, served, 1).retimed(ns -> ns < 2e9 ? 1 : 0.5);
 
     assertThat(even.lengthSeconds()).isEqualTo(3);
     assertThat(even.speedBetween(0, 2)).isEqualTo(1_000);

@@ -35,7 +35,7 @@ final class TimelineTest {
               last.ns() + 1_000_000_000, cpu, last.waitedSeconds() + second.waited, idle));
     }
     return new Timeline(
-        new Curve(0, served), samples, (ns, weights) -> seconds[(int) (ns / 1e9)].speed);
+        new Curve(0, served, 1), samples, (ns, weights) -> seconds[(int) (ns / 1e9)].speed);
   }
 
   private static double unserved(Timeline run) {

@@ -27,7 +27,7 @@ final class ReportTest {
     statistics.addProperty("compiled_locally", compiled);
     return new Life(
         role,
-        new Life.Setup(1, Mix.RETAIL, Oddity.NONE, false, 10_000),
+        new Life.Setup(1, Mix.RETAIL, Oddity.NONE, false, 10_000, false),
         new Life.Timing(
             0,
             sharers,
@@ -38,12 +38,14 @@ final class ReportTest {
             new int[] {0, 50, 100, 100}),
         7,
         Double.NaN,
+        1,
         statistics,
         failure);
   }
 
   private static Results share(int number, Life... lives) {
-    return new Results("plan", 2, List.of(number), List.of(), Double.NaN, List.of(lives));
+    return new Results(
+        "plan", 2, List.of(number), List.of(), Double.NaN, Results.Audit.NONE, List.of(lives));
   }
 
   @Test
@@ -86,7 +88,11 @@ final class ReportTest {
         List.of(life(Role.NEW, 1, 1, 0, "<b>wrong"), life(Role.CACHE_FREE, 1, 9, 5, null));
     List<Results.Mark> marks = List.of(new Results.Mark(0.5, "<b>cut & 100%"));
 
-    assertThat(Report.write(new Results("<b>", 1, List.of(0), marks, 1, lives), folder, NOWHERE))
+    assertThat(
+            Report.write(
+                new Results("<b>", 1, List.of(0), marks, 1, Results.Audit.NONE, lives),
+                folder,
+                NOWHERE))
         .isFalse();
     assertThat(Files.readString(folder.resolve("report.html")))
         .contains("FAILED", "&lt;b&gt;wrong")
@@ -95,5 +101,18 @@ final class ReportTest {
     assertThat(
             parser.parse(folder.resolve("capacity.svg").toFile()).getFirstChild().getTextContent())
         .contains("<b>cut & 100%");
+  }
+
+  @Test
+  void write_withALostEntryInOneShare_fails() throws Exception {
+    Life fine = life(Role.NEW, 1, 1, 0, null);
+    var audit = new Results.Audit(3, List.of("this saved entry is lost: ab cd"));
+    var lossy = new Results("plan", 2, List.of(1), List.of(), Double.NaN, audit, List.of(fine));
+    Results all =
+        Results.merge(
+            List.of(share(0, fine, life(Role.CACHE_FREE, 1, 9, 9, null)), lossy), List.of(), 0);
+
+    assertThat(Report.write(all, folder, NOWHERE)).isFalse();
+    assertThat(Files.readString(folder.resolve("report.html"))).contains("FAILED", "lost: ab cd");
   }
 }
