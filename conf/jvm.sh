@@ -29,9 +29,6 @@ note_option() {
   -Xmx2[89][gG] | -Xmx2[89]???[mM] | -Xmx30???[mM]) heap_base=${heap_base:--XX:HeapBaseMinAddress=2g} ;;
   esac
   case $previous=$1 in *--add-modules=*java.instrument*) has_module=yes ;; esac
-  case $1 in
-  -Xint | -XX:+UseShenandoahGC) warns_of_jvmci=$1 ;;
-  esac
   previous=$1
 }
 
@@ -56,7 +53,7 @@ note_file() {
 
 # Reads the JVM's options from wherever it does, and stops where the service's arguments begin.
 read_jvm_arguments() {
-  previous='' warns_of_jvmci='' files=0 count=0
+  previous='' files=0 count=0
   set -f
   note_text "${JAVA_TOOL_OPTIONS-} ${JDK_JAVA_OPTIONS-} ${_JAVA_OPTIONS-}"
   previous=''
@@ -132,15 +129,4 @@ check_jdk() {
     [ "$(locale charmap 2>/dev/null)" = UTF-8 ] || obstacle="the JVM needs a UTF-8 locale to read $agent"
     ;;
   esac
-
-  # Only for as long as the agent rests on JVMCI.
-  [ -d "$home/lib/hotspot/graal" ] || return 0
-  for module in jdk.internal.vm.ci ${seeding:+java.logging jdk.management jdk.unsupported}; do
-    case " $modules " in *" $module "*) ;; *) obstacle=${obstacle:-"this JDK lacks the module $module"} ;; esac
-  done
-  case $warns_of_jvmci in
-  -Xint) obstacle="its optimizing compiler is turned off" ;;
-  ?*) obstacle="only G1 and the serial and parallel collectors are supported" ;;
-  esac
-  [ -z "$has_archive" ] || obstacle="its archive of classes was made without JVMCI"
 }

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>fleetwarm-hotspot</artifactId>
-  <description>Shared machine code on the stock JVM: claims, relocation and install, and a seeder that runs Graal.</description>
+  <description>Shared machine code on the stock JVM: claims, relocation and install, and a seeder that reads C2.</description>
 
   <properties>
     <knows.nothing.of>fleetwarm:fleetwarm-runtime,fleetwarm:fleetwarm-node,io.netty,org.rocksdb</knows.nothing.of>
@@ -31,12 +31,6 @@
       <artifactId>asm-analysis</artifactId>
       <version>9.11.1</version>
     </dependency>
-    <dependency>
-      <groupId>org.graalvm.compiler</groupId>
-      <artifactId>compiler</artifactId>
-      <version>25.0.4</version>
-      <optional>true</optional>
-    </dependency>
   </dependencies>
 
   <build>
@@ -48,14 +42,6 @@
           <createMissingPackageInfoClass>false</createMissingPackageInfoClass>
           <executable>${jdk25.home}/bin/javac</executable>
           <compilerArgs combine.children="append">
-            <arg>--add-modules=jdk.internal.vm.ci</arg>
-            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.amd64=ALL-UNNAMED</arg>
-            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.code=ALL-UNNAMED</arg>
-            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.code.site=ALL-UNNAMED</arg>
-            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.common=ALL-UNNAMED</arg>
-            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED</arg>
-            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.meta=ALL-UNNAMED</arg>
-            <arg>--add-exports=jdk.internal.vm.ci/jdk.vm.ci.runtime=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/sun.security.ec=ALL-UNNAMED</arg>
@@ -91,20 +77,13 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <jvm>${jdk25.home}/bin/java</jvm>
-          <argLine>-XX:+UnlockExperimentalVMOptions -XX:+EnableJVMCI
-            --add-modules=jdk.internal.vm.ci
-            --add-exports=java.base/jdk.internal.loader=ALL-UNNAMED
+          <argLine>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED
             --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
             --add-exports=java.base/sun.security.ec=ALL-UNNAMED
             --add-exports=java.base/sun.security.provider=ALL-UNNAMED
             --add-exports=java.base/com.sun.crypto.provider=ALL-UNNAMED
             --add-opens=java.base/java.security=ALL-UNNAMED
-            --add-opens=java.base/javax.crypto=ALL-UNNAMED
-            --add-opens=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED
-            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.runtime=ALL-UNNAMED
-            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.code=ALL-UNNAMED
-            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.hotspot=ALL-UNNAMED
-            --add-exports=jdk.internal.vm.ci/jdk.vm.ci.meta=ALL-UNNAMED</argLine>
+            --add-opens=java.base/javax.crypto=ALL-UNNAMED</argLine>
         </configuration>
       </plugin>
       <plugin>
@@ -151,12 +130,6 @@
                       </not>
                     </restrict>
                   </zip>
-                  <copy todir="${lib}/graal" flatten="true">
-                    <restrict>
-                      <path refid="maven.runtime.classpath"/>
-                      <name name="*-25.*.jar"/>
-                    </restrict>
-                  </copy>
                 </sequential>
               </target>
             </configuration>

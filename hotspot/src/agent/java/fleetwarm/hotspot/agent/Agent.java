@@ -2,16 +2,12 @@ package fleetwarm.hotspot.agent;
 
 import java.io.File;
 import java.lang.instrument.Instrumentation;
-import java.lang.module.Configuration;
-import java.lang.module.ModuleFinder;
-import java.util.Set;
 
 /**
  * What the JVM starts as an agent, on any JDK from 11 on. It loads the rest apart from the service,
  * which so sees none of our classes, and none of the JDK's internals that are opened to them.
  */
 public final class Agent {
-  private static final String GRAAL = "jdk.graal.compiler";
 
   private static boolean started;
 
@@ -37,32 +33,14 @@ public final class Agent {
           new File(Agent.class.getProtectionDomain().getCodeSource().getLocation().toURI())
               .getParentFile();
       File jar = new File(home, "hotspot.jar");
-      ClassLoader parent =
-          (";" + words + ";").contains(";--seed;")
-              ? loadGraal(new File(home, "graal"))
-              : ClassLoader.getPlatformClassLoader();
       // With this method's own parameters, reflection need generate no classes for the call.
-      new EngineLoader(jar, parent)
+      new EngineLoader(jar, ClassLoader.getPlatformClassLoader())
           .loadClass("fleetwarm.hotspot.instance.Instance")
           .getMethod("start", String.class, Instrumentation.class)
           .invoke(null, words, instrumentation);
     } catch (Exception | LinkageError e) {
       giveUp(String.valueOf(e.getCause() != null ? e.getCause() : e));
     }
-  }
-
-  /** In a layer of its own: upgrading the JDK's empty module would turn class-data sharing off. */
-  private static ClassLoader loadGraal(File folder) {
-    ModuleLayer boot = ModuleLayer.boot();
-    Configuration graal =
-        boot.configuration()
-            .resolve(ModuleFinder.of(folder.toPath()), ModuleFinder.of(), Set.of(GRAAL));
-    ClassLoader loader =
-        boot.defineModulesWithOneLoader(graal, ClassLoader.getPlatformClassLoader())
-            .findLoader(GRAAL);
-    // Under the service's -ea, Graal would read its annotations, which can run its initializers.
-    loader.clearAssertionStatus();
-    return loader;
   }
 
   private static void giveUp(String why) {

@@ -30,7 +30,7 @@ final class EngineLoader extends ClassLoader implements Supplier<File> {
   @Override
   protected synchronized Class<?> loadClass(String name, boolean resolve)
       throws ClassNotFoundException {
-    if (!name.startsWith("fleetwarm.")) {
+    if (!name.startsWith("fleetwarm.") && !name.startsWith("org.objectweb.asm.")) {
       return getParent().loadClass(name);
     }
     Class<?> loaded = findLoadedClass(name);

@@ -5,6 +5,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmLoader;
 
 /** A class has the loader, layout, members and supertypes that the code was compiled for. */
 public final class ClassShape extends NameClaim {
@@ -18,7 +19,21 @@ public final class ClassShape extends NameClaim {
   @Override
   Verdict judge(World world, Object found) {
     VmClass type = world.classOf(subject);
-    return settled(type != null && type.shape() == digest);
+    return settled(type != null && type.shape() == digest && hasNamedSupertypes(type, world));
+  }
+
+  /** A supertype from a twin loader has the right shape, but is not what its name stands for. */
+  private static boolean hasNamedSupertypes(VmClass type, World world) {
+    VmLoader loader = type.loader();
+    if (loader.isBuiltIn()) {
+      return true;
+    }
+    for (VmClass supertype : type.supertypes()) {
+      if (!hasNamedSupertypes(supertype, world)) {
+        return false;
+      }
+    }
+    return world.loader(loader.label) == loader;
   }
 
   @Override

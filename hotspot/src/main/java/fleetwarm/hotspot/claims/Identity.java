@@ -4,28 +4,26 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
-import fleetwarm.hotspot.vm.CallTarget;
+import fleetwarm.hotspot.vm.VmMethod;
 
-/** Two names stand for the very same object or method, or for different ones. */
+/** Two names stand for the very same object or method. */
 public final class Identity extends NameClaim {
   private final Name other;
-  private final boolean same;
 
-  public Identity(Name one, Name other, boolean same) {
+  public Identity(Name one, Name other) {
     super(one);
     this.other = other;
-    this.same = same;
   }
 
   @Override
   Verdict judge(World world, Object found) {
     Object second = world.resolve(other);
-    return second == null ? Verdict.NOT_YET : settled(isSame(found, second) == same);
+    return second == null ? Verdict.NOT_YET : settled(isSame(found, second));
   }
 
   private static boolean isSame(Object one, Object other) {
-    if (one instanceof CallTarget first && other instanceof CallTarget second) {
-      return first.address() == second.address();
+    if (one instanceof VmMethod first && other instanceof VmMethod second) {
+      return first.address == second.address;
     }
     return one == other;
   }
@@ -35,16 +33,16 @@ public final class Identity extends NameClaim {
     if (world.resolve(other) == null) {
       return other + " is not there yet";
     }
-    return same ? "they differ" : "they are the same";
+    return "they differ";
   }
 
   @Override
   protected void write(ByteWriter out) {
-    other.writeTo(subject.writeTo(out.u8(JvmClaims.IDENTITY))).u8(same ? 1 : 0);
+    other.writeTo(subject.writeTo(out.u8(JvmClaims.IDENTITY)));
   }
 
   @Override
   public String describe() {
-    return subject + (same ? " is " : " is not ") + other;
+    return subject + " is " + other;
   }
 }

@@ -4,6 +4,7 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.VmClass;
 
 /** A class's initializer has returned. */
@@ -15,7 +16,7 @@ public final class Initialized extends NameClaim {
   @Override
   Verdict judge(World world, Object found) {
     VmClass type = world.classOf(subject);
-    return type != null && type.initializeQuietly() ? Verdict.HOLDS : Verdict.NOT_YET;
+    return type != null && Jdk.initialize(type) ? Verdict.HOLDS : Verdict.NOT_YET;
   }
 
   @Override

@@ -4,7 +4,7 @@ import fleetwarm.claims.Claim;
 import fleetwarm.claims.ClaimDecoder;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.MalformedException;
-import fleetwarm.hotspot.names.Names;
+import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 
 /** Reads the claims of the stock JVM. */
@@ -19,27 +19,29 @@ public final class JvmClaims implements ClaimDecoder<World> {
   static final int IS_NULL = 8;
   static final int ARRAY_LENGTH = 9;
   static final int IDENTITY = 10;
-  static final int VM_SETTING = 11;
-  static final int CPU_FEATURE = 12;
-
-  private final Names names = new Names();
+  static final int SAME_TEXT = 11;
+  static final int CPU_FEATURES = 12;
+  static final int LINKED = 13;
+  static final int EXPORTED = 14;
 
   @Override
   public Claim<World> read(ByteReader in) {
     int kind = in.u8();
     return switch (kind) {
-      case CLASS_SHAPE -> new ClassShape(names.read(in), in.unsigned());
-      case SAME_BYTECODE -> new SameBytecode(names.read(in), in.unsigned());
-      case VISIBLE -> new Visible(names.read(in), in.string());
-      case INITIALIZED -> new Initialized(names.read(in));
-      case PRESENT -> new Present(names.read(in));
-      case EXACT_CLASS -> new ExactClass(names.read(in), names.read(in));
-      case CONSTANT_VALUE -> new ConstantValue(names.read(in), in.signed());
-      case IS_NULL -> new IsNull(names.read(in));
-      case ARRAY_LENGTH -> new ArrayLength(names.read(in), in.below(Integer.MAX_VALUE));
-      case IDENTITY -> new Identity(names.read(in), names.read(in), in.u8() != 0);
-      case VM_SETTING -> new VmSetting(in.string(), in.string(), in.u8() != 0);
-      case CPU_FEATURE -> new CpuFeature(in.string());
+      case CLASS_SHAPE -> new ClassShape(Name.read(in), in.unsigned());
+      case SAME_BYTECODE -> new SameBytecode(Name.read(in), in.unsigned());
+      case VISIBLE -> new Visible(Name.read(in), in.string(), in.u8() != 0);
+      case INITIALIZED -> new Initialized(Name.read(in));
+      case PRESENT -> new Present(Name.read(in));
+      case EXACT_CLASS -> new ExactClass(Name.read(in), Name.read(in));
+      case CONSTANT_VALUE -> new ConstantValue(Name.read(in), in.signed());
+      case IS_NULL -> new IsNull(Name.read(in));
+      case ARRAY_LENGTH -> new ArrayLength(Name.read(in), in.below(Integer.MAX_VALUE));
+      case IDENTITY -> new Identity(Name.read(in), Name.read(in));
+      case SAME_TEXT -> new SameText(Name.read(in), in.unsigned());
+      case CPU_FEATURES -> new CpuFeatures(in.unsigned(), in.string());
+      case LINKED -> new Linked(Name.read(in));
+      case EXPORTED -> new Exported(Name.read(in), Name.read(in));
       default -> throw new MalformedException("there is no kind of claim " + kind);
     };
   }

@@ -3,8 +3,10 @@ package fleetwarm.hotspot.claims;
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
+import fleetwarm.codec.MalformedException;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Redefined;
 
 /** A claim about what a name stands for. It waits until there is such a thing. */
 public abstract class NameClaim extends Claim<World> {
@@ -25,12 +27,22 @@ public abstract class NameClaim extends Claim<World> {
 
   @Override
   public final Verdict check(World world, Watch watch) {
-    Object found = world.resolve(subject);
-    Verdict verdict = found == null ? Verdict.NOT_YET : judge(world, found);
+    Verdict verdict = verdictIn(world);
     if (verdict == Verdict.NOT_YET) {
       watch.on(world.progress);
     }
     return verdict;
+  }
+
+  private Verdict verdictIn(World world) {
+    try {
+      Object found = world.resolve(subject);
+      return found == null ? Verdict.NOT_YET : judge(world, found);
+    } catch (Redefined e) {
+      return Verdict.NOT_YET; // The owner of the world notices, and starts again.
+    } catch (MalformedException e) {
+      return Verdict.BROKEN;
+    }
   }
 
   @Override

@@ -4,9 +4,13 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.VmMethod;
 
-/** A method that the code holds, itself or inlined, was loaded with the same instructions. */
+/**
+ * A method that the code holds, itself, inlined or as an intrinsic, was loaded with the same
+ * instructions, and C2 may compile it.
+ */
 public final class SameBytecode extends NameClaim {
   private final long digest;
 
@@ -18,14 +22,18 @@ public final class SameBytecode extends NameClaim {
   @Override
   Verdict judge(World world, Object found) {
     VmMethod method = world.linkedMethod(subject);
-    return method == null ? Verdict.NOT_YET : settled(method.digest() == digest);
+    return method == null
+        ? Verdict.NOT_YET
+        : settled(method.bytecode().digest() == digest && !Exclusions.has(method));
   }
 
   @Override
   String objection(World world, Object found) {
-    return world.linkedMethod(subject) == null
-        ? "its class is not linked yet"
-        : "it has other bytecode";
+    VmMethod method = world.linkedMethod(subject);
+    if (method == null) {
+      return "its class is not linked yet";
+    }
+    return Exclusions.has(method) ? "this JVM's options keep C2 off it" : "it has other bytecode";
   }
 
   @Override

@@ -4,39 +4,60 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
-import org.jspecify.annotations.Nullable;
 
 /** The classes of one loader mean another loader's class when they use its name. */
 public final class Visible extends NameClaim {
   private final String loader;
+  private final boolean given;
 
-  public Visible(Name type, String loader) {
+  /**
+   * @param given whether the loader itself must have given the class, as for an instruction that
+   *     would ask it. For a type in a descriptor, it is enough that a constraint leaves it no
+   *     other.
+   */
+  public Visible(Name type, String loader, boolean given) {
     super(type);
     this.loader = loader;
+    this.given = given;
+  }
+
+  /** Tells whether one of the JDK's loaders is sure to give a class, unless it has another. */
+  public static boolean isDelegated(VmLoader user, Class<?> type) {
+    ClassLoader definer = type.getClassLoader();
+    return user.isBuiltIn()
+        && !user.label.equals(VmLoader.BOOT)
+        && type.getModule().getLayer() == ModuleLayer.boot()
+        && (definer == null || definer == ClassLoader.getPlatformClassLoader());
   }
 
   @Override
   Verdict judge(World world, Object found) {
-    Class<?> meant = meant(world, found);
-    return meant == null ? Verdict.NOT_YET : settled(meant == found);
-  }
-
-  private @Nullable Class<?> meant(World world, Object found) {
-    VmLoader user = world.vm.loader(loader);
-    return user != null && found instanceof Class<?> type ? user.load(type.getName()) : null;
+    VmLoader user = world.loader(loader);
+    if (user == null || !(found instanceof Class<?> type)) {
+      return Verdict.NOT_YET;
+    }
+    String name = type.getName().replace('.', '/');
+    long bound = user.bound(name);
+    if (bound != 0 && bound != VmClass.addressOf(type)) {
+      return Verdict.BROKEN;
+    }
+    return isDelegated(user, type) || (bound != 0 && (!given || user.asked(name) != null))
+        ? Verdict.HOLDS
+        : Verdict.NOT_YET;
   }
 
   @Override
   String objection(World world, Object found) {
-    return meant(world, found) == null
-        ? "that loader has not asked for it yet"
+    return judge(world, found) == Verdict.NOT_YET
+        ? "that loader has not given it yet"
         : "that loader has another class of this name";
   }
 
   @Override
   protected void write(ByteWriter out) {
-    subject.writeTo(out.u8(JvmClaims.VISIBLE)).string(loader);
+    subject.writeTo(out.u8(JvmClaims.VISIBLE)).string(loader).u8(given ? 1 : 0);
   }
 
   @Override

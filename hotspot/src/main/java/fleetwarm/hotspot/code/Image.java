@@ -2,113 +2,79 @@ package fleetwarm.hotspot.code;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.hotspot.vm.CallTarget;
-import fleetwarm.hotspot.vm.CodeCache;
-import fleetwarm.hotspot.vm.VmClass;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.hotspot.machine.Raw;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
- * The code of one method or stub.
+ * A compiled method as HotSpot lays it out, with a hole wherever it held something of the seeder's.
  *
- * @param symbols the ids of the names that it refers to; a method's own comes first
- * @param assumptions what HotSpot is to check and watch, repeated from the description for people
- * @param objects for each object that the description numbers, its symbol
- * @param speculationBytes how much the VM may read when the code loses a speculation
- * @param description sites, frame states and assumptions, as JVMCI's installer reads them
+ * @param sizes of the parts of the body, each a multiple of eight: see {@link #BLOB}
+ * @param forms for each symbol, the form in which the code has it: see {@link #ADDRESS}
+ * @param symbols the ids of names, which the entry's claims spell out. The first is the method.
+ * @param patches one {@link Patch} for each hole
  */
-public record Image(
-    long[] symbols,
-    List<Assumption> assumptions,
-    int[] objects,
-    int speculationBytes,
-    Template code,
-    Template data,
-    Template description) {
-  private static final int MAX_SPECULATION_BYTES = 1 << 24;
+public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, byte[] body) {
+  /** The header, the constants, the code and the table of objects. */
+  public static final int BLOB = 0;
 
-  /** What the ids of names stand for in this process. */
-  public interface Symbols {
-    /** Throws {@link MalformedException} for an id that it does not know. */
-    Object valueOf(long id);
+  /** The relocations and the table of classes and methods. */
+  public static final int TABLES = 1;
+
+  /** The dependencies, the handlers, and the states for deoptimization. */
+  public static final int SCOPES = 2;
+
+  /** Where frames hold references. */
+  public static final int MAPS = 3;
+
+  public static final int PARTS = 4;
+
+  /** The address of a class, a method or something of the VM's. */
+  public static final byte ADDRESS = 0;
+
+  public static final byte NARROW_CLASS = 1;
+
+  /** The first header of a class's objects. */
+  public static final byte HEADER = 2;
+
+  /** An object, which must be none of the other objects: C2 has taken them for different. */
+  public static final byte OBJECT = 3;
+
+  /** Where a part starts in the body. */
+  public int start(int part) {
+    int start = 0;
+    for (int i = 0; i < part; i++) {
+      start += sizes[i];
+    }
+    return start;
   }
-
-  /** An image that is ready to install. Its owner is the value of its first symbol, if any. */
-  public record Ready(CodeCache.Linked linked, int speculationBytes, @Nullable Object owner) {}
 
   public byte[] encode() {
-    ByteWriter out = new ByteWriter().unsigned(symbols.length);
-    for (long id : symbols) {
-      out.unsigned(id);
+    ByteWriter out = new ByteWriter();
+    for (int size : sizes) {
+      out.unsigned(size);
     }
-    ByteWriter listed = new ByteWriter();
-    for (Assumption assumption : assumptions) {
-      assumption.write(listed);
-    }
-    out.bytes(listed.toByteArray()).unsigned(objects.length);
-    for (int symbol : objects) {
-      out.unsigned(symbol);
-    }
-    out.unsigned(speculationBytes);
-    code.write(out);
-    data.write(out);
-    description.write(out);
-    return out.toByteArray();
+    byte[] ids = new byte[Long.BYTES * symbols.length];
+    ByteBuffer.wrap(ids).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(symbols);
+    return out.bytes(forms).raw(ids).bytes(patches).raw(body).toByteArray();
   }
 
-  /** Reads what {@link #encode} gave, straight into this process's terms. */
-  public static Ready link(ByteReader in, Symbols world) {
-    Object[] values = new Object[in.count()];
-    long[] addresses = new long[values.length];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = world.valueOf(in.unsigned());
-      addresses[i] = addressOf(values[i]);
-    }
-    in.skip(in.count());
-    Object[] objects = new Object[in.count()];
-    for (int i = 0; i < objects.length; i++) {
-      objects[i] = values[in.below(values.length)];
-    }
-    int speculationBytes = in.below(MAX_SPECULATION_BYTES);
-    CodeCache.Linked linked =
-        new CodeCache.Linked(
-            Template.fill(in, addresses),
-            Template.fill(in, addresses),
-            Template.fill(in, addresses),
-            objects);
-    in.expectEnd();
-    return new Ready(linked, speculationBytes, values.length == 0 ? null : values[0]);
-  }
-
-  /** Reads what {@link #encode} gave, for a tool. An instance uses {@link #link}. */
   public static Image decode(ByteReader in) {
-    long[] symbols = new long[in.count()];
-    Arrays.setAll(symbols, i -> in.unsigned());
-    List<Assumption> assumptions = new ArrayList<>();
-    for (ByteReader listed = new ByteReader(in.bytes()); listed.remaining() > 0; ) {
-      assumptions.add(Assumption.read(listed, symbols.length));
+    int[] sizes = new int[PARTS];
+    long total = 0;
+    for (int i = 0; i < PARTS; i++) {
+      sizes[i] = in.count();
+      total += sizes[i];
     }
-    int[] objects = new int[in.count()];
-    Arrays.setAll(objects, i -> in.below(symbols.length));
-    Image image =
-        new Image(
-            symbols,
-            assumptions,
-            objects,
-            in.below(MAX_SPECULATION_BYTES),
-            Template.read(in, symbols.length),
-            Template.read(in, symbols.length),
-            Template.read(in, symbols.length));
-    in.expectEnd();
-    return image;
-  }
-
-  private static long addressOf(Object value) {
-    if (value instanceof CallTarget target) {
-      return target.address();
+    byte[] forms = in.bytes();
+    byte[] ids = in.raw(Long.BYTES * forms.length);
+    long[] symbols = new long[forms.length];
+    Raw.UNSAFE.copyMemory(ids, Raw.BYTES, symbols, Raw.LONGS, ids.length);
+    byte[] patches = in.bytes();
+    if (total != in.remaining() || forms.length == 0 || patches.length % Patch.BYTES != 0) {
+      throw new MalformedException("the parts of the code do not add up");
     }
-    return value instanceof Class<?> type ? VmClass.addressOf(type) : 0;
+    return new Image(sizes, forms, symbols, patches, in.raw(in.remaining()));
   }
 }

@@ -1,2 +1,2 @@
-/** Machine code in the form in which it travels: with symbols in place of addresses. Any thread. */
+/** The form in which one of C2's compiled methods travels. All of it is immutable. */
 package fleetwarm.hotspot.code;

@@ -66,6 +66,17 @@ public record Launch(
     return first.substring(first.lastIndexOf('/') + 1);
   }
 
+  /** Those of agents, and what they have put on the boot class path. */
+  public List<File> toolJars() {
+    List<File> jars = agentJars();
+    for (String path : values("-Xbootclasspath/a:")) {
+      for (String entry : path.split(File.pathSeparator)) {
+        jars.add(new File(entry));
+      }
+    }
+    return jars;
+  }
+
   List<File> agentJars() {
     List<File> jars = new ArrayList<>();
     for (String argument : arguments) {

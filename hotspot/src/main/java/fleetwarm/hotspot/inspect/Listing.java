@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 
-/** Given an entry's payload and claims, says what its code refers to and what it bets on. */
+/** Given an entry's payload and claims, says what its code refers to and what it claims. */
 public final class Listing implements BiFunction<byte[], List<byte[]>, String> {
   public Listing() {}
 
@@ -37,12 +37,10 @@ public final class Listing implements BiFunction<byte[], List<byte[]>, String> {
     List<String> symbols =
         Arrays.stream(image.symbols())
             .mapToObj(id -> names.getOrDefault(id, "something that no claim names"))
+            .distinct()
             .toList();
-    return "code, grade %d: %d bytes for x86-64\n".formatted(grade, image.code().bytes().length)
+    return "code, grade %d: %d bytes for x86-64\n".formatted(grade, image.sizes()[Image.BLOB])
         + section("it refers to", symbols)
-        + section(
-            "assumptions, which HotSpot watches",
-            image.assumptions().stream().map(each -> each.describe(symbols)).toList())
         + section("claims about the program", ofProgram)
         + section("claims about the machine", ofMachine);
   }

@@ -3,11 +3,9 @@ package fleetwarm.hotspot.instance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.Socket;
-import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.wire.Linux;
 import fleetwarm.hotspot.wire.Listener;
-import fleetwarm.sharing.Explanation;
-import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.ExplainSocket;
 import java.io.File;
 import java.io.IOException;
@@ -28,9 +26,7 @@ final class Explainer implements Runnable {
   private static final int MAX_FILTER_BYTES = 4096;
   private static final int QUESTION_MS = 5_000;
 
-  private final Sharing<World> sharing;
-  private final World world;
-  private final MethodsInWords words;
+  private final Role role;
   private final Runnable wake;
   private final long openNs = System.nanoTime() + DELAY_NS;
   private final Queue<Runnable> questions = new ConcurrentLinkedQueue<>();
@@ -38,10 +34,8 @@ final class Explainer implements Runnable {
   private boolean triedToOpen;
   private volatile @Nullable Listener listener;
 
-  Explainer(Sharing<World> sharing, World world, Methods methods, Role role, Runnable wake) {
-    this.sharing = sharing;
-    this.world = world;
-    words = new MethodsInWords(methods, role);
+  Explainer(Role role, Runnable wake) {
+    this.role = role;
     this.wake = wake;
   }
 
@@ -98,8 +92,7 @@ final class Explainer implements Runnable {
   private void answer(Socket client) {
     try {
       String filter = readFilter(client);
-      FutureTask<String> question =
-          new FutureTask<>(() -> Explanation.of(sharing, world, words, filter));
+      FutureTask<String> question = new FutureTask<>(() -> role.explain(filter));
       questions.add(question);
       wake.run();
       client.write(question.get().getBytes(UTF_8));

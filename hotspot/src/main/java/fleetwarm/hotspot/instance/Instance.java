@@ -6,8 +6,7 @@ import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
-import fleetwarm.hotspot.vm.Vm;
-import fleetwarm.hotspot.vm.VmConfig;
+import fleetwarm.hotspot.vm.VmSettings;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
@@ -130,7 +129,7 @@ public final class Instance implements Runnable {
       return;
     }
     Wire.useCrypto(instrumentation);
-    Fingerprint build = new Fingerprint(launch(options), engine, VmConfig.machine());
+    Fingerprint build = new Fingerprint(launch(options), engine, VmSettings.traits());
     fingerprint = build;
     options.seedOnlyIfAble(log);
     if (sharing) {
@@ -159,7 +158,7 @@ public final class Instance implements Runnable {
     }
   }
 
-  private Launch launch(Options options) {
+  Launch launch(Options options) {
     List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
     return new Launch(properties, new Environment(), arguments, options.code, startedAtMs);
   }
@@ -173,12 +172,7 @@ public final class Instance implements Runnable {
 
   /** Returns why this JVM can take no shared code, or null if it can. */
   private @Nullable String openVm() {
-    Module jvmci = ModuleLayer.boot().findModule("jdk.internal.vm.ci").orElse(null);
-    if (jvmci == null) {
-      return "JVMCI is off: it needs the options in conf/java.options, and no -Xint";
-    }
-    Vm.open(instrumentation, jvmci);
-    return VmConfig.obstacle();
+    return VmSettings.obstacle();
   }
 
   /** Lets a seeder save its work, and writes the statistics. */

@@ -36,15 +36,15 @@ public final class Detours {
 
   /** A locked store, so that a thread which runs the call meanwhile gets all or none of it. */
   private static void patch(long at, int distance) {
-    protect(at, Native.READ | Native.WRITE | Native.EXECUTE);
+    protect(at, Integer.BYTES, Native.READ | Native.WRITE | Native.EXECUTE);
     Raw.UNSAFE.getAndSetInt(null, at, distance);
-    protect(at, Native.READ | Native.EXECUTE);
+    protect(at, Integer.BYTES, Native.READ | Native.EXECUTE);
   }
 
-  /** Sets the access to the pages around four bytes. */
-  public static void protect(long at, int access) {
+  /** Sets the access to the pages around some bytes. */
+  public static void protect(long at, int bytes, int access) {
     long start = at & -Native.PAGE;
-    if (Native.syscall(PROTECT, start, at + Integer.BYTES - start, access, 0, 0, 0) < 0) {
+    if (Native.syscall(PROTECT, start, at + bytes - start, access, 0, 0, 0) < 0) {
       throw new UnsupportedJvm("the system refuses to let its memory be changed");
     }
   }

@@ -10,6 +10,8 @@ public final class Raw {
   /** Where the first element of a {@code byte[]} is. */
   public static final long BYTES = Unsafe.ARRAY_BYTE_BASE_OFFSET;
 
+  public static final long LONGS = Unsafe.ARRAY_LONG_BASE_OFFSET;
+
   private Raw() {}
 
   public static int u1(long address) {

@@ -39,6 +39,7 @@ public final class VmTables {
 
   public static int constant(String name) {
     long row = More.CONSTANTS.find(name, name);
+    row = row != 0 ? row : More.LONG_CONSTANTS.find(name, name);
     row = row != 0 ? row : More.JVMCI_CONSTANTS.find(name, name);
     return Raw.i4(require(row, name) + Long.BYTES);
   }
@@ -55,6 +56,8 @@ public final class VmTables {
     static final long CONSTANT_ROW = Native.exported("gHotSpotVMIntConstantEntryArrayStride");
     static final Table CONSTANTS =
         new Table(Native.exported("gHotSpotVMIntConstants"), CONSTANT_ROW, 0);
+    static final Table LONG_CONSTANTS =
+        new Table(Native.exported("gHotSpotVMLongConstants"), CONSTANT_ROW, 0);
     static final Table JVMCI_CONSTANTS =
         new Table(
             Libjvm.symbol("_ZN14JVMCIVMStructs26localHotSpotVMIntConstantsE"), CONSTANT_ROW, 0);

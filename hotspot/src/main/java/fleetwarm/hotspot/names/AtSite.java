@@ -6,13 +6,16 @@ import fleetwarm.hotspot.vm.VmSite;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** What the VM made of one instruction when it linked it. */
+/** What the VM made of one instruction when the service first ran it. */
 public final class AtSite extends Name {
   /** Which of the results. See {@link VmSite}. */
   public enum Linkage {
     APPENDIX,
     CALLEE,
-    CONSTANT
+    CONSTANT,
+
+    /** Only that it has been linked. */
+    RESOLUTION
   }
 
   private final Linkage linkage;
@@ -28,16 +31,16 @@ public final class AtSite extends Name {
   @Override
   protected @Nullable Object find(World world) {
     VmMethod holder = world.linkedMethod(method);
-    VmSite site = holder == null ? null : holder.siteAt(bci);
+    VmSite site = holder == null ? null : holder.bytecode().siteAt(bci);
     if (site == null) {
       return null;
     }
-    if (world.isEager()) {
-      site.link();
-    }
-    return linkage == Linkage.APPENDIX
-        ? site.appendix()
-        : linkage == Linkage.CALLEE ? site.callee() : site.constant();
+    return switch (linkage) {
+      case APPENDIX -> site.appendix();
+      case CALLEE -> site.callee();
+      case CONSTANT -> site.constant();
+      case RESOLUTION -> site.isResolved() ? holder : null;
+    };
   }
 
   @Override

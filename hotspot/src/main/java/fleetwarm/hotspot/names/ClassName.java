@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.names;
 
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.VmLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +23,15 @@ public final class ClassName extends Name {
     if (loader.equals(PRIMITIVE)) {
       return Class.forPrimitiveName(name);
     }
-    VmLoader definer = world.vm.loader(loader);
+    VmLoader definer = world.loader(loader);
     if (definer == null || name.startsWith("[")) {
       return null;
     }
-    Class<?> type = definer.defined(name);
-    if (type == null && world.isEager()) {
-      type = definer.load(name);
+    Class<?> type = definer.asked(name.replace('.', '/'));
+    if (type == null && loader.equals(VmLoader.BOOT)) {
+      type = Jdk.load(name);
     }
-    return type != null && world.vm.loaderOf(type) == definer ? type : null;
+    return type != null && definer.refersTo(type.getClassLoader()) ? type : null;
   }
 
   @Override

@@ -16,7 +16,7 @@ public final class ClassOf extends Name {
   protected @Nullable Object find(World world) {
     Object found = world.resolve(member);
     if (found instanceof VmMethod method) {
-      return method.holder().mirror();
+      return method.holder.mirror();
     }
     return found != null && World.isObject(found) ? found.getClass() : null;
   }

@@ -8,24 +8,21 @@ import org.jspecify.annotations.Nullable;
 public final class ElementOf extends Name {
   private final Name array;
   private final int index;
-  private final boolean complete;
 
-  /** In a complete array, an element that is zero will stay so. */
-  public ElementOf(Name array, int index, boolean complete) {
+  public ElementOf(Name array, int index) {
     this.array = array;
     this.index = index;
-    this.complete = complete;
   }
 
   @Override
   protected @Nullable Object find(World world) {
     Object found = world.resolve(array);
-    return found == null ? null : VmField.readElement(found, index, complete);
+    return found == null ? null : VmField.readElement(found, index);
   }
 
   @Override
   protected void write(ByteWriter out) {
-    array.writeTo(out.u8(Names.ELEMENT)).unsigned(index).u8(complete ? 1 : 0);
+    array.writeTo(out.u8(Names.ELEMENT)).unsigned(index);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.names;
 
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class FieldOf extends Name {
       return null;
     }
     if (object == null) {
-      return type.initializeQuietly() ? field.read(type.mirror()) : null;
+      return Jdk.initialize(type) ? field.read(type.mirror()) : null;
     }
     Object instance = world.resolve(object);
     return instance != null && type.mirror().isInstance(instance) ? field.read(instance) : null;

@@ -1,13 +1,14 @@
 package fleetwarm.hotspot.names;
 
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.vm.VmHandles;
 import org.jspecify.annotations.Nullable;
 
 /** The class of a lambda or method reference, by its site: two sites can have equal classes. */
 public final class LambdaAt extends Name {
   private final Name appendix;
-  final Name method;
-  final int bci;
+  private final Name method;
+  private final int bci;
 
   public LambdaAt(Name method, int bci) {
     this.method = method;
@@ -18,7 +19,7 @@ public final class LambdaAt extends Name {
   @Override
   protected @Nullable Object find(World world) {
     Object factory = world.resolve(appendix);
-    return factory == null ? null : world.vm.lambdaMadeBy(factory);
+    return factory == null ? null : VmHandles.lambdaMadeBy(factory);
   }
 
   @Override

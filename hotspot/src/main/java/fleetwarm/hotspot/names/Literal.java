@@ -11,7 +11,7 @@ public final class Literal extends Name {
     this.text = text;
   }
 
-  static Literal read(ByteReader in) {
+  static Literal decode(ByteReader in) {
     char[] chars = new char[in.count()];
     for (int i = 0; i < chars.length; i++) {
       chars[i] = (char) in.below(Character.MAX_VALUE + 1);

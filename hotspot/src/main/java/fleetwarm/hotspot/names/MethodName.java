@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A method that a class declares. */
 public final class MethodName extends Name {
-  final Name holder;
-  final String name;
-  final String descriptor;
+  private final Name holder;
+  private final String name;
+  private final String descriptor;
 
   public MethodName(Name holder, String name, String descriptor) {
     this.holder = holder;
@@ -29,6 +29,7 @@ public final class MethodName extends Name {
 
   @Override
   public String toString() {
-    return (holder instanceof ClassName ? holder + "." : "(" + holder + ").") + name + descriptor;
+    String type = holder.toString();
+    return (type.contains(" ") ? "(" + type + ")" : type) + "." + name + descriptor;
   }
 }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.names;
 
+import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.vm.Digest;
 import java.util.Arrays;
@@ -7,15 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A way to find something in a process. Names with equal bytes are equal. */
 public abstract class Name {
-  /** Short enough for code to carry many. {@link World} notices when two names share an id. */
-  private static final int ID_BITS = 42;
-
   private volatile byte @Nullable [] encoded;
-  private volatile long id = -1;
+  private volatile long id;
 
   /**
-   * Looks for what is named, with no effect that a guest can see. Returns null if it is not there
-   * yet. Once it has been found, it must be what every later search would find, or as good.
+   * Looks for what is named, with no effect that the service can see. Returns null if it is not
+   * there yet. Once it has been found, it must be what every later search would find, or as good.
    */
   protected abstract @Nullable Object find(World world);
 
@@ -25,21 +23,28 @@ public abstract class Name {
   @Override
   public abstract String toString();
 
-  static long idOf(byte[] encoded) {
-    return Digest.of(encoded) >>> (Long.SIZE - ID_BITS);
+  /** Reads what {@link #writeTo} wrote. It is taken apart only if it has to be looked for. */
+  public static Name read(ByteReader in) {
+    Name name = new Received();
+    name.encoded = in.bytes();
+    return name;
   }
 
-  /** Stands for this name in code. */
+  /** Stands for this name in code, and in a {@link World}. */
   public final long id() {
-    if (id < 0) {
-      id = idOf(encoded());
+    if (id == 0) {
+      id = Digest.of(encoded());
     }
     return id;
   }
 
-  /** Writes it such that {@link Names#read} can skip a name that it knows. */
   public final ByteWriter writeTo(ByteWriter out) {
     return out.bytes(encoded());
+  }
+
+  /** Its length in bytes. */
+  public final int size() {
+    return encoded().length;
   }
 
   final byte[] encoded() {
@@ -53,11 +58,6 @@ public abstract class Name {
     return bytes;
   }
 
-  final void setEncoded(byte[] bytes, long theirId) {
-    encoded = bytes;
-    id = theirId;
-  }
-
   @Override
   public final boolean equals(@Nullable Object other) {
     return this == other
@@ -67,5 +67,22 @@ public abstract class Name {
   @Override
   public final int hashCode() {
     return (int) id();
+  }
+
+  private static final class Received extends Name {
+    @Override
+    protected @Nullable Object find(World world) {
+      return Names.decode(encoded()).find(world);
+    }
+
+    @Override
+    protected void write(ByteWriter out) {
+      out.raw(encoded());
+    }
+
+    @Override
+    public String toString() {
+      return Names.decode(encoded()).toString();
+    }
   }
 }

@@ -1,7 +1,9 @@
 package fleetwarm.hotspot.names;
 
+import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.vm.VmLoader;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,15 @@ public final class ProxyOf extends Name {
     this.interfaces = interfaces;
   }
 
+  static ProxyOf decode(ByteReader in) {
+    String loader = in.string();
+    List<Name> interfaces = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      interfaces.add(read(in));
+    }
+    return new ProxyOf(loader, interfaces);
+  }
+
   @Override
   protected @Nullable Object find(World world) {
     Class<?>[] types = new Class<?>[interfaces.size()];
@@ -24,13 +35,16 @@ public final class ProxyOf extends Name {
       }
       types[i] = type;
     }
-    VmLoader definer = world.vm.loader(loader);
+    VmLoader definer = world.loader(loader);
     return definer == null ? null : definer.proxyOf(types);
   }
 
   @Override
   protected void write(ByteWriter out) {
-    Names.writeAll(out.u8(Names.PROXY).string(loader), interfaces);
+    out.u8(Names.PROXY).string(loader).unsigned(interfaces.size());
+    for (Name implemented : interfaces) {
+      implemented.writeTo(out);
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.names;
 
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmMethod;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,16 @@ public record Routine(
   /** The class that must be loaded before the routine can be. */
   public ClassName anchor() {
     return new ClassName(loader, className);
+  }
+
+  public boolean isOfLambda() {
+    return bci >= 0;
+  }
+
+  /** Its method in its {@link #anchor}; for a lambda, the one with its site. */
+  public @Nullable VmMethod memberIn(VmClass anchor) {
+    int parameters = member.indexOf('(');
+    return anchor.method(member.substring(0, parameters), member.substring(parameters));
   }
 
   public Name name() {

@@ -1,47 +1,41 @@
 package fleetwarm.hotspot.names;
 
-import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.hotspot.code.Image;
-import fleetwarm.hotspot.vm.CallTarget;
-import fleetwarm.hotspot.vm.CodeCache;
-import java.util.List;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.vm.VmStubs;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A helper that Graal compiled for its code to call, such as the slow path of an allocation. Its
- * callers count on which registers it keeps, so it is named by its own code. To find it is to
- * install it.
- */
+/** The start of a routine or table that the VM has generated, such as that which copies arrays. */
 public final class Stub extends Name {
-  private final String label;
-  private final List<Name> symbols;
-  private final byte[] image;
+  /** For code that only calls its start, and so needs nothing of what is in it. */
+  public static final int ANY_SIZE = 0;
 
-  public Stub(String label, List<Name> symbols, byte[] image) {
+  private final String label;
+  private final int labelOffset;
+  private final int size;
+
+  /** The offset is that of the label in the JVM's library. */
+  public Stub(String label, int labelOffset, int size) {
     this.label = label;
-    this.symbols = symbols;
-    this.image = image;
+    this.labelOffset = labelOffset;
+    this.size = size;
   }
 
   @Override
   protected @Nullable Object find(World world) {
-    for (Name symbol : symbols) {
-      if (world.resolve(symbol) == null) {
-        return null;
-      }
-    }
-    Long address = CodeCache.installStub(Image.link(new ByteReader(image), world).linked());
-    return address == null ? null : new CallTarget.Address(address);
+    VmStubs.Stub stub = VmStubs.named(Libjvm.BASE + labelOffset);
+    return stub != null && (size == ANY_SIZE || stub.end() - stub.begin() == size)
+        ? new World.Address(stub.begin())
+        : null;
   }
 
   @Override
   protected void write(ByteWriter out) {
-    Names.writeAll(out.u8(Names.STUB).string(label), symbols).bytes(image);
+    out.u8(Names.STUB).string(label).unsigned(labelOffset).unsigned(size);
   }
 
   @Override
   public String toString() {
-    return label;
+    return "the VM's stub " + label;
   }
 }

@@ -1,83 +1,84 @@
 package fleetwarm.hotspot.names;
 
 import fleetwarm.claims.Fact;
-import fleetwarm.codec.MalformedException;
-import fleetwarm.hotspot.code.Image;
-import fleetwarm.hotspot.vm.CallTarget;
+import fleetwarm.hotspot.vm.Jdk;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
-import java.util.HashMap;
-import java.util.Map;
+import java.lang.ref.WeakReference;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** This process as claims see it: what each name has turned out to be. */
-public final class World implements Image.Symbols {
-  /** The VM tells nobody when a class is loaded or initialized, so its owner polls with this. */
+/**
+ * This process as claims see it: what each name has turned out to be. That is a class, a {@link
+ * VmMethod}, an {@link Address}, what {@link VmField#read} gives, or any object. It keeps none of
+ * the service's classes loaded.
+ */
+public final class World {
+  /** Names within names. Bytes that nest deeper would only overflow the stack. */
+  public static final int MAX_DEPTH = 200;
+
+  /** A place in the VM, or another number that differs between processes. */
+  public record Address(long value) {}
+
+  /** The VM tells nobody when a class is loaded or a call linked, so its owner polls with this. */
   public final Fact progress = new Fact();
 
   public final Vm vm;
-  private final Map<Long, Binding> bindings = new HashMap<>(1 << 14);
-  private boolean eager = true;
+  private final LongMap<Object> bindings = new LongMap<>();
+  private final Set<String> usedLoaders = new HashSet<>();
+  private int depth;
 
-  /** With no value, the search failed in a way that would only repeat. */
-  private record Binding(Name name, @Nullable Object value) {}
+  private static final class Weak extends WeakReference<Object> {
+    Weak(Object object) {
+      super(object);
+    }
+  }
 
   public World(Vm vm) {
     this.vm = vm;
   }
 
-  /**
-   * What a name stands for, or null if it is not there yet. It may load and link classes and call
-   * sites before the guest would, where the guest cannot tell. It never runs an initializer.
-   */
+  /** What a name stands for, or null if it is not there yet. It can throw {@link Redefined}. */
   public @Nullable Object resolve(Name name) {
-    Long id = name.id();
-    Binding known = bindings.get(id);
-    if (known != null) {
-      return known.name.equals(name) ? known.value : null;
-    }
-    try {
-      Object value = name.find(this);
-      if (value != null) {
-        bindings.put(id, new Binding(name, value));
-      }
+    long id = name.id();
+    Object value = valueOf(id);
+    if (value != null || depth == MAX_DEPTH) {
       return value;
-    } catch (LinkageError e) {
-      bindings.put(id, new Binding(name, null));
-      return null;
     }
-  }
-
-  /** The same, but only of what the guest has brought about itself. */
-  public @Nullable Object peek(Name name) {
-    eager = false;
+    depth++;
     try {
-      return resolve(name);
+      value = name.find(this);
     } finally {
-      eager = true;
+      depth--;
     }
+    if (value != null && value != VmField.NULL && !(value instanceof VmField.Bits)) {
+      // Nothing else may hold a literal yet.
+      bindings.put(id, isObject(value) && !(value instanceof String) ? new Weak(value) : value);
+    }
+    return value;
   }
 
-  @Override
-  public Object valueOf(long id) {
-    Binding binding = bindings.get(id);
-    if (binding == null || binding.value == null) {
-      throw new MalformedException("the code refers to something that no claim names");
+  /** What the name with this id was found to be, or null if it was not, or has been unloaded. */
+  public @Nullable Object valueOf(long id) {
+    Object bound = bindings.get(id);
+    if (bound instanceof Weak weak) {
+      return weak.get();
     }
-    return binding.value;
+    return bound instanceof VmMethod method && !method.holder.pin() ? null : bound;
   }
 
-  /** Tells whether what was found is one of the guest's objects. */
+  /** Tells whether what was found is one of the service's objects. */
   public static boolean isObject(Object found) {
     return found != VmField.NULL
         && !(found instanceof VmField.Bits)
-        && !(found instanceof CallTarget);
-  }
-
-  boolean isEager() {
-    return eager;
+        && !(found instanceof VmMethod)
+        && !(found instanceof Address);
   }
 
   /** Null for an array or a primitive too. */
@@ -89,11 +90,27 @@ public final class World implements Image.Symbols {
 
   /** A method whose bytecode can be read. */
   public @Nullable VmMethod linkedMethod(Name name) {
-    if (!(resolve(name) instanceof VmMethod method)) {
-      return null;
-    }
-    return (eager ? method.holder().link() : VmClass.isLinked(method.holder().mirror()))
+    return resolve(name) instanceof VmMethod method && Jdk.link(method.holder.mirror())
         ? method
         : null;
+  }
+
+  /** The loader that a label stands for, or null if there is none yet. */
+  public @Nullable VmLoader loader(String label) {
+    VmLoader loader = vm.loaders.labelled(label);
+    if (loader != null && !loader.isBuiltIn()) {
+      usedLoaders.add(label);
+    }
+    return loader;
+  }
+
+  /** Tells whether anything that it has found may rest on which loader a label stood for. */
+  public boolean hasUsed(String label) {
+    return usedLoaders.contains(label);
+  }
+
+  /** How many names it remembers. */
+  public int size() {
+    return bindings.size();
   }
 }

@@ -12,6 +12,16 @@ public interface ClassFiles {
    */
   byte[] bytesOf(Class<?> type);
 
+  /** Tells whether {@link #bytesOf} can give a class yet. If not, none of its code has run. */
+  default boolean isReadable(Class<?> type) {
+    return true;
+  }
+
+  /** Tells whether a class is just as a class-data archive of the build has it. */
+  default boolean isArchived(Class<?> type) {
+    return false;
+  }
+
   /** What a name in the code of a class stands for, if that is loaded already. Never loads. */
   @Nullable Class<?> resolve(Class<?> from, String internalName);
 

@@ -107,6 +107,10 @@ public final class Provenance {
 
   private Origin originOf(Class<?> type) {
     Origin origin = origins.get(type);
+    if (origin == null && !files.isReadable(type)) {
+      // Only its name can be asked for so far, so this is not remembered.
+      return originals.of(type) != null ? Origin.FILE : Origin.FOREIGN;
+    }
     if (origin == null) {
       // A class may extend one that is named after it.
       origins.put(type, Origin.FOREIGN);
@@ -128,6 +132,9 @@ public final class Provenance {
     if (isMadeForHandles(type)) {
       return Origin.JDK;
     }
+    if (files.isArchived(type)) {
+      return Origin.FILE;
+    }
     ParsedClass original = originals.of(type);
     if (original != null && loaded(type).isCopyOf(original)) {
       return Origin.FILE;
@@ -148,6 +155,10 @@ public final class Provenance {
 
   ParsedClass loaded(Class<?> type) {
     ParsedClass file = loaded.get(type);
+    ParsedClass unread = file == null && !files.isReadable(type) ? original(type) : null;
+    if (unread != null) {
+      return unread;
+    }
     if (file == null) {
       file = new ParsedClass(files.bytesOf(type));
       loaded.put(type, file);

@@ -1,232 +1,132 @@
 package fleetwarm.hotspot.seeder;
 
-import fleetwarm.hotspot.graal.Graal;
-import fleetwarm.hotspot.graal.Origins;
-import fleetwarm.hotspot.graal.Unnameable;
-import fleetwarm.hotspot.instance.MethodSlot;
-import fleetwarm.hotspot.instance.Methods;
-import fleetwarm.hotspot.instance.Role;
-import fleetwarm.hotspot.names.Routine;
+import fleetwarm.claims.Ledger;
+import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.role.Role;
+import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.sharing.Grade;
+import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
-import fleetwarm.sharing.Slot;
-import fleetwarm.sharing.Turn;
+import java.io.File;
 import java.io.PrintStream;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.lang.instrument.Instrumentation;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
- * Compiles the service's hot methods in rounds, and runs the code itself. So it meets the lost bets
- * that instances would, and publishes better code in their place.
+ * Publishes what C2 compiles, and again when C2 replaces it. It takes no code from the cache: a
+ * method that runs shared code collects no profile, and its callers would be compiled the worse.
  */
 public final class Seeder implements Role {
-  static final int MAX_COMPILES = 8;
+  /** How a seeder is set up. It tells {@code unable} why it can publish nothing, on any thread. */
+  public record Setup(
+      Instrumentation instrumentation,
+      List<String> publicPatterns,
+      List<File> agentJars,
+      PrintStream log,
+      Consumer<String> unable) {}
 
-  private static final long CENSUS_NS = 250_000_000;
-
-  /** The service runs undisturbed for so long before the first round, and between rounds. */
-  private static final long FIRST_QUIET_NS = 15_000_000_000L;
-
-  private static final long QUIET_NS = 3_000_000_000L;
-
-  /** How long an exit waits for the last round: by itself, and after a signal. */
-  private static final long LAST_ROUND_NS = 600_000_000_000L;
-
+  private static final long REPORT_NS = 250_000_000;
   private static final long SAVE_MS = 20_000;
+  private static final long LAST_COMPILES_MS = 5_000;
 
+  private final Setup setup;
   private final Sharing<World> sharing;
-  private final Methods methods;
-  private final Origins origins;
-  private final Census census;
-  private final Workers workers;
-  private final PrintStream log;
-  private final List<Job> jobs = new ArrayList<>();
-  private final Map<String, Integer> leftToC2 = new TreeMap<>();
-  private final ArrayDeque<Job> round = new ArrayDeque<>();
-  private long nextCensusNs = System.nanoTime();
-  private long nextRoundNs = nextCensusNs + FIRST_QUIET_NS;
-  private boolean disturbed;
-  private int rounds;
-  private boolean finishing;
-  private long finishByNs;
+  private final Reader reader;
+  private final Thread thread;
+  private final Maturity maturity = new Maturity();
+  private final BitSet unsaved = new BitSet();
+  private final BitSet published = new BitSet();
+  private long nextReportNs = System.nanoTime();
 
-  private Seeder(
-      Vm vm,
-      Sharing<World> sharing,
-      Methods methods,
-      List<String> publicPatterns,
-      Runnable wake,
-      PrintStream log) {
-    this.sharing = sharing;
-    this.methods = methods;
-    this.log = log;
-    origins = new Origins(vm);
-    census = new Census(vm);
-    workers = new Workers(() -> new Graal(vm, origins, publicPatterns), wake);
-  }
-
-  public static Role start(
-      Vm vm,
-      Sharing<World> sharing,
-      Methods methods,
-      List<String> publicPatterns,
-      Runnable wake,
-      PrintStream log) {
-    vm.openToCompiler(compilerModule());
-    return new Seeder(vm, sharing, methods, publicPatterns, wake, log);
-  }
-
-  private static Module compilerModule() {
-    try {
-      return Class.forName("jdk.graal.compiler.debug.GraalError").getModule();
-    } catch (ClassNotFoundException e) {
-      throw new IllegalStateException("Graal is missing from the installation", e);
-    }
+  public Seeder(Setup setup, Sharing.Wiring wiring) {
+    this.setup = setup;
+    World unread = new World(new Vm(new Loaders()));
+    sharing =
+        Sharing.start(
+            Ledger.ofLastingClaims(unread, new JvmClaims()),
+            new Observer<>() {},
+            wiring,
+            System.nanoTime());
+    reader = new Reader(setup, wiring.wake());
+    thread = new Thread(reader, "fleetwarm-reader");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   @Override
-  public void work(long nowNs) {
-    for (Workers.Done done = workers.poll(); done != null; done = workers.poll()) {
-      take(done, nowNs);
-    }
-    if (nowNs - nextCensusNs >= 0) {
-      count(nowNs);
-    }
-    if (!round.isEmpty() || workers.isBusy()) {
-      nextRoundNs = nowNs + QUIET_NS;
-    } else if (nowNs - nextRoundNs >= 0 && !sharing.awaitsPack() && !finishing) {
-      plan(nowNs, nowNs - QUIET_NS / 2);
-    }
-    while (!round.isEmpty() && workers.hasRoom() && isDue(round.peek(), nowNs)) {
-      start(round.remove());
-    }
-  }
-
-  private void count(long nowNs) {
-    for (Census.Watched hot : census.take(nowNs, disturbed)) {
-      Routine routine = origins.routineOf(hot.method);
-      if (routine == null) {
-        leftToC2.merge("generated", 1, Integer::sum);
-      } else if (hot.method.level() != 1) {
-        jobs.add(new Job(hot, methods.slotOf(routine, hot.method, sharing), nowNs - QUIET_NS));
-      }
-    }
-    disturbed = workers.isBusy();
-    long saved = 0;
-    for (Job job : jobs) {
-      job.lackingSinceNs = job.slot.slot().installed() == null ? job.lackingSinceNs : nowNs;
-      saved += job.isSaved() ? 1 : 0;
-    }
-    sharing.reportSeeded(
-        (rounds < 2 && !finishing) || jobs.isEmpty() ? 0 : (double) saved / jobs.size());
-    nextCensusNs = nowNs + Math.max(CENSUS_NS, 4 * (System.nanoTime() - nowNs));
-  }
-
-  /** Small methods first: whether Graal inlines a method depends on how large its own code was. */
-  private void plan(long nowNs, long lackingBeforeNs) {
-    List<Job> due = new ArrayList<>();
-    for (Job job : jobs) {
-      Slot<World> slot = job.slot.slot();
-      if (job.turn == null
-          && !job.isGivenUp()
-          && slot.installed() == null
-          && !slot.isSupplied()
-          && job.lackingSinceNs - lackingBeforeNs <= 0) {
-        job.turn = slot.turnToSeed(nowNs);
-        due.add(job);
-      }
-    }
-    due.sort(
-        Comparator.comparingLong((Job job) -> Objects.requireNonNull(job.turn).notBeforeNs())
-            .thenComparingInt(job -> job.watched.method.codeSize()));
-    round.addAll(due);
-    rounds++;
-    nextRoundNs = nowNs + QUIET_NS;
-  }
-
-  private boolean isDue(Job job, long nowNs) {
-    return finishing || nowNs - Objects.requireNonNull(job.turn).notBeforeNs() >= 0;
-  }
-
-  private void start(Job job) {
-    if (job.slot.slot().installed() != null || job.slot.slot().isSupplied()) {
-      job.turn = null;
-      return;
-    }
-    job.compiles++;
-    disturbed = true;
-    workers.start(job, census.earlyFor(job.watched));
-  }
-
-  private void take(Workers.Done done, long nowNs) {
-    Job job = done.job();
-    Turn turn = Objects.requireNonNull(job.turn);
-    job.turn = null;
-    job.lackingSinceNs = nowNs;
-    if (done.code() != null) {
-      job.slot.slot().submit(done.code(), turn, job.watched.method.calls(), nowNs);
-    } else {
-      job.failure =
-          done.failure() instanceof Unnameable unnameable
-              ? "it needs what other processes cannot name (" + unnameable.getMessage() + ")"
-              : "Graal failed on it (" + done.failure() + ")";
-      leftToC2.merge(
-          done.failure() instanceof Unnameable unnameable ? unnameable.kind() : "failed",
-          1,
-          Integer::sum);
-    }
+  public Sharing<World> sharing() {
+    return sharing;
   }
 
   @Override
-  public boolean finish(long nowNs, boolean hurried) {
-    if (!finishing) {
-      finishing = true;
-      finishByNs = nowNs + (hurried ? 0 : LAST_ROUND_NS);
-      count(nowNs);
-      round.forEach(job -> job.turn = null);
-      round.clear();
+  public long work(long nowNs) {
+    for (boolean more = true; more; ) {
+      more = sharing.work(nowNs);
     }
-    // Code can be lost during the last round too.
-    if (round.isEmpty() && !workers.isBusy()) {
-      plan(nowNs, nowNs);
+    for (Reader.Finished next = reader.poll(); next != null; next = reader.poll()) {
+      publish(next, nowNs);
     }
-    if ((!round.isEmpty() || workers.isBusy()) && nowNs - finishByNs < 0) {
-      return false;
+    if (nowNs - nextReportNs >= 0) {
+      nextReportNs = nowNs + REPORT_NS;
+      sharing.shrink();
+      sharing.reportSeeded(savedShare() * maturity.share(Reader.isC2Busy()));
     }
-    try {
-      String problem = sharing.save(SAVE_MS);
-      if (!problem.isEmpty()) {
-        log.println("fleetwarm: not all code was saved: " + problem);
-      }
-      count(nowNs);
-      sharing.save(SAVE_MS); // For the last report.
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    return nextReportNs - nowNs;
+  }
+
+  /** A pack starts with the hottest entries, and a boot needs first what was compiled first. */
+  private void publish(Reader.Finished finished, long nowNs) {
+    int number = sharing.number(finished.entry().routine().toString());
+    int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
+    sharing.publish(
+        number, finished.entry(), grade, Integer.MAX_VALUE - finished.compileId(), nowNs);
+    maturity.compiled();
+    unsaved.set(number);
+    published.set(number);
+  }
+
+  private double savedShare() {
+    for (int number = unsaved.nextSetBit(0); number >= 0; number = unsaved.nextSetBit(number + 1)) {
+      unsaved.set(number, !sharing.isSaved(number));
     }
-    return true;
+    return published.isEmpty() ? 0 : 1 - (double) unsaved.cardinality() / published.cardinality();
+  }
+
+  /** A service that ends by itself has shown all that it does. One that is stopped may not have. */
+  @Override
+  public void finish(boolean hurried) throws InterruptedException {
+    reader.finish(hurried ? 0 : LAST_COMPILES_MS);
+    thread.join(2 * LAST_COMPILES_MS);
+    work(System.nanoTime());
+    String problem = sharing.save(SAVE_MS);
+    if (!problem.isEmpty()) {
+      setup.log.println("fleetwarm: not all code was saved: " + problem);
+    }
+    sharing.reportSeeded(savedShare() * (hurried ? maturity.share(false) : 1));
+    sharing.save(SAVE_MS);
   }
 
   @Override
-  public @Nullable String failureOf(MethodSlot slot) {
-    return jobs.stream()
-        .filter(job -> job.slot == slot && job.failure != null)
-        .map(job -> job.failure)
-        .findAny()
-        .orElse(null);
+  public String explain(String filter) {
+    return "This seeder has published %d methods, of which %d are not saved yet.\n%s"
+        .formatted(published.cardinality(), unsaved.cardinality(), reader.refusals.explain(filter));
   }
 
   @Override
   public void addStatistics(Map<String, Number> statistics) {
-    statistics.put("compiled_locally", workers.compiled());
-    statistics.put("compile_cpu_ms", workers.cpuNs() / 1e6);
-    leftToC2.forEach(
-        (reason, count) -> statistics.put("not_shared_" + reason.replace(' ', '_'), count));
+    reader.refusals.addTo(statistics);
+    statistics.put("compiled_locally", reader.compiles.get());
+    statistics.put("capture_ms", reader.busyNs.get() / 1e6);
+  }
+
+  @Override
+  public void close() {
+    if (System.getProperty("fw.log") != null) System.err.println(explain(""));
+    reader.finish(0);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * A seeder's work: which methods to compile and when, and how far it has got. It runs on the
- * instance's own thread, and hands compiles to a pool.
+ * A seeder is a plain JVM that publishes each method as C2 finishes it. Its {@code Reader} makes
+ * the entries, on a thread of its own, and the gate's thread publishes them.
  */
 package fleetwarm.hotspot.seeder;

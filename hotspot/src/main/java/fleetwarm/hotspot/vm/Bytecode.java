@@ -1,118 +1,225 @@
 package fleetwarm.hotspot.vm;
 
-/** The instructions of a linked method, whose operands index the VM's own tables. */
-final class Bytecode {
-  static final int LDC = 18;
-  static final int LDC_W = 19;
-  static final int LDC2_W = 20;
-  static final int IINC = 132;
-  static final int TABLESWITCH = 170;
-  static final int LOOKUPSWITCH = 171;
-  static final int GETSTATIC = 178;
-  static final int PUTFIELD = 181;
-  static final int INVOKEVIRTUAL = 182;
-  static final int INVOKEINTERFACE = 185;
-  static final int INVOKEDYNAMIC = 186;
-  static final int NEW = 187;
-  static final int ANEWARRAY = 189;
-  static final int CHECKCAST = 192;
-  static final int INSTANCEOF = 193;
-  static final int WIDE = 196;
-  static final int MULTIANEWARRAY = 197;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-  /** The length of each instruction, twenty opcodes to a line; 0 where it varies. */
-  private static final String LENGTHS =
-      "11111111111111112323"
-          + "32222211111111111111"
-          + "11111111111111222221"
-          + "11111111111111111111"
-          + "11111111111111111111"
-          + "11111111111111111111"
-          + "11111111111131111111"
-          + "11111111111113333333"
-          + "33333333320011111133"
-          + "33333553231133110433"
-          + "55";
+/**
+ * The instructions of a linked method. The VM has rewritten many opcodes, and made their operands
+ * index its own tables.
+ */
+public final class Bytecode {
+  public static final int LDC = 18;
+  public static final int LDC2_W = 20;
+  public static final int GETSTATIC = 178;
+  public static final int PUTSTATIC = 179;
+  public static final int PUTFIELD = 181;
+  public static final int INVOKEVIRTUAL = 182;
+  public static final int INVOKESTATIC = 184;
+  public static final int INVOKEINTERFACE = 185;
+  public static final int INVOKEDYNAMIC = 186;
+  public static final int NEW = 187;
+  static final int INVOKEHANDLE = 233;
+  private static final int LDC_W = 19;
+  private static final int IINC = 132;
+  private static final int TABLESWITCH = 170;
+  private static final int LOOKUPSWITCH = 171;
+  private static final int ANEWARRAY = 189;
+  private static final int CHECKCAST = 192;
+  private static final int INSTANCEOF = 193;
+  private static final int WIDE = 196;
+  private static final int MULTIANEWARRAY = 197;
+  private static final int VM_OPCODES = 239;
 
+  /** For each opcode of the VM, as four bytes, the one that a class file has in its place. */
+  private static final byte[] OPCODES =
+      Raw.bytes(Libjvm.symbol("_ZN9Bytecodes10_java_codeE"), 4 * VM_OPCODES);
+
+  private static final byte[] LENGTHS =
+      Raw.bytes(Libjvm.symbol("_ZN9Bytecodes8_lengthsE"), VM_OPCODES);
+
+  private static final int HEADER = VmTables.sizeOf("ConstMethod");
+  private static final long WORDS = VmTables.offset("ConstMethod::_constMethod_size");
+  private static final long FLAGS = VmTables.offset("ConstMethod::_flags._flags");
+  private static final long SIZE = VmTables.offset("ConstMethod::_code_size");
+  private static final long MAX_STACK = VmTables.offset("ConstMethod::_max_stack");
+  private static final long MAX_LOCALS = VmTables.offset("ConstMethod::_max_locals");
+  private static final int HANDLERS = flag("exception_table");
+  private static final int THROWS = flag("checked_exceptions");
+  private static final int GENERIC = flag("generic_signature");
+  private static final int PARAMETERS = flag("method_parameters");
+  private static final int ANNOTATIONS =
+      flag("method_annotations")
+          | flag("parameter_annotations")
+          | flag("default_annotations")
+          | flag("type_annotations");
+
+  final VmMethod method;
+  private final long body;
   private final byte[] bytes;
 
-  Bytecode(byte[] bytes) {
-    this.bytes = bytes;
+  Bytecode(VmMethod method, long body) {
+    this.method = method;
+    this.body = body;
+    bytes = Raw.bytes(body + HEADER, sizeOf(body));
   }
 
-  int length() {
-    return bytes.length;
+  static int sizeOf(long body) {
+    return Raw.u2(body + SIZE);
   }
 
-  int u1(int at) {
-    return bytes[at] & 0xFF;
-  }
-
-  /** Where the instruction after the one at {@code at} starts. */
-  int next(int at) {
-    int table = (at + 4) & ~3;
-    return switch (u1(at)) {
-      case TABLESWITCH -> table + 12 + 4 * (s4(table + 8) - s4(table + 4) + 1);
-      case LOOKUPSWITCH -> table + 8 + 8 * s4(table + 4);
-      case WIDE -> at + (u1(at + 1) == IINC ? 6 : 4);
-      default -> at + LENGTHS.charAt(u1(at)) - '0';
-    };
-  }
-
-  /** The opcode at an offset, or -1 if no instruction starts there. */
-  int opcodeAt(int wanted) {
+  /** The instruction at an offset, or null if none starts there. */
+  public @Nullable VmSite siteAt(int bci) {
     int at = 0;
-    while (at < wanted && at < bytes.length) {
+    while (at < bci && at < bytes.length) {
       at = next(at);
     }
-    return at == wanted && at < bytes.length ? u1(at) : -1;
+    return at == bci && at < bytes.length ? new VmSite(this, at) : null;
   }
 
-  /** The operand of an instruction that refers to the constant pool. */
-  int operand(int at) {
-    return switch (u1(at)) {
-      case LDC -> u1(at + 1);
-      case INVOKEDYNAMIC -> s4(at + 1);
-      default -> u1(at + 1) << 8 | u1(at + 2);
-    };
-  }
-
-  /** The entry of the constant pool that an instruction refers to, or 0. */
-  int poolIndex(int at, VmPool pool) {
-    int opcode = u1(at);
-    if (opcode >= GETSTATIC && opcode <= PUTFIELD) {
-      return Natives.poolIndexOfField(pool.address, operand(at));
+  /** The instructions that refer to the constant pool. */
+  public List<VmSite> sites() {
+    List<VmSite> sites = new ArrayList<>();
+    for (int at = 0; at < bytes.length; at = next(at)) {
+      if (poolIndex(at) != 0) {
+        sites.add(new VmSite(this, at));
+      }
     }
-    if (opcode >= INVOKEVIRTUAL && opcode <= INVOKEINTERFACE) {
-      return Natives.poolIndexOfMethod(pool.address, operand(at));
-    }
-    return switch (opcode) {
-      case INVOKEDYNAMIC -> Natives.poolIndexOfDynamic(pool.address, operand(at), false);
-      case LDC, LDC_W, LDC2_W, NEW, ANEWARRAY, CHECKCAST, INSTANCEOF, MULTIANEWARRAY -> operand(at);
-      default -> 0;
-    };
+    return sites;
   }
 
-  /** The digest of the instructions, with what each operand means in place of its number. */
-  long digest(VmPool pool) {
-    long digest = bytes.length;
+  /** The internal names of the classes that it catches. */
+  public List<String> caught() {
+    List<String> names = new ArrayList<>();
+    long end = handlersEnd();
+    for (long handler = handlersStart(end); handler < end; handler += 8) {
+      if (Raw.u2(handler + 6) != 0) {
+        names.add(method.holder.pool.classNameAt(Raw.u2(handler + 6)));
+      }
+    }
+    return names;
+  }
+
+  /**
+   * The digest of the method as it was loaded, after any agent, with what each operand means. Its
+   * number counts too, as a trap can name it; but not in a generated class, whose order may vary.
+   */
+  public long digest() {
+    VmPool pool = method.holder.pool;
+    int numbers = VmClass.hasStableName(method.holder.mirror()) ? -1 : 0;
+    long digest =
+        Digest.mix(
+            Raw.i4(body + FLAGS),
+            (long) Raw.u2(body + MAX_STACK) << 16 | Raw.u2(body + MAX_LOCALS));
     for (int at = 0, end; at < bytes.length; at = end) {
       end = next(at);
-      digest = Digest.mix(digest, u1(at));
-      int index = poolIndex(at, pool);
-      int rest = at + 1;
-      if (index != 0) {
-        digest = Digest.mix(digest, pool.digestAt(index));
-        rest = u1(at) == MULTIANEWARRAY ? at + 3 : end;
-      }
+      int opcode = opcode(at);
+      int index = end - at == 1 ? 0 : poolIndex(at);
+      int rest = index == 0 ? at + 1 : opcode == MULTIANEWARRAY ? at + 3 : end;
+      long instruction =
+          index == 0 ? opcode : pool.digestAt(index) + ((long) (index & numbers) << 8 | opcode);
       for (; rest < end; rest++) {
-        digest = Digest.mix(digest, bytes[rest]);
+        instruction = instruction * 0x10001B3 + bytes[rest];
       }
+      digest = Digest.mix(digest, instruction);
+    }
+    long end = handlersEnd();
+    for (long handler = handlersStart(end); handler < end; handler += 8) {
+      int caught = Raw.u2(handler + 6);
+      digest = Digest.mix(digest, Raw.word(handler) << 16);
+      digest = Digest.mix(digest, caught == 0 ? 0 : pool.digestAt(caught));
     }
     return digest;
   }
 
+  int opcode(int at) {
+    return OPCODES[4 * (bytes[at] & 0xFF)] & 0xFF;
+  }
+
+  int rawOpcode(int at) {
+    return u1(at);
+  }
+
+  /** Tells whether the VM has put an opcode of its own there. */
+  boolean isRewritten(int at) {
+    return opcode(at) != (bytes[at] & 0xFF);
+  }
+
+  /** The operand of a rewritten instruction, which is an index in one of the VM's tables. */
+  int tableIndex(int at) {
+    return opcode(at) == LDC ? u1(at + 1) : u1(at + 1) | u1(at + 2) << 8;
+  }
+
+  /** The entry of the constant pool that an instruction refers to, or 0. */
+  int poolIndex(int at) {
+    int opcode = opcode(at);
+    VmPool pool = method.holder.pool;
+    if (opcode >= GETSTATIC && opcode <= PUTFIELD) {
+      return pool.indexOfField(tableIndex(at));
+    }
+    if (opcode >= INVOKEVIRTUAL && opcode <= INVOKEINTERFACE) {
+      return pool.indexOfCall(tableIndex(at));
+    }
+    if ((opcode == LDC || opcode == LDC_W) && isRewritten(at)) {
+      return pool.indexOfReference(tableIndex(at));
+    }
+    return switch (opcode) {
+      case INVOKEDYNAMIC -> pool.indexOfDynamic(tableIndex(at));
+      case LDC -> u1(at + 1);
+      case LDC_W, LDC2_W, NEW, ANEWARRAY, CHECKCAST, INSTANCEOF, MULTIANEWARRAY ->
+          u1(at + 1) << 8 | u1(at + 2);
+      default -> 0;
+    };
+  }
+
+  private int next(int at) {
+    int opcode = opcode(at);
+    int length = LENGTHS[opcode] & 0xF;
+    if (length != 0) {
+      return at + length;
+    }
+    int table = (at + 4) & ~3;
+    return switch (opcode) {
+      case TABLESWITCH -> table + 12 + 4 * (s4(table + 8) - s4(table + 4) + 1);
+      case LOOKUPSWITCH -> table + 8 + 8 * s4(table + 4);
+      case WIDE -> at + (u1(at + 1) == IINC ? 6 : 4);
+      default -> throw new Redefined(); // A debugger's breakpoint.
+    };
+  }
+
+  /**
+   * Tables stand at the end of the body, each before its length. This is where that of handlers is.
+   */
+  private long handlersEnd() {
+    int flags = Raw.i4(body + FLAGS);
+    if ((flags & HANDLERS) == 0) {
+      return 0;
+    }
+    long at =
+        body
+            + (long) Long.BYTES * (Raw.i4(body + WORDS) - Integer.bitCount(flags & ANNOTATIONS))
+            - 2;
+    at -= (flags & GENERIC) == 0 ? 0 : 2;
+    at -= (flags & PARAMETERS) == 0 ? 0 : 2 + 4L * Raw.u2(at);
+    return at - ((flags & THROWS) == 0 ? 0 : 2 + 2L * Raw.u2(at));
+  }
+
+  private static long handlersStart(long end) {
+    return end == 0 ? 0 : end - 8L * Raw.u2(end);
+  }
+
+  private int u1(int at) {
+    return bytes[at] & 0xFF;
+  }
+
   private int s4(int at) {
     return u1(at) << 24 | u1(at + 1) << 16 | u1(at + 2) << 8 | u1(at + 3);
+  }
+
+  private static int flag(String table) {
+    return VmTables.constant("ConstMethodFlags::_misc_has_" + table);
   }
 }

@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Raw;
 import java.nio.charset.StandardCharsets;
-import jdk.internal.misc.Unsafe;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,29 +18,22 @@ public final class Digest {
   }
 
   public static long of(byte[] bytes) {
-    return of(bytes, Unsafe.ARRAY_BYTE_BASE_OFFSET, bytes.length);
+    return of(bytes, Raw.BYTES, bytes.length);
   }
 
   public static long of(String text) {
     return of(text.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Equals the digest of the symbol's text. */
-  static long ofSymbol(long symbol) {
-    return of(null, symbol + Layout.SYMBOL_BODY, Layout.u2(symbol + Layout.SYMBOL_LENGTH));
-  }
-
-  private static long of(@Nullable Object base, long start, int length) {
-    Unsafe memory = Unsafe.getUnsafe();
+  /** Of memory, or of bytes in an object. */
+  static long of(@Nullable Object base, long start, int length) {
     long digest = length;
     int at = 0;
-    for (; at + Long.BYTES <= length; at += Long.BYTES) {
-      digest = mix(digest, memory.getLong(base, start + at));
+    for (; at + Long.BYTES < length; at += Long.BYTES) {
+      digest = mix(digest, Raw.UNSAFE.getLong(base, start + at));
     }
-    long tail = 0;
-    for (; at < length; at++) {
-      tail = tail << 8 | (memory.getByte(base, start + at) & 0xFF);
-    }
-    return mix(digest, tail);
+    // The last word ends with the bytes. What stands before short ones is a header, and is cut off.
+    long last = Raw.UNSAFE.getLong(base, start + length - Long.BYTES);
+    return mix(digest, length == 0 ? 0 : last >>> (Byte.SIZE * (at + Long.BYTES - length)));
   }
 }

@@ -1,96 +1,173 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A field of a loaded class. */
+/** A field that a pinned class declares. */
 public final class VmField {
   /** What {@link #read} gives for a null reference. */
   public static final Object NULL = new Object();
 
-  private static final String INFO = Natives.PACKAGE + "HotSpotResolvedObjectTypeImpl$FieldInfo";
-  private static final long NAME = Hidden.offsetOf(INFO, "nameIndex");
-  private static final long DESCRIPTOR = Hidden.offsetOf(INFO, "signatureIndex");
-  private static final long OFFSET = Hidden.offsetOf(INFO, "offset");
-  private static final long FLAGS = Hidden.offsetOf(INFO, "classfileFlags");
-  private static final long VM_FLAGS = Hidden.offsetOf(INFO, "internalFlags");
-  private static final int INJECTED = 1 << Layout.constant("FieldInfo::FieldFlags::_ff_injected");
-  private static final int STABLE = 1 << Layout.constant("FieldInfo::FieldFlags::_ff_stable");
+  private static final long STREAM = VmTables.offset("InstanceKlass::_fieldinfo_stream");
+  private static final long BYTES = VmTables.offset("Array<u1>::_data");
+  private static final int STABLE = bit("stable");
+
+  /** Each of these flags is followed by one more number. */
+  private static final int WITH_NUMBER = bit("initialized") | bit("generic") | bit("contended");
 
   /** The value of a primitive, by its bits. */
   public record Bits(long value) {}
 
-  final long nameDigest;
-  final long digest;
-  private final int offset;
+  public final VmClass holder;
+  public final int offset;
+  private final int index;
+  private final long name;
+  private final long descriptor;
+  private final int access;
   private final int flags;
-  private final char kind;
+  private final long flagsAt;
 
-  private VmField(Object info, VmPool pool) {
-    long descriptor = pool.symbolAt(Layout.MEMORY.getInt(info, DESCRIPTOR));
-    nameDigest = Digest.ofSymbol(pool.symbolAt(Layout.MEMORY.getInt(info, NAME)));
-    offset = Layout.MEMORY.getInt(info, OFFSET);
-    flags = Layout.MEMORY.getInt(info, FLAGS);
-    kind = (char) Layout.MEMORY.getByte(descriptor + Layout.SYMBOL_BODY);
-    long stable = Layout.MEMORY.getInt(info, VM_FLAGS) & STABLE;
-    digest =
-        Digest.mix(
-            Digest.mix(nameDigest, Digest.ofSymbol(descriptor)),
-            (long) offset << 32 | stable << 16 | flags);
+  private VmField(VmClass holder, int index, Unsigned5 in, long stream) {
+    this.holder = holder;
+    this.index = index;
+    name = holder.pool.symbolAt(in.next());
+    descriptor = holder.pool.symbolAt(in.next());
+    offset = in.next();
+    access = in.next();
+    flagsAt = stream + in.position();
+    flags = in.next();
+    for (int numbers = flags & WITH_NUMBER; numbers != 0; numbers &= numbers - 1) {
+      in.next();
+    }
   }
 
-  /** The fields that a class declares, without those that the VM adds. */
-  static List<VmField> of(long klass, VmPool pool) {
-    List<VmField> fields = new ArrayList<>();
-    for (Object info : Natives.fieldsOf(klass)) {
-      if ((Layout.MEMORY.getInt(info, VM_FLAGS) & INJECTED) == 0) {
-        fields.add(new VmField(info, pool));
-      }
+  /** Without those that the VM adds, which come last. */
+  static List<VmField> allOf(VmClass type) {
+    long stream = Raw.word(type.klass + STREAM);
+    Unsigned5 in = new Unsigned5(Raw.bytes(stream + BYTES, Raw.i4(stream)), 0);
+    int count = in.next();
+    in.next();
+    List<VmField> fields = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      fields.add(new VmField(type, i, in, stream + BYTES));
     }
     return fields;
   }
 
+  static @Nullable VmField named(VmClass type, long nameDigest) {
+    VmField found = null;
+    List<VmField> fields = allOf(type);
+    for (int i = 0; i < fields.size(); i++) {
+      if (fields.get(i).hasName(nameDigest)) {
+        if (found != null) {
+          return null;
+        }
+        found = fields.get(i);
+      }
+    }
+    return found;
+  }
+
+  public String name() {
+    return VmSymbol.text(name);
+  }
+
+  /** By the {@link Digest} of a name. */
+  public boolean hasName(long digest) {
+    return VmSymbol.digest(name) == digest;
+  }
+
+  public String descriptor() {
+    return VmSymbol.text(descriptor);
+  }
+
   public boolean isStatic() {
-    return Modifier.isStatic(flags);
+    return Modifier.isStatic(access);
+  }
+
+  public boolean isFinal() {
+    return Modifier.isFinal(access);
+  }
+
+  /** Tells whether the JDK promises that it keeps its first value other than zero. */
+  public boolean isStable() {
+    return (flags & STABLE) != 0;
   }
 
   /**
    * Reads the field, if its value is settled: one that is not final is settled once it is set.
    *
-   * @param holder an instance of the field's class, or that class itself for a static
+   * @param object an instance of the field's class, or that class itself for a static
    * @return the object, {@link #NULL} or {@link Bits}; or null if it is not settled
    */
-  public @Nullable Object read(Object holder) {
-    return read(holder, offset, kind, Modifier.isFinal(flags));
+  public @Nullable Object read(Object object) {
+    return (Raw.u1(status()) & Unpublished.FIELD_FINAL_IS_WRITTEN_LATER) != 0
+        ? null
+        : read(object, offset, VmSymbol.first(descriptor), isFinal() && !isStable());
   }
 
   /** The same for an element of an array. Null too if the array has no such element. */
-  public static @Nullable Object readElement(Object array, int index, boolean settled) {
+  public static @Nullable Object readElement(Object array, int index) {
     Class<?> type = array.getClass();
     if (!type.isArray() || index < 0 || index >= Array.getLength(array)) {
       return null;
     }
-    long at =
-        Layout.MEMORY.arrayBaseOffset(type) + (long) index * Layout.MEMORY.arrayIndexScale(type);
-    return read(array, at, type.getName().charAt(1), settled);
+    long at = Raw.UNSAFE.arrayBaseOffset(type) + (long) index * Raw.UNSAFE.arrayIndexScale(type);
+    return read(array, at, type.getName().charAt(1), false);
+  }
+
+  /** Has the compilers take it for a field that can change. Reflection sees no difference. */
+  public void stopFolding() {
+    if (isFinal()) {
+      Raw.UNSAFE.getAndBitwiseOrByte(
+          null, status(), (byte) Unpublished.FIELD_FINAL_IS_WRITTEN_LATER);
+    }
+    if (isStable()) {
+      // The stream may lie in the read-only part of a class-data archive.
+      Detours.protect(flagsAt, 1, Native.READ | Native.WRITE);
+      Raw.UNSAFE.putByte(flagsAt, (byte) ((flags & ~STABLE) + 1));
+    }
+  }
+
+  /** Of what a class file says. It does not change with {@link #stopFolding}. */
+  long digest() {
+    long key = Digest.mix(VmSymbol.digest(name), VmSymbol.digest(descriptor));
+    return Digest.mix(key, (long) offset << 32 | access);
+  }
+
+  @Override
+  public String toString() {
+    return holder.mirror().getName() + "." + name();
+  }
+
+  private long status() {
+    return Raw.word(holder.klass + Unpublished.CLASS_FIELD_STATUS) + BYTES + index;
   }
 
   private static @Nullable Object read(Object holder, long at, char kind, boolean settled) {
     if (kind == 'L' || kind == '[') {
-      Object value = Layout.MEMORY.getReferenceVolatile(holder, at);
+      Object value = Raw.UNSAFE.getReferenceVolatile(holder, at);
       return value == null && settled ? NULL : value;
     }
     long bits =
         switch (kind) {
-          case 'Z', 'B' -> Layout.MEMORY.getByteVolatile(holder, at);
-          case 'C' -> Layout.MEMORY.getCharVolatile(holder, at);
-          case 'S' -> Layout.MEMORY.getShortVolatile(holder, at);
-          case 'I', 'F' -> Layout.MEMORY.getIntVolatile(holder, at);
-          default -> Layout.MEMORY.getLongVolatile(holder, at);
+          case 'Z', 'B' -> Raw.UNSAFE.getByteVolatile(holder, at);
+          case 'C' -> Raw.UNSAFE.getCharVolatile(holder, at);
+          case 'S' -> Raw.UNSAFE.getShortVolatile(holder, at);
+          case 'I', 'F' -> Raw.UNSAFE.getIntVolatile(holder, at);
+          default -> Raw.UNSAFE.getLongVolatile(holder, at);
         };
     return bits != 0 || settled ? new Bits(bits) : null;
+  }
+
+  private static int bit(String flag) {
+    return 1 << VmTables.constant("FieldInfo::FieldFlags::_ff_" + flag);
   }
 }

@@ -1,78 +1,81 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Raw;
 import java.lang.invoke.MethodHandle;
-import java.util.function.Function;
-import jdk.vm.ci.hotspot.HotSpotConstantReflectionProvider;
-import jdk.vm.ci.meta.ResolvedJavaMethod;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What method handles call. */
-final class VmHandles {
+public final class VmHandles {
   private static final String PACKAGE = "java.lang.invoke.";
-  private static final Class<?> MEMBER = Hidden.type(PACKAGE + "MemberName");
-  private static final long FORM = Hidden.offsetOf(PACKAGE + "MethodHandle", "form");
-  private static final long CUSTOMIZED = Hidden.offsetOf(PACKAGE + "LambdaForm", "customized");
-  private static final long ORIGINAL = Hidden.offsetOf(PACKAGE + "LambdaForm", "transformCache");
-  private static final long ENTRY = Hidden.offsetOf(PACKAGE + "LambdaForm", "vmentry");
-  private static final long RESOLVED = Hidden.offsetOf(PACKAGE + "MemberName", "method");
-  private static final Class<?> CONSTRUCTOR =
-      Hidden.type(PACKAGE + "DirectMethodHandle$Constructor");
-  private static final long CONSTRUCTED = Hidden.offsetOf(CONSTRUCTOR.getName(), "instanceClass");
-  private static final Class<?> CONSTANT = Hidden.type(PACKAGE + "BoundMethodHandle$Species_L");
-  private static final long RETURNED = Hidden.offsetOf(CONSTANT.getName(), "argL0");
-  private static final Hidden COMPILE = Hidden.of(PACKAGE + "LambdaForm", "compileToBytecode", 0);
-  private static final Class<?> COUNTING =
-      Hidden.type(PACKAGE + "MethodHandleImpl$CountingWrapper");
-  private static final long COUNTED = Hidden.offsetOf(COUNTING.getName(), "target");
-  private static final long LATER_FORM =
-      Hidden.offsetOf(COUNTING.getName(), "nonCountingFormProducer");
+  private static final Class<?> MEMBER = Jdk.type(PACKAGE + "MemberName");
+  private static final long FORM = Raw.UNSAFE.objectFieldOffset(MethodHandle.class, "form");
+  private static final long CUSTOMIZED = offset("LambdaForm", "customized");
+  private static final long ORIGINAL = offset("LambdaForm", "transformCache");
+  private static final long ENTRY = offset("LambdaForm", "vmentry");
+  private static final long RESOLVED = offset("MemberName", "method");
+  private static final long TARGET =
+      Raw.i4(Libjvm.symbol("_ZN35java_lang_invoke_ResolvedMethodName16_vmtarget_offsetE"));
+  private static final Class<?> CONSTRUCTOR = Jdk.type(PACKAGE + "DirectMethodHandle$Constructor");
+  private static final long CONSTRUCTED = offset("DirectMethodHandle$Constructor", "instanceClass");
+  private static final Class<?> CONSTANT = Jdk.type(PACKAGE + "BoundMethodHandle$Species_L");
+  private static final long RETURNED = offset("BoundMethodHandle$Species_L", "argL0");
+  private static final long HOLDER = offset("ResolvedMethodName", "vmholder");
 
   private VmHandles() {}
 
   /**
-   * The member that a call of a handle runs, or the member itself. A busy handle gets a form of its
-   * own that does the same, so this goes by the form that it had at first. The branch of a test
-   * counts its first calls, and here it goes by the form that it has afterwards.
+   * The method that a member stands for, or those that a call of a handle can run: a busy handle
+   * gets a form of its own, which does the same as the one that it had before.
    */
-  static @Nullable Object memberOf(Object handleOrMember) {
-    if (!(handleOrMember instanceof MethodHandle)) {
-      return MEMBER.isInstance(handleOrMember) ? handleOrMember : null;
+  public static List<VmMethod> targetsOf(Object handleOrMember, Vm vm) {
+    List<VmMethod> targets = new ArrayList<>(2);
+    if (handleOrMember instanceof MethodHandle) {
+      Object form = reference(handleOrMember, FORM);
+      addTarget(reference(form, ENTRY), vm, targets);
+      if (reference(form, CUSTOMIZED) != null) {
+        addTarget(reference(reference(form, ORIGINAL), ENTRY), vm, targets);
+      }
+    } else if (isMember(handleOrMember)) {
+      addTarget(handleOrMember, vm, targets);
     }
-    Object form = Layout.MEMORY.getReferenceVolatile(handleOrMember, FORM);
-    if (handleOrMember.getClass() == COUNTING) {
-      form = formAfterCounting(handleOrMember);
-    } else if (Layout.MEMORY.getReference(form, CUSTOMIZED) != null) {
-      form = Layout.MEMORY.getReferenceVolatile(form, ORIGINAL);
-    }
-    COMPILE.call(form);
-    return Layout.MEMORY.getReferenceVolatile(form, ENTRY);
+    return targets;
   }
 
-  @SuppressWarnings("unchecked")
-  private static Object formAfterCounting(Object wrapper) {
-    return ((Function<Object, Object>) Layout.MEMORY.getReference(wrapper, LATER_FORM))
-        .apply(Layout.MEMORY.getReference(wrapper, COUNTED));
+  public static boolean isMember(Object object) {
+    return object.getClass() == MEMBER;
   }
 
   /** For a handle that constructs instances of a hidden class, or returns the one it has. */
-  static @Nullable Class<?> hiddenClassMadeBy(Object handle) {
+  public static @Nullable Class<?> lambdaMadeBy(Object handle) {
     Class<?> made = null;
     if (handle.getClass() == CONSTRUCTOR) {
-      made = (Class<?>) Layout.MEMORY.getReference(handle, CONSTRUCTED);
+      made = (Class<?>) reference(handle, CONSTRUCTED);
     } else if (handle.getClass() == CONSTANT) {
-      Object instance = Layout.MEMORY.getReference(handle, RETURNED);
+      Object instance = reference(handle, RETURNED);
       made = instance == null ? null : instance.getClass();
     }
     return made != null && made.isHidden() ? made : null;
   }
 
-  /** Null for a member that is a field, or not resolved. */
-  static @Nullable ResolvedJavaMethod targetOf(Object member) {
-    if (Layout.MEMORY.getReferenceVolatile(member, RESOLVED) == null) {
-      return null;
+  private static void addTarget(@Nullable Object member, Vm vm, List<VmMethod> targets) {
+    Object resolved = reference(member, RESOLVED);
+    if (resolved != null && reference(resolved, HOLDER) instanceof Class<?> holder) {
+      // Pinned first, so that a redefinition cannot free the method that is read next.
+      targets.add(vm.classOf(holder).methodAt(Raw.UNSAFE.getLongVolatile(resolved, TARGET)));
+      if (vm.isStale()) {
+        throw new Redefined();
+      }
     }
-    HotSpotConstantReflectionProvider constants =
-        new HotSpotConstantReflectionProvider(Natives.RUNTIME);
-    return constants.getMethodHandleAccess().resolveLinkToTarget(constants.forObject(member));
+  }
+
+  private static @Nullable Object reference(@Nullable Object holder, long offset) {
+    return holder == null ? null : Raw.UNSAFE.getReferenceVolatile(holder, offset);
+  }
+
+  private static long offset(String className, String field) {
+    return Raw.UNSAFE.objectFieldOffset(Jdk.type(PACKAGE + className), field);
   }
 }

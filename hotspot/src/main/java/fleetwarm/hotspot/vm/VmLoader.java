@@ -1,129 +1,134 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A class loader, and the classes that it has defined so far. */
-public final class VmLoader {
+/** A class loader, and what the VM has noted of it. It is never asked, nor kept alive. */
+public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   public static final String BOOT = "boot";
   static final String PLATFORM = "platform";
   static final String APP = "app";
 
-  /** The label of a loader that another one of the same kind and first class came before. */
-  static final String TWIN = "twin";
+  private static final long CLASSES = Raw.UNSAFE.objectFieldOffset(ClassLoader.class, "classes");
 
-  private static final long CLASSES = Hidden.offsetOf("java.lang.ClassLoader", "classes");
-  private static final Hidden INITIATED = Hidden.of("java.lang.ClassLoader", "findLoadedClass0", 1);
-  private static final Class<?> BUILT_IN = Hidden.type("jdk.internal.loader.BuiltinClassLoader");
+  /** {@code SystemDictionary::find_instance_klass(thread, name, loader)}. */
+  public static final long FIND =
+      Libjvm.symbol("_ZN16SystemDictionary19find_instance_klassEP6ThreadP6Symbol6Handle");
 
-  /** Spring Boot's loaders of a fat jar, since 3.2 and before. */
-  private static final Set<String> QUIET_LOADERS =
-      Set.of(
-          "org.springframework.boot.loader.launch.LaunchedClassLoader",
-          "org.springframework.boot.loader.LaunchedURLClassLoader");
+  private static final long ASKED = lookUp(FIND);
+  private static final long BOUND =
+      lookUp(
+          Libjvm.symbol(
+              "_ZN16SystemDictionary40find_constrained_instance_or_array_klassEP6ThreadP6Symbol6Handle"));
 
-  final @Nullable ClassLoader loader;
-  private final String label;
-  private final Map<String, Class<?>> defined = new HashMap<>();
-  private final Set<String> missing = ConcurrentHashMap.newKeySet();
-  private int seen;
+  /** What it is called in every process. */
+  public final String label;
 
-  VmLoader(@Nullable ClassLoader loader, String label) {
-    this.loader = loader;
+  final long labelDigest;
+  private final boolean builtIn;
+
+  /** Whether {@link Loaders#discover} has given it. */
+  boolean discovered;
+
+  VmLoader(@Nullable ClassLoader loader, String label, boolean builtIn) {
+    super(loader);
     this.label = label;
+    this.builtIn = builtIn;
+    labelDigest = Digest.of(label);
   }
 
-  /** What a loader that the guest made is called in every process: its kind and its first class. */
-  static String labelOf(ClassLoader loader) {
+  /**
+   * A loader that the service made goes by its kind and its first class. Null while it has none.
+   */
+  static @Nullable String labelOf(ClassLoader loader) {
+    Class<?> first = classAt(loader, 0);
+    return first == null ? null : loader.getClass().getName() + " of " + first.getName();
+  }
+
+  /** The classes that a loader has defined are numbered in order. Null past the last. */
+  public static @Nullable Class<?> classAt(ClassLoader loader, int index) {
     List<Class<?>> classes = classesOf(loader);
     synchronized (classes) {
-      return classes.isEmpty()
-          ? TWIN
-          : loader.getClass().getName() + " of " + classes.get(0).getName();
+      return index < classes.size() ? classes.get(index) : null;
+    }
+  }
+
+  /** Tells whether it is one of the JDK's three, which live for good and delegate as specified. */
+  public boolean isBuiltIn() {
+    return builtIn;
+  }
+
+  public boolean isUnloaded() {
+    return !builtIn && refersTo(null);
+  }
+
+  /** The class that this loader has given the VM for an internal name, or null. */
+  public @Nullable Class<?> asked(String name) {
+    ClassLoader loader = get();
+    try {
+      long klass = lookUp(ASKED, loader, name);
+      return klass == 0 ? null : VmClass.mirrorAt(klass);
+    } finally {
+      Reference.reachabilityFence(loader);
     }
   }
 
   /**
-   * Tells whether a loader only reads the build, so that the guest cannot tell when it was asked.
-   * Any other is the guest's own code, which is never run from here.
+   * The address of that class, or else of the one that a loader constraint binds the name to; or 0.
+   * Nothing may keep that one loaded, so the address is only good for comparing.
    */
-  public static boolean isQuiet(@Nullable ClassLoader loader) {
-    return loader == null
-        || BUILT_IN.isInstance(loader)
-        || (QUIET_LOADERS.contains(loader.getClass().getName()) && isQuiet(loader.getParent()));
-  }
-
-  public String label() {
-    return label;
-  }
-
-  public boolean isNameable() {
-    return !label.equals(TWIN);
-  }
-
-  /** The class of that name which this loader has defined. The JDK's are loaded if need be. */
-  public synchronized @Nullable Class<?> defined(String name) {
-    if (loader == null) {
-      return load(name);
-    }
-    catchUp();
-    Class<?> type = defined.get(name);
-    return type != null && VmClass.isLoaded(type) ? type : null;
-  }
-
-  /** The class that a name stands for in this loader's classes, loaded now if that is quiet. */
-  public @Nullable Class<?> load(String name) {
-    Class<?> type = loader == null ? null : (Class<?>) INITIATED.call(loader, name);
-    if (type != null || !isQuiet(loader) || missing.contains(name)) {
-      return type;
-    }
-    try {
-      return Class.forName(name, false, loader);
-    } catch (ClassNotFoundException | LinkageError e) {
-      missing.add(name);
-      return null;
-    }
-  }
-
-  /** Tells whether the VM has noted that this loader resolves the class's name to it. */
-  public boolean hasResolved(Class<?> type) {
-    return loader != null && INITIATED.call(loader, type.getName()) == type;
+  public long bound(String name) {
+    return lookUp(BOUND, get(), name);
   }
 
   /** The dynamic proxy class for exactly these interfaces, if this loader has defined it. */
-  public synchronized @Nullable Class<?> proxyOf(Class<?>[] interfaces) {
-    catchUp();
-    Class<?> type = defined.get(proxyKey(interfaces));
-    return type != null && VmClass.isLoaded(type) && Arrays.equals(type.getInterfaces(), interfaces)
-        ? type
-        : null;
-  }
-
-  private void catchUp() {
-    if (loader == null) {
-      return;
-    }
-    List<Class<?>> classes = classesOf(loader);
+  public @Nullable Class<?> proxyOf(Class<?>[] interfaces) {
+    ClassLoader loader = get();
+    List<Class<?>> classes = loader == null ? List.of() : classesOf(loader);
     synchronized (classes) {
-      for (; seen < classes.size(); seen++) {
-        Class<?> type = classes.get(seen);
-        defined.putIfAbsent(
-            VmClass.hasStableName(type) ? type.getName() : proxyKey(type.getInterfaces()), type);
+      for (int i = 0; i < classes.size(); i++) {
+        Class<?> type = classes.get(i);
+        if (type.getSuperclass() == Proxy.class
+            && VmClass.isInitialized(type)
+            && Arrays.equals(type.getInterfaces(), interfaces)) {
+          return type;
+        }
       }
     }
+    return null;
   }
 
-  private static String proxyKey(Class<?>[] interfaces) {
-    return Arrays.toString(interfaces);
+  private long lookUp(long procedure, @Nullable ClassLoader loader, String name) {
+    byte[] text = name.getBytes(StandardCharsets.UTF_8);
+    return loader == null && !builtIn ? 0 : Native.run(procedure, loader, text, text.length, 0);
   }
 
   @SuppressWarnings("unchecked")
   private static List<Class<?>> classesOf(ClassLoader loader) {
-    return (List<Class<?>>) Layout.MEMORY.getReference(loader, CLASSES);
+    return (List<Class<?>>) Raw.UNSAFE.getReference(loader, CLASSES);
+  }
+
+  /** JNI's own function for this would load classes from a class-data archive. */
+  private static long lookUp(long find) {
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Word text = p.add(p.load(vm.other, 0), Raw.BYTES);
+    Word name =
+        p.call(Libjvm.symbol("_ZN11SymbolTable11lookup_onlyEPKciRj"), text, vm.a, p.buffer(4));
+    vm.giveIfZero(name, Word.ZERO);
+    Word klass = p.call(find, vm.thread, name, vm.one);
+    p.call(Libjvm.symbol("_ZN6Symbol18decrement_refcountEv"), name);
+    vm.give(klass);
+    return vm.finish();
   }
 }

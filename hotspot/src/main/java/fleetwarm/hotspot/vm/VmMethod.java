@@ -1,45 +1,33 @@
 package fleetwarm.hotspot.vm;
 
-import java.util.ArrayList;
-import java.util.List;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import java.lang.reflect.Modifier;
 import org.jspecify.annotations.Nullable;
 
-/** A method of a loaded class: its bytecode, how much it has run, and the code that it runs now. */
-public final class VmMethod implements CallTarget {
-  private static final long BODY = Layout.offset("Method::_constMethod");
-  private static final long ACCESS = Layout.offset("Method::_access_flags");
-  private static final long CODE = Layout.offset("Method::_code");
-  private static final long COUNTERS = Layout.offset("Method::_method_counters");
-  private static final long PROFILE = Layout.offset("Method::_method_data");
-  private static final long NAME = Layout.offset("ConstMethod::_name_index");
-  private static final long DESCRIPTOR = Layout.offset("ConstMethod::_signature_index");
-  private static final long FLAGS = Layout.offset("ConstMethod::_flags._flags");
-  private static final long CODE_SIZE = Layout.offset("ConstMethod::_code_size");
-  private static final long MAX_STACK = Layout.offset("ConstMethod::_max_stack");
-  private static final long MAX_LOCALS = Layout.offset("ConstMethod::_max_locals");
-  private static final long LEVEL = Layout.offset("nmethod::_comp_level");
-  private static final long COMPILE_ID = Layout.offset("nmethod::_compile_id");
-  private static final long CALLS = Layout.offset("MethodCounters::_invocation_counter");
-  private static final long TRAPS =
-      Layout.offset("MethodData::_compiler_counters._trap_hist._array[0]");
-  private static final long EXITS = TRAPS + Layout.constant("Deoptimization::Reason_array_check");
-  private static final int TRAP_KINDS =
-      Layout.constant("Deoptimization::Reason_TRAP_HISTORY_LENGTH");
+/** A method of a loaded class. It can be read while its class is pinned. */
+public final class VmMethod {
+  public static final long FLAGS = VmTables.offset("Method::_flags._status");
+  public static final int DONT_INLINE = VmTables.constant("MethodFlags::_misc_dont_inline");
+  public static final int FORCE_INLINE = VmTables.constant("MethodFlags::_misc_force_inline");
+  public static final long CODE = VmTables.offset("Method::_code");
+  private static final long BODY = VmTables.offset("Method::_constMethod");
+  private static final long ACCESS = VmTables.offset("Method::_access_flags");
+  private static final long INTRINSIC = VmTables.offset("Method::_intrinsic_id");
+  private static final long VTABLE_INDEX = VmTables.offset("Method::_vtable_index");
+  private static final long POOL = VmTables.offset("ConstMethod::_constants");
+  private static final long HOLDER = VmTables.offset("ConstantPool::_pool_holder");
+  private static final long NAME = VmTables.offset("ConstMethod::_name_index");
+  private static final long DESCRIPTOR = VmTables.offset("ConstMethod::_signature_index");
+  private static final long JMETHOD_ID = methodId();
+  private static final long HOLDER_OF_ID = holderOfId();
 
-  private static final int HAS_HANDLERS =
-      Layout.constant("ConstMethodFlags::_misc_has_exception_table");
-
-  /** Not published, but the field before it is. A wrong offset would only skew the counts. */
-  private static final long PROFILED_CALLS =
-      Layout.offset("MethodData::_arg_returned") + Long.BYTES;
-
-  /** The level of C2's code, and of ours. */
-  public static final int TOP_LEVEL = 4;
-
-  private final VmClass holder;
-  private final long address;
-  private volatile @Nullable Bytecode bytecode;
-  private volatile long digest;
+  public final VmClass holder;
+  public final long address;
 
   VmMethod(VmClass holder, long address) {
     this.holder = holder;
@@ -47,148 +35,110 @@ public final class VmMethod implements CallTarget {
   }
 
   static long keyOf(long method, VmPool pool) {
-    long body = Layout.MEMORY.getLong(method + BODY);
+    long body = Raw.word(method + BODY);
     return Digest.mix(
-        Digest.ofSymbol(pool.symbolAt(Layout.u2(body + NAME))),
-        Digest.ofSymbol(pool.symbolAt(Layout.u2(body + DESCRIPTOR))));
+        VmSymbol.digest(pool.symbolAt(Raw.u2(body + NAME))),
+        VmSymbol.digest(pool.symbolAt(Raw.u2(body + DESCRIPTOR))));
   }
 
   static int accessOf(long method) {
-    return Layout.u2(method + ACCESS);
+    return Raw.u2(method + ACCESS);
   }
 
-  @Override
-  public long address() {
-    return address;
+  static Class<?> holderOf(long method) {
+    return VmClass.mirrorAt(Raw.word(poolOf(method) + HOLDER));
   }
 
-  public VmClass holder() {
-    return holder;
+  static @Nullable Class<?> holderOfId(long id) {
+    return (Class<?>) Native.fetch(HOLDER_OF_ID, null, null, id, 0);
+  }
+
+  /** The VM's adapters for method handles have a pool of their own. */
+  private static long poolOf(long method) {
+    return Raw.word(Raw.word(method + BODY) + POOL);
   }
 
   public String name() {
-    return Layout.textOf(holder.pool.symbolAt(Layout.u2(body() + NAME)));
+    return textAt(NAME);
   }
 
   public String descriptor() {
-    return Layout.textOf(holder.pool.symbolAt(Layout.u2(body() + DESCRIPTOR)));
+    return textAt(DESCRIPTOR);
+  }
+
+  public boolean isStatic() {
+    return Modifier.isStatic(accessOf(address));
+  }
+
+  /** Tells whether C2 may put code of its own in place of a call. */
+  public boolean hasIntrinsic() {
+    return Raw.u2(address + INTRINSIC) != 0;
+  }
+
+  public int vtableIndex() {
+    return Raw.i4(address + VTABLE_INDEX);
   }
 
   public int codeSize() {
-    return Layout.u2(body() + CODE_SIZE);
+    return Bytecode.sizeOf(Raw.word(address + BODY));
   }
 
-  /** The digest of the method as it was loaded, after any agent. Its class must be linked. */
-  public long digest() {
-    if (digest == 0) {
-      int flags = Layout.MEMORY.getInt(body() + FLAGS);
-      long sum = Digest.mix(bytecode().digest(holder.pool), flags);
-      sum =
-          Digest.mix(
-              sum, (long) Layout.u2(body() + MAX_STACK) << 16 | Layout.u2(body() + MAX_LOCALS));
-      digest = (flags & HAS_HANDLERS) == 0 ? sum : withHandlers(sum);
+  /** Its class must be linked. */
+  public Bytecode bytecode() {
+    if (!VmClass.isLinked(holder.mirror())) {
+      throw new IllegalStateException(holder.mirror() + " is not linked");
     }
-    return digest;
+    return new Bytecode(this, Raw.word(address + BODY));
   }
 
-  private long withHandlers(long before) {
-    long sum = before;
-    long handler = Natives.handlersOf(address);
-    for (int left = Natives.handlerCountOf(address); left > 0; left--, handler += 8) {
-      int caught = Layout.u2(handler + 6);
-      sum =
-          Digest.mix(
-              sum,
-              (long) Layout.u2(handler) << 32
-                  | (long) Layout.u2(handler + 2) << 16
-                  | Layout.u2(handler + 4));
-      sum = Digest.mix(sum, caught == 0 ? 0 : holder.pool.digestAt(caught));
-    }
-    return sum;
+  /** A word that leads to the method's newest version, and to 0 once its class is unloaded. */
+  public long id() {
+    return Native.run(JMETHOD_ID, null, null, address, 0);
   }
 
-  /** The instruction at an offset, or null if none starts there. The class must be linked. */
-  public @Nullable VmSite siteAt(int bci) {
-    return bytecode().opcodeAt(bci) < 0 ? null : new VmSite(holder, bytecode(), bci);
+  /** Of any compiler's. */
+  public boolean hasCode() {
+    return Raw.word(address + CODE) != 0;
   }
 
-  /** The offsets of its {@code invokedynamic} instructions. The class must be linked. */
-  public List<Integer> dynamicSites() {
-    List<Integer> sites = new ArrayList<>();
-    Bytecode code = bytecode();
-    for (int at = 0; at < code.length(); at = code.next(at)) {
-      if (code.u1(at) == Bytecode.INVOKEDYNAMIC) {
-        sites.add(at);
-      }
-    }
-    return sites;
+  public boolean hasFlags(int flags) {
+    return (Raw.i4(address + FLAGS) & flags) == flags;
   }
 
-  /** Calls in the interpreter and in code that profiles. Optimized code does not count. */
-  public long calls() {
-    return count(0);
+  /** Sets flags such as {@link #DONT_INLINE}, and tells whether they are new. */
+  public boolean addFlags(int flags) {
+    return (Raw.UNSAFE.getAndBitwiseOrInt(null, address + FLAGS, flags) & flags) != flags;
   }
 
-  /** The same for backward jumps. */
-  public long jumps() {
-    return count(Integer.BYTES);
+  public void removeFlags(int flags) {
+    Raw.UNSAFE.getAndBitwiseAndInt(null, address + FLAGS, ~flags);
   }
 
-  private long count(int which) {
-    long counters = Layout.MEMORY.getLongVolatile(null, address + COUNTERS);
-    long profile = Layout.MEMORY.getLongVolatile(null, address + PROFILE);
-    return (counters == 0 ? 0L : Layout.MEMORY.getInt(counters + CALLS + which) >>> 1)
-        + (profile == 0 ? 0L : Layout.MEMORY.getInt(profile + PROFILED_CALLS + which) >>> 1);
+  @Override
+  public String toString() {
+    return holder.mirror().getName() + "." + name() + descriptor();
   }
 
-  /** A number that grows when the method's optimized code meets a path that it left out. */
-  public int traps() {
-    long profile = Layout.MEMORY.getLongVolatile(null, address + PROFILE);
-    int traps = 0;
-    for (int kind = 0; profile != 0 && kind < TRAP_KINDS; kind++) {
-      traps += Layout.MEMORY.getByte(profile + TRAPS + kind) & 0xFF;
-    }
-    return traps;
+  private String textAt(long field) {
+    return VmSymbol.text(
+        new VmPool(poolOf(address), 0).symbolAt(Raw.u2(Raw.word(address + BODY) + field)));
   }
 
-  /**
-   * Clears and returns the count of exits that the method's code has been allowed to survive. The
-   * VM discards code when it reaches a hundred.
-   */
-  public int takeExits() {
-    long profile = Layout.MEMORY.getLongVolatile(null, address + PROFILE);
-    int exits = profile == 0 ? 0 : Layout.MEMORY.getByte(profile + EXITS) & 0xFF;
-    if (exits != 0) {
-      Layout.MEMORY.putByte(profile + EXITS, (byte) 0);
-    }
-    return exits;
+  private static long methodId() {
+    VmProcedure vm = new VmProcedure();
+    vm.give(vm.code.call(Libjvm.symbol("_ZN6Method10jmethod_idEv"), vm.a));
+    return vm.finish();
   }
 
-  /** HotSpot's tier for the code that a call runs now: 0 in the interpreter, 1 to 3 for C1. */
-  public int level() {
-    long code = Layout.MEMORY.getLongVolatile(null, address + CODE);
-    return code == 0 ? 0 : Layout.MEMORY.getByte(code + LEVEL);
-  }
-
-  /** HotSpot's number for that code, or 0. */
-  public int compileId() {
-    long code = Layout.MEMORY.getLongVolatile(null, address + CODE);
-    return code == 0 ? 0 : Layout.MEMORY.getInt(code + COMPILE_ID);
-  }
-
-  private long body() {
-    return Layout.MEMORY.getLong(address + BODY);
-  }
-
-  private Bytecode bytecode() {
-    Bytecode known = bytecode;
-    if (known == null) {
-      if (!VmClass.isLinked(holder.mirror())) {
-        throw new IllegalStateException(holder.mirror() + " is not linked");
-      }
-      known = new Bytecode(codeSize() == 0 ? new byte[0] : Natives.bytecodeOf(address));
-      bytecode = known;
-    }
-    return known;
+  /** Asking for its loader keeps a collection that is under way from unloading the class. */
+  private static long holderOfId() {
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Word method = p.load(vm.a, 0);
+    vm.giveIfZero(method, Word.ZERO);
+    Word klass = p.load(p.load(p.load(method, BODY), POOL), HOLDER);
+    p.call(Loaders.KEEP_ALIVE, p.load(klass, VmTables.offset("Klass::_class_loader_data")));
+    vm.give(p.call(VmProcedure.MAKE_HANDLE, p.load(p.load(klass, VmClass.MIRROR), 0)));
+    return vm.finish();
   }
 }

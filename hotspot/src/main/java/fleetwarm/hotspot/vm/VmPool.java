@@ -1,32 +1,41 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
 import org.jspecify.annotations.Nullable;
 
-/** A class's constant pool, read in place. */
+/** A class's constant pool, and the tables of what its entries have been resolved to. */
 final class VmPool {
-  private static final long TAGS = Layout.offset("ConstantPool::_tags");
-  private static final long OPERANDS = Layout.offset("ConstantPool::_operands");
-  private static final long ENTRIES =
-      Natives.CONFIG.getFieldValue("CompilerToVM::Data::sizeof_ConstantPool", Integer.class);
+  private static final long TAGS = VmTables.offset("ConstantPool::_tags");
+  private static final long OPERANDS = VmTables.offset("ConstantPool::_operands");
+  private static final long CACHE = VmTables.offset("ConstantPool::_cache");
+  private static final long ENTRIES = VmTables.sizeOf("ConstantPool");
+  private static final long BYTES = VmTables.offset("Array<u1>::_data");
+  private static final long SHORTS = VmTables.offset("Array<u2>::_data");
+  private static final long REFERENCES = VmTables.offset("ConstantPoolCache::_resolved_references");
+  private static final long REFERENCE_MAP = VmTables.offset("ConstantPoolCache::_reference_map");
+  private static final Table FIELDS = new Table("field", "ResolvedFieldEntry");
+  private static final Table CALLS = new Table("method", "ResolvedMethodEntry");
+  private static final Table DYNAMICS = new Table("indy", "ResolvedIndyEntry");
 
+  static final int CLASS = 7;
+  static final int STRING = 8;
+  static final int DYNAMIC = 17;
   private static final int UTF8 = 1;
   private static final int INTEGER = 3;
   private static final int FLOAT = 4;
   private static final int LONG = 5;
   private static final int DOUBLE = 6;
-  private static final int CLASS = 7;
-  private static final int STRING = 8;
   private static final int FIELD = 9;
   private static final int METHOD = 10;
   private static final int INTERFACE_METHOD = 11;
   private static final int NAME_AND_TYPE = 12;
   private static final int METHOD_HANDLE = 15;
   private static final int METHOD_TYPE = 16;
-  private static final int DYNAMIC = 17;
   private static final int INVOKE_DYNAMIC = 18;
-  private static final int UNRESOLVED_CLASS = Layout.constant("JVM_CONSTANT_UnresolvedClass");
+  private static final int UNRESOLVED_CLASS = VmTables.constant("JVM_CONSTANT_UnresolvedClass");
 
-  final long address;
+  private final long address;
   private final long ownName;
 
   VmPool(long address, long ownName) {
@@ -35,7 +44,7 @@ final class VmPool {
   }
 
   long symbolAt(int index) {
-    return Layout.MEMORY.getLong(entry(index));
+    return Raw.word(entry(index));
   }
 
   /**
@@ -46,55 +55,97 @@ final class VmPool {
     int tag = tagAt(index);
     long content =
         switch (tag) {
-          case UTF8, STRING -> Digest.ofSymbol(symbolAt(index));
-          case INTEGER, FLOAT -> Layout.MEMORY.getInt(entry(index));
-          case LONG, DOUBLE -> Layout.MEMORY.getLong(entry(index));
+          case UTF8, STRING -> VmSymbol.digest(symbolAt(index));
+          case INTEGER, FLOAT -> Raw.i4(entry(index));
+          case LONG, DOUBLE -> Raw.word(entry(index));
           // A generated class's own name differs between processes.
-          case CLASS -> symbolAt(high(index)) == ownName ? 0 : digestAt(high(index));
-          case FIELD, METHOD, INTERFACE_METHOD, NAME_AND_TYPE ->
+          case CLASS -> symbolAt(high(index)) == ownName ? 0 : textDigest(high(index));
+          case FIELD, METHOD, INTERFACE_METHOD ->
               Digest.mix(digestAt(low(index)), digestAt(high(index)));
+          case NAME_AND_TYPE -> textDigest(low(index)) + 31 * textDigest(high(index));
           case METHOD_HANDLE -> Digest.mix(low(index), digestAt(high(index)));
-          case METHOD_TYPE -> digestAt(low(index));
+          case METHOD_TYPE -> textDigest(low(index));
           case DYNAMIC, INVOKE_DYNAMIC -> digestAt(high(index));
           default -> 0;
         };
     return Digest.mix(tag, content);
   }
 
-  boolean isString(int index) {
-    return tagAt(index) == STRING;
+  int tagAt(int index) {
+    int tag = Raw.u1(Raw.word(address + TAGS) + BYTES + index);
+    return tag == UNRESOLVED_CLASS ? CLASS : tag;
   }
 
-  boolean isDynamic(int index) {
-    return tagAt(index) == DYNAMIC;
+  String classNameAt(int index) {
+    return VmSymbol.text(symbolAt(high(index)));
   }
 
-  /** For a reference to a field or method: its class and name, as in {@code java/lang/Math.abs}. */
-  String memberAt(int index) {
-    return Layout.textOf(symbolAt(high(low(index))))
-        + "."
-        + Layout.textOf(symbolAt(low(high(index))));
+  /** For a reference to a field or method, the entry of its class. */
+  int classOfMember(int index) {
+    return low(index);
+  }
+
+  String memberNameAt(int index) {
+    return VmSymbol.text(symbolAt(low(high(index))));
   }
 
   String descriptorAt(int index) {
-    return Layout.textOf(symbolAt(high(high(index))));
+    return VmSymbol.text(symbolAt(high(high(index))));
   }
 
-  /** The bootstrap method of a dynamic call site, or null if it has a computed argument. */
-  @Nullable String bootstrapAt(int index) {
-    long table = Layout.MEMORY.getLong(address + OPERANDS) + Layout.SHORTS;
-    long start = table + 2L * Layout.MEMORY.getInt(table + 4L * low(index));
-    for (int argument = 0; argument < Layout.u2(start + 2); argument++) {
-      if (isDynamic(Layout.u2(start + 4 + 2L * argument))) {
-        return null;
+  /** The class of a dynamic entry's bootstrap method, or "" if one of its arguments is computed. */
+  String bootstrapClassAt(int index) {
+    long table = Raw.word(address + OPERANDS) + SHORTS;
+    long start = table + 2L * Raw.i4(table + 4L * low(index));
+    for (int argument = 0; argument < Raw.u2(start + 2); argument++) {
+      if (tagAt(Raw.u2(start + 4 + 2L * argument)) == DYNAMIC) {
+        return "";
       }
     }
-    return memberAt(high(Layout.u2(start)));
+    return classNameAt(classOfMember(high(Raw.u2(start))));
   }
 
-  private int tagAt(int index) {
-    int tag = Layout.MEMORY.getByte(Layout.MEMORY.getLong(address + TAGS) + Layout.BYTES + index);
-    return tag == UNRESOLVED_CLASS ? CLASS : tag;
+  int indexOfField(int row) {
+    return Raw.u2(fieldRow(row) + FIELDS.poolIndexAt);
+  }
+
+  int indexOfCall(int row) {
+    return Raw.u2(callRow(row) + CALLS.poolIndexAt);
+  }
+
+  int indexOfDynamic(int row) {
+    return Raw.u2(dynamicRow(row) + DYNAMICS.poolIndexAt);
+  }
+
+  int indexOfReference(int row) {
+    return Raw.u2(Raw.word(cache() + REFERENCE_MAP) + SHORTS + 2L * row);
+  }
+
+  long fieldRow(int row) {
+    return FIELDS.row(cache(), row);
+  }
+
+  long callRow(int row) {
+    return CALLS.row(cache(), row);
+  }
+
+  long dynamicRow(int row) {
+    return DYNAMICS.row(cache(), row);
+  }
+
+  /** The object that a constant or a call's appendix has been resolved to, or null. */
+  @Nullable Object reference(int row) {
+    Object[] references =
+        (Object[]) Raw.UNSAFE.getUncompressedObject(Raw.word(cache() + REFERENCES));
+    return VmField.readElement(references, row);
+  }
+
+  private long textDigest(int index) {
+    return VmSymbol.digest(symbolAt(index));
+  }
+
+  private long cache() {
+    return Raw.word(address + CACHE);
   }
 
   private long entry(int index) {
@@ -102,10 +153,28 @@ final class VmPool {
   }
 
   private int low(int index) {
-    return Layout.u2(entry(index));
+    return Raw.u2(entry(index));
   }
 
   private int high(int index) {
-    return Layout.u2(entry(index) + 2);
+    return Raw.u2(entry(index) + 2);
+  }
+
+  private static final class Table {
+    final long poolIndexAt;
+    private final long at;
+    private final long rowsAt;
+    private final long rowBytes;
+
+    Table(String kind, String row) {
+      at = VmTables.offset("ConstantPoolCache::_resolved_" + kind + "_entries");
+      rowsAt = VmTables.offset("Array<" + row + ">::_data");
+      rowBytes = VmTables.sizeOf(row);
+      poolIndexAt = VmTables.offset(row + "::_cpool_index");
+    }
+
+    long row(long cache, int index) {
+      return Raw.word(cache + at) + rowsAt + rowBytes * index;
+    }
   }
 }

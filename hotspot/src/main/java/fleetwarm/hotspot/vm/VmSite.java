@@ -1,98 +1,113 @@
 package fleetwarm.hotspot.vm;
 
-import java.util.Set;
-import jdk.vm.ci.meta.ResolvedJavaMethod;
+import fleetwarm.hotspot.machine.Raw;
 import org.jspecify.annotations.Nullable;
 
-/** One instruction whose meaning the VM works out when it first runs. */
+/** One instruction, and what the VM made of it when the service first ran it. */
 public final class VmSite {
-  private static final String LAMBDAS = "java/lang/invoke/LambdaMetafactory.metafactory";
-
-  /** These only assemble method handles and classes, and run none of the guest's code. */
-  private static final Set<String> QUIET_BOOTSTRAPS =
-      Set.of(
-          LAMBDAS,
-          "java/lang/invoke/StringConcatFactory.makeConcatWithConstants",
-          "java/lang/runtime/ObjectMethods.bootstrap",
-          "java/lang/runtime/SwitchBootstraps.typeSwitch");
-
-  private final VmClass holder;
+  public final int bci;
+  public final int opcode;
   private final Bytecode code;
-  private final int bci;
-  private final int opcode;
+  private final VmPool pool;
+  private final int index;
 
-  VmSite(VmClass holder, Bytecode code, int bci) {
-    this.holder = holder;
+  VmSite(Bytecode code, int bci) {
     this.code = code;
     this.bci = bci;
-    opcode = code.u1(bci);
+    opcode = code.opcode(bci);
+    pool = code.method.holder.pool;
+    index = code.poolIndex(bci);
+  }
+
+  public boolean isFieldAccess() {
+    return opcode >= Bytecode.GETSTATIC && opcode <= Bytecode.PUTFIELD;
+  }
+
+  /** Other than a dynamic one. */
+  public boolean isCall() {
+    return opcode >= Bytecode.INVOKEVIRTUAL && opcode <= Bytecode.INVOKEINTERFACE;
+  }
+
+  /** Tells whether it is a dynamic call, or one through a method handle or a variable handle. */
+  public boolean callsHandle() {
+    return opcode == Bytecode.INVOKEDYNAMIC || code.rawOpcode(bci) == Bytecode.INVOKEHANDLE;
+  }
+
+  /** Tells whether it pushes an object other than a class, or a computed constant. */
+  public boolean loadsObject() {
+    return opcode >= Bytecode.LDC
+        && opcode <= Bytecode.LDC2_W
+        && (code.isRewritten(bci) || isComputed());
+  }
+
+  public boolean loadsLiteral() {
+    return pool.tagAt(index) == VmPool.STRING;
+  }
+
+  public boolean isComputed() {
+    return pool.tagAt(index) == VmPool.DYNAMIC;
+  }
+
+  /** The internal name of the class that it refers to, itself or by a member; or "". */
+  public String className() {
+    int entry = isFieldAccess() || isCall() ? pool.classOfMember(index) : index;
+    return entry != 0 && pool.tagAt(entry) == VmPool.CLASS ? pool.classNameAt(entry) : "";
+  }
+
+  public String memberName() {
+    return pool.memberNameAt(index);
+  }
+
+  public String descriptor() {
+    return pool.descriptorAt(index);
+  }
+
+  /** For a dynamic call: see {@link VmPool#bootstrapClassAt}. */
+  public String bootstrapClass() {
+    return pool.bootstrapClassAt(index);
+  }
+
+  /** Tells whether the VM has resolved this field access or call. */
+  public boolean isResolved() {
+    int row = code.tableIndex(bci);
+    if (isCall()) {
+      return Raw.UNSAFE.getCharVolatile(null, pool.callRow(row) + Unpublished.CALL_ENTRY_BYTECODES)
+          != 0;
+    }
+    return (isFieldAccess() || opcode == Bytecode.INVOKEDYNAMIC)
+        && Raw.UNSAFE.getLongVolatile(
+                null, isFieldAccess() ? pool.fieldRow(row) : pool.dynamicRow(row))
+            != 0;
   }
 
   /** The object that the VM passes to this call as a hidden argument, once the call is linked. */
   public @Nullable Object appendix() {
-    return opcode == Bytecode.INVOKEDYNAMIC || opcode == Bytecode.INVOKEVIRTUAL
-        ? Natives.appendixOf(holder.pool.address, code.operand(bci), opcode)
-        : null;
-  }
-
-  /** The method that a dynamic call, or one through a method handle, was linked to. */
-  public @Nullable CallTarget callee() {
-    if (opcode != Bytecode.INVOKEDYNAMIC && !isHandleCall()) {
+    if (!callsHandle() || !isResolved()) {
       return null;
     }
-    ResolvedJavaMethod callee = Natives.calleeOf(holder.pool.address, code.operand(bci), opcode);
-    return callee == null ? null : holder.vm.callTargetOf(callee);
+    if (opcode == Bytecode.INVOKEDYNAMIC) {
+      return pool.reference(Raw.u2(linkage() + Unpublished.DYNAMIC_ENTRY_APPENDIX));
+    }
+    return (Raw.u1(linkage() + Unpublished.CALL_ENTRY_FLAGS) & Unpublished.CALL_ENTRY_HAS_APPENDIX)
+            == 0
+        ? null
+        : pool.reference(Raw.u2(linkage() + Unpublished.CALL_ENTRY_APPENDIX));
   }
 
-  /** What this {@code ldc} pushes, once it has run. */
-  public @Nullable Object constant() {
-    return opcode == Bytecode.LDC || opcode == Bytecode.LDC_W
-        ? Natives.resolvedConstant(holder.pool.address, code.operand(bci))
+  /** The method that a call of a handle was linked to. */
+  public @Nullable VmMethod callee() {
+    return callsHandle() && isResolved()
+        ? code.method.holder.vm.methodAt(Raw.word(linkage()))
         : null;
   }
 
-  public boolean loadsLiteral() {
-    return holder.pool.isString(code.poolIndex(bci, holder.pool));
+  /** What this instruction pushes, once it has run. */
+  public @Nullable Object constant() {
+    return loadsObject() && code.isRewritten(bci) ? pool.reference(code.tableIndex(bci)) : null;
   }
 
-  public boolean loadsComputedConstant() {
-    return holder.pool.isDynamic(code.poolIndex(bci, holder.pool));
-  }
-
-  /** Links a call before it first runs, if the guest cannot tell. */
-  public void link() {
-    if (!VmLoader.isQuiet(holder.mirror().getClassLoader()) || !holder.isCurrent()) {
-      return;
-    }
-    if (opcode == Bytecode.INVOKEDYNAMIC && hasQuietBootstrap()) {
-      Natives.poolIndexOfDynamic(holder.pool.address, code.operand(bci), true);
-    } else if (isHandleCall()) {
-      Natives.linkHandleCall(holder.pool.address, code.operand(bci));
-    }
-  }
-
-  private boolean isHandleCall() {
-    if (opcode < Bytecode.INVOKEVIRTUAL || opcode >= Bytecode.INVOKEINTERFACE) {
-      return false;
-    }
-    String member = holder.pool.memberAt(code.poolIndex(bci, holder.pool));
-    return member.startsWith("java/lang/invoke/MethodHandle.")
-        || member.startsWith("java/lang/invoke/VarHandle.");
-  }
-
-  private boolean hasQuietBootstrap() {
-    int index = code.poolIndex(bci, holder.pool);
-    String bootstrap = holder.pool.bootstrapAt(index);
-    if (bootstrap == null || !QUIET_BOOTSTRAPS.contains(bootstrap)) {
-      return false;
-    }
-    if (!bootstrap.equals(LAMBDAS)) {
-      return true;
-    }
-    // Making a lambda's class initializes its interfaces, if they have default methods.
-    String descriptor = holder.pool.descriptorAt(index);
-    String name = descriptor.substring(descriptor.lastIndexOf(')') + 2, descriptor.length() - 1);
-    Class<?> implemented = holder.vm.loaderOf(holder.mirror()).load(name.replace('/', '.'));
-    return implemented != null && !holder.vm.classOf(implemented).hasInitializerToRun();
+  private long linkage() {
+    int row = code.tableIndex(bci);
+    return opcode == Bytecode.INVOKEDYNAMIC ? pool.dynamicRow(row) : pool.callRow(row);
   }
 }

@@ -1,5 +1,7 @@
 /**
- * All that an instance knows of the JDK's internals: HotSpot's metadata, read in place, and the
- * native methods of JVMCI. It fits JDK 25 on Linux x86-64. Any thread may use it.
+ * The running JVM's classes, methods, loaders and settings, read in place. Nothing here loads,
+ * links or initializes a class of the service, or keeps one loaded.
+ *
+ * <p>A {@link fleetwarm.hotspot.vm.Vm}, and all that it gives, belongs to one thread.
  */
 package fleetwarm.hotspot.vm;

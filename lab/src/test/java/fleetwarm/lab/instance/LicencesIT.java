@@ -43,12 +43,12 @@ class LicencesIT {
   }
 
   @Test
-  void builtWithJdk25_holdsTheHotspotModuleAndGraal() {
+  void builtWithJdk25_holdsTheHotspotModule() {
     assumeTrue(Files.exists(HOME.resolve("lib/hotspot/agent.jar")), "built without a JDK 25");
 
     assertThat(files)
         .contains("lib/hotspot/agent.jar", "lib/hotspot/hotspot.jar", "conf/java.options")
-        .anyMatch(file -> file.startsWith("lib/hotspot/graal/compiler-"));
+        .anyMatch(file -> file.equals("lib/hotspot/hotspot.jar"));
   }
 
   private static List<String> inTable(String pattern) throws Exception {

@@ -1,13 +1,10 @@
 package fleetwarm.lab.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import fleetwarm.lab.instance.Sandbox;
 import fleetwarm.lab.instance.Sandbox.Result;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,7 +21,6 @@ class AotIT {
   @BeforeAll
   static void prepare() throws Exception {
     stage = new Stage();
-    assumeFalse(Files.exists(Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/graal")));
     String source = "package hi;\n" + Stage.source("Greeter.java");
     stage.javac(List.of("-d", "old"), List.of("module greeter {}", source));
     stage.javac(List.of("-d", "new"), List.of("module greeter {}", Stage.otherForm(source)));

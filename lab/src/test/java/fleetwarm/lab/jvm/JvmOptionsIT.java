@@ -1,10 +1,8 @@
 package fleetwarm.lab.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import fleetwarm.lab.instance.Sandbox;
 import fleetwarm.lab.instance.Sandbox.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +74,6 @@ class JvmOptionsIT {
         "JAVA -Djvmci.Stray=1 -jar app.jar"
       })
   void archivesOfPlainJava_workBesideTheAgent(String command) throws Exception {
-    assumeFalse(Files.exists(Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/graal")));
     expectAgent(command);
   }
 

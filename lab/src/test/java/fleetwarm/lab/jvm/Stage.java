@@ -95,7 +95,8 @@ final class Stage implements AutoCloseable {
     String named = System.getenv("JAVA25_HOME");
     Path home = named != null ? Path.of(named) : Jdk.find().map(Jdk::home).orElse(null);
     assumeTrue(
-        home != null && Files.exists(Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/graal")),
+        home != null
+            && Files.exists(Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/hotspot.jar")),
         "Skipped: 'fleetwarm java' needs a JDK 25. Name one in JAVA25_HOME, and build again.");
     return home;
   }

@@ -1,0 +1,124 @@
+package fleetwarm.hotspot.capture;
+
+import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.claims.Linked;
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.vm.Jdk;
+import fleetwarm.hotspot.vm.Unsigned5;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Claims what C2 relies on beyond parsed instructions: its intrinsics, and its dependencies. */
+final class Bets {
+  /** How many arguments each of HotSpot's kinds of dependency has. */
+  private static final int[] ARGUMENTS = {0, 1, 1, 2, 2, 4, 2, 1, 2};
+
+  /** The one on the method that a call selects, whose third argument is the class that it names. */
+  private static final int SELECTED_METHOD = 5;
+
+  private static final int KIND_BITS = 0xF;
+  private static final int LEAVES_OUT_CONTEXT = 0x10;
+
+  private final Compilation compilation;
+  private final Naming naming;
+
+  private Bets(Compilation compilation, Naming naming) {
+    this.compilation = compilation;
+    this.naming = naming;
+  }
+
+  /** Returns the methods that C2 may have replaced by code of its own. */
+  static List<VmMethod> claim(Compilation compilation, Naming naming, Constants constants)
+      throws Refusal {
+    Bets bets = new Bets(compilation, naming);
+    bets.claimDependencies();
+    List<VmMethod> replaced = new ArrayList<>();
+    for (VmMethod method : compilation.methods()) {
+      if (method.hasIntrinsic() && bets.claimIntrinsic(method, constants)) {
+        replaced.add(method);
+      }
+    }
+    return replaced;
+  }
+
+  private boolean claimIntrinsic(VmMethod method, Constants constants) throws Refusal {
+    Class<?> holder = method.holder.mirror();
+    String name = method.name();
+    if (holder.getName().startsWith("jdk.jfr.")
+        || holder.getName().startsWith("jdk.internal.vm.vector.")) {
+      throw new Refusal(
+          Reason.INTRINSIC, "C2 replaces " + method + " in a way that cannot be claimed");
+    }
+    if (holder == Raw.UNSAFE.getClass() && name.equals("allocateInstance")) {
+      claimAllocations(constants);
+    } else if (holder == Raw.UNSAFE.getClass() && name.contains("Reference")) {
+      claimFieldTypes();
+    }
+    // A lambda form counts as an intrinsic only for being inlined.
+    if (method.codeSize() == 0
+        || !VmClass.isLinked(holder)
+        || (holder.getPackageName().equals("java.lang.invoke")
+            && holder != Jdk.type("java.lang.invoke.MethodHandleImpl"))) {
+      return false;
+    }
+    naming.claimBytecode(method, method.bytecode());
+    return true;
+  }
+
+  /** C2 leaves out the check for initialization if the class is a constant. */
+  private void claimAllocations(Constants constants) throws Refusal {
+    for (Class<?> type : constants.classes()) {
+      if (naming.isNamed(type)) {
+        naming.initialized(type);
+      }
+    }
+  }
+
+  /** At a constant offset C2 finds the field, and trusts its type. No instruction names that. */
+  private void claimFieldTypes() throws Refusal {
+    Resolution resolution = new Resolution(naming);
+    for (Class<?> named : List.copyOf(naming.named())) {
+      for (Class<?> type = named;
+          type != null && type.getClassLoader() != null;
+          type = type.getSuperclass()) {
+        VmClass holder = naming.vm.classOf(type);
+        for (VmField field : holder.fields()) {
+          resolution.types(field.descriptor(), holder.loader());
+        }
+      }
+    }
+  }
+
+  private void claimDependencies() throws Refusal {
+    byte[] blob = compilation.parts()[Image.BLOB];
+    if (Raw.UNSAFE.getChar(blob, Raw.BYTES + Header.DEPENDENCIES_SIZE) == 0) {
+      return;
+    }
+    Unsigned5 in = new Unsigned5(compilation.parts()[Image.SCOPES], 0);
+    for (int head; (head = in.nextByte()) != 0; ) {
+      int kind = head & KIND_BITS;
+      for (int i = (head & LEAVES_OUT_CONTEXT) == 0 ? 0 : 1; i < ARGUMENTS[kind]; i++) {
+        int index = in.next();
+        if (kind == SELECTED_METHOD && i == 2) {
+          naming.claim(new Linked(naming.of((Class<?>) Objects.requireNonNull(metadataAt(index)))));
+        }
+      }
+    }
+  }
+
+  /** Indexes start at 1. */
+  private @Nullable Object metadataAt(int index) {
+    int relocations =
+        Raw.UNSAFE.getInt(compilation.parts()[Image.BLOB], Raw.BYTES + Header.RELOCATIONS_SIZE);
+    long at = Raw.BYTES + relocations + (long) Long.BYTES * (index - 1);
+    return compilation.metadata().get(Raw.UNSAFE.getLong(compilation.parts()[Image.TABLES], at));
+  }
+}

@@ -1,0 +1,68 @@
+package fleetwarm.hotspot.capture;
+
+import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.claims.CpuFeatures;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.names.Routine;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.secrets.Publicity;
+import fleetwarm.hotspot.vm.Processor;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes entries of compiles, for as long as its view of the VM is good. */
+public final class Capturer {
+  /**
+   * Features that only the VM's stubs use, which code claims by name, or that need no instruction.
+   */
+  private static final String NOT_IN_CODE =
+      "HT TSC TSCINV TSCINV_BIT HV RTM PKU OSPKE CET_IBT CET_SS SSE4A ERMS FSRM RDTSCP RDPID AES CLMUL ADX SHA SHA512";
+
+  private final Vm vm;
+  private final Origins origins;
+  private final Privacy privacy;
+  private final Places places;
+  private final CpuFeatures features;
+
+  public Capturer(Vm vm, Publicity publicity, Places places) {
+    this.vm = vm;
+    this.places = places;
+    origins = new Origins(vm, publicity.provenance());
+    privacy = new Privacy(vm, publicity);
+    long used = Processor.features() & ~Processor.setOf(NOT_IN_CODE);
+    features = new CpuFeatures(used, Processor.namesOf(used));
+  }
+
+  /** Hides the fields that are known to differ between processes, before C2 first meets them. */
+  public void hideProcessFields() {
+    privacy.hideProcessFields();
+  }
+
+  /** The routine that a method is, or null if other processes could not find it. */
+  public @Nullable Routine routineOf(VmMethod method) {
+    return origins.routineOf(method);
+  }
+
+  public Entry capture(Compilation compilation) throws Refusal {
+    if (!compilation.isWhole()) {
+      throw new Refusal(Reason.UNTRACED, "its record is incomplete", true);
+    }
+    if (compilation.isForLoop()) {
+      throw new Refusal(Reason.LOOP, "the code is for one running loop");
+    }
+    Routine routine = origins.routineOf(compilation.method());
+    if (routine == null) {
+      throw origins.refusalOf(compilation.method().holder.mirror(), false);
+    }
+    Naming naming = new Naming(compilation, vm, origins);
+    naming.claim(features);
+    Constants constants = new Constants(compilation, naming, privacy);
+    Instructions instructions = new Instructions(compilation, naming, constants);
+    instructions.claimAll();
+    List<VmMethod> unlisted = Bets.claim(compilation, naming, constants);
+    Image image = new Relocator(compilation, naming, constants, places).relocate(unlisted);
+    return new Entry(routine, naming.seal(), image);
+  }
+}

@@ -1,0 +1,428 @@
+package fleetwarm.hotspot.capture;
+
+import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.claims.ArrayLength;
+import fleetwarm.hotspot.claims.ConstantValue;
+import fleetwarm.hotspot.claims.ExactClass;
+import fleetwarm.hotspot.claims.Identity;
+import fleetwarm.hotspot.claims.IsNull;
+import fleetwarm.hotspot.claims.Present;
+import fleetwarm.hotspot.claims.SameText;
+import fleetwarm.hotspot.names.ClassOf;
+import fleetwarm.hotspot.names.ElementOf;
+import fleetwarm.hotspot.names.FieldOf;
+import fleetwarm.hotspot.names.Literal;
+import fleetwarm.hotspot.names.Name;
+import fleetwarm.hotspot.names.TargetOf;
+import fleetwarm.hotspot.names.VmException;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Compilation.Constant;
+import fleetwarm.hotspot.record.Compilation.Read;
+import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.secrets.Publicity.Level;
+import fleetwarm.hotspot.vm.Jdk;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmHandles;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the objects that C2 took for constants, by the paths on which it came to them, and claims
+ * all that it read from them. If something was private, it hides the field that led there.
+ */
+final class Constants {
+  /** A longer path is refused well before an instance would give up on it. */
+  private static final int MAX_NAME_BYTES = 4000;
+
+  /** The VM's own strings that C2 uses to join others. */
+  private static final List<String> VM_LITERALS = List.of("null", "-2147483648");
+
+  /**
+   * A path to a constant.
+   *
+   * @param level how much of what it leads to may be published
+   * @param culprit the field to hide if that is too little, or null if there is none
+   */
+  private record Path(Name name, Level level, @Nullable VmField culprit) {}
+
+  private static final class Node {
+    final Constant constant;
+    @Nullable Path path;
+
+    /** Whether its reads have been claimed, or need no claim. */
+    boolean explained;
+
+    /** Whether nothing depends on which other object it is. */
+    boolean anonymous;
+
+    Node(Constant constant) {
+      this.constant = constant;
+    }
+  }
+
+  private final Naming naming;
+  private final Privacy privacy;
+  private final LongMap<Object> metadata;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<Constant, Node> byConstant = new HashMap<>();
+  private final ArrayDeque<Node> unread = new ArrayDeque<>();
+  private final LongMap<Level> hiddenLevels = new LongMap<>();
+  private final List<String> hidden = new ArrayList<>();
+  private boolean isBeyondMending;
+
+  Constants(Compilation compilation, Naming naming, Privacy privacy) {
+    this.naming = naming;
+    this.privacy = privacy;
+    metadata = compilation.metadata();
+    for (Constant constant : compilation.constants()) {
+      nodes.add(new Node(constant));
+      byConstant.put(constant, nodes.getLast());
+    }
+  }
+
+  /** Says that an instruction gives an object. One that C2 never looked at needs no claim. */
+  void reach(Name name, Object object, Level level) throws Refusal {
+    Node node = nodeOf(object);
+    if (node != null) {
+      reach(new Path(name, level, null), node);
+      drain();
+    }
+  }
+
+  /** Says that a path leads to a method, which may be a lambda form's. */
+  void reach(Name name, VmMethod method, Level level) throws Refusal {
+    Class<?> holder = method.holder.mirror();
+    if (holder.isHidden() && !naming.canName(holder)) {
+      hiddenLevels.put(VmClass.addressOf(holder), level);
+      naming.reach(new ClassOf(name), holder);
+    }
+    naming.claim(new Identity(name, naming.of(method)));
+    if (method.isStatic()) {
+      naming.initialized(holder);
+    }
+  }
+
+  /** Claims the statics that were read from a class, unless that has been done. */
+  void readStatics(Class<?> type) throws Refusal {
+    Node node = nodeOf(type);
+    if (node != null && node.path == null && !node.constant.reads.isEmpty()) {
+      node.path =
+          new Path(
+              naming.of(type),
+              Objects.requireNonNullElse(hiddenLevels.get(VmClass.addressOf(type)), Level.VALUE),
+              null);
+      unread.add(node);
+      drain();
+    }
+  }
+
+  /** The same for all classes that can be named by now. Tells whether there were any. */
+  boolean readAllStatics() throws Refusal {
+    boolean any = false;
+    for (Node node : nodes) {
+      if (node.path == null
+          && !node.constant.reads.isEmpty()
+          && node.constant.object instanceof Class<?> type
+          && naming.canName(type)) {
+        readStatics(type);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Refuses if anything that was read is private. */
+  void requirePublic() throws Refusal {
+    if (!hidden.isEmpty() || isBeyondMending) {
+      throw new Refusal(
+          Reason.PRIVATE,
+          "it holds a private value from " + (isBeyondMending ? "a call site" : hidden),
+          !isBeyondMending);
+    }
+  }
+
+  /** Refuses if anything was read from an object that has no name. */
+  void requireNamed() throws Refusal {
+    for (Node node : nodes) {
+      if (!node.explained && !node.constant.reads.isEmpty()) {
+        nameOf(node.constant.object);
+      }
+    }
+  }
+
+  /** The classes that were constants. */
+  List<Class<?>> classes() {
+    List<Class<?>> classes = new ArrayList<>();
+    for (Node node : nodes) {
+      if (node.constant.object instanceof Class<?> type) {
+        classes.add(type);
+      }
+    }
+    return classes;
+  }
+
+  /** The named objects that C2 may have compared. Classes with names of their own always differ. */
+  List<Object> distinct() {
+    List<Object> objects = new ArrayList<>();
+    for (Node node : nodes) {
+      Object object = node.constant.object;
+      boolean counts =
+          object instanceof Class<?> type
+              ? type.isHidden() && !Origins.isLambdaForm(type) && naming.canName(type)
+              : node.path != null && !node.anonymous;
+      if (counts) {
+        objects.add(object);
+      }
+    }
+    return objects;
+  }
+
+  /** The name of an object that the code holds. */
+  Name nameOf(Object object) throws Refusal {
+    if (object instanceof Class<?> type) {
+      return naming.of(type);
+    }
+    Node node = nodeOf(object);
+    if (node != null && node.path != null) {
+      return node.path.name;
+    }
+    Name name =
+        node != null && !node.constant.reads.isEmpty() && !(object instanceof String)
+            ? null
+            : unrecordedName(object);
+    if (name == null) {
+      boolean handle = object.getClass().getPackageName().equals("java.lang.invoke");
+      throw new Refusal(
+          Reason.OBJECT,
+          "no path leads to "
+              + (naming.canName(object.getClass())
+                  ? "a " + object.getClass().getName()
+                  : "an object"),
+          handle);
+    }
+    if (node != null) {
+      reach(new Path(name, Level.DEEP, null), node);
+      drain();
+    }
+    return naming.present(name);
+  }
+
+  /** The VM gives some objects by itself, and adds the loaders that the code's classes need. */
+  private @Nullable Name unrecordedName(Object object) throws Refusal {
+    for (String literal : VM_LITERALS) {
+      if (literal == object) {
+        return new Literal(literal);
+      }
+    }
+    for (int kind = 0; object instanceof RuntimeException && kind < VmException.COUNT; kind++) {
+      if (new VmException(kind).object() == object) {
+        return new VmException(kind);
+      }
+    }
+    for (int i = 0; object instanceof ClassLoader && i < naming.named().size(); i++) {
+      if (naming.named().get(i).getClassLoader() == object) {
+        return new FieldOf(naming.of(Class.class), "classLoader", naming.of(naming.named().get(i)));
+      }
+    }
+    return null;
+  }
+
+  private void reach(Path path, Node node) throws Refusal {
+    Object object = node.constant.object;
+    if (path.name.size() > MAX_NAME_BYTES) {
+      throw new Refusal(Reason.OBJECT, "the path to an object is too long");
+    }
+    Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
+    if (!Privacy.mayBeConstant(object, path.level)
+        || !(naming.canName(type)
+            || (type.isHidden() && naming.origins.provenance.mayTravel(type)))) {
+      hide(path.culprit);
+    } else if (object instanceof Class<?>) {
+      naming.reach(path.name, type);
+    } else if (node.path != null) {
+      if (!node.path.name.equals(path.name)) {
+        naming.claim(new Identity(path.name, node.path.name));
+      }
+    } else {
+      node.path = path;
+      claimWhole(path, object);
+      unread.add(node);
+    }
+  }
+
+  /** What C2 can see of an object without recording it. */
+  private void claimWhole(Path path, Object object) throws Refusal {
+    Name name = path.name;
+    Class<?> type = object.getClass();
+    if (object instanceof String text) {
+      naming.claim(
+          name instanceof Literal
+              ? new Present(name)
+              : new SameText(name, SameText.digestOf(text)));
+      return;
+    }
+    if (!naming.canName(type)) {
+      naming.reach(new ClassOf(name), type);
+    }
+    naming.claim(new ExactClass(name, naming.of(type)));
+    if (type.isArray()) {
+      naming.claim(new ArrayLength(name, Array.getLength(object)));
+    } else if (Privacy.isBox(object)) {
+      VmField value = Objects.requireNonNull(naming.vm.classOf(type).field("value"));
+      long bits = ((VmField.Bits) Objects.requireNonNull(value.read(object))).value();
+      naming.claim(new ConstantValue(new FieldOf(naming.of(type), "value", name), bits));
+    }
+    for (VmMethod target : VmHandles.targetsOf(object, naming.vm)) {
+      if (metadata.get(target.address) != null) {
+        long form = VmHandles.isMember(object) ? TargetOf.ANY : target.bytecode().digest();
+        reach(new TargetOf(name, form), target, path.level);
+      }
+    }
+  }
+
+  private void drain() throws Refusal {
+    for (Node node = unread.poll(); node != null; node = unread.poll()) {
+      Path path = Objects.requireNonNull(node.path);
+      Object object = node.constant.object;
+      if (!node.explained) {
+        node.explained = true;
+        for (Read read : node.constant.reads) {
+          if (object.getClass().isArray()) {
+            readElement(path, read);
+          } else {
+            readField(path, object, read);
+          }
+        }
+      }
+    }
+  }
+
+  /** Only stable arrays are read, so a zero was not folded. */
+  private void readElement(Path array, Read read) throws Refusal {
+    if (read.value() != null || read.bits() != 0) {
+      claim(
+          new Path(
+              new ElementOf(array.name, read.offset()),
+              Privacy.ofElement(array.level),
+              array.culprit),
+          read,
+          false);
+    }
+  }
+
+  private void readField(Path holder, Object object, Read read) throws Refusal {
+    VmField field = fieldAt(object, read.offset());
+    if (Privacy.isOfTheProcess(field)) {
+      hide(field);
+      return;
+    }
+    if (field.isStable() && read.value() == null && read.bits() == 0) {
+      return;
+    }
+    Class<?> type = field.holder.mirror();
+    Name name = new FieldOf(naming.of(type), field.name(), field.isStatic() ? null : holder.name);
+    if (object instanceof String) {
+      readText(name, read);
+      return;
+    }
+    boolean isBoolean = field.descriptor().equals("Z");
+    Level level =
+        isBoolean
+            ? Level.DEEP
+            : field.isStatic()
+                ? privacy.ofStatic(field, holder.level)
+                : Privacy.ofField(field, holder.level);
+    // Hiding a field of the JDK's would cost every other object of its class too.
+    VmField culprit =
+        field.isStatic()
+                || type.getClassLoader() != null
+                || (holder.culprit == null && !Privacy.holdsArguments(type))
+            ? field
+            : holder.culprit;
+    Node value = read.value() == null ? null : byConstant.get(read.value());
+    if (value != null
+        && Privacy.holdsArguments(type)
+        && value.constant.object instanceof int[] counts
+        && counts.length == 2) {
+      // The profile of a test in a method handle: a guess, which the code guards.
+      value.explained = true;
+      level = Level.LENGTH;
+    }
+    claim(new Path(name, level, culprit), read, Jdk.isBoxCache(type));
+  }
+
+  /** The string's text is claimed whole. Equal strings may come to share their bytes. */
+  private void readText(Name name, Read read) throws Refusal {
+    Node bytes = read.value() == null ? null : byConstant.get(read.value());
+    if (bytes != null && bytes.path == null) {
+      bytes.path = new Path(naming.present(name), Level.DEEP, null);
+      bytes.explained = true;
+      bytes.anonymous = true;
+    }
+  }
+
+  private void claim(Path path, Read read, boolean isBoxCache) throws Refusal {
+    if (read.value() != null) {
+      reach(path, Objects.requireNonNull(byConstant.get(read.value())));
+      // C2 takes the first box from a cache without recording that.
+      Node first =
+          isBoxCache && read.value().object instanceof Object[] boxes ? nodeOf(boxes[0]) : null;
+      if (first != null) {
+        reach(new Path(new ElementOf(path.name, 0), Level.DEEP, null), first);
+      }
+    } else if (read.isReference()) {
+      naming.claim(new IsNull(path.name));
+    } else if (Privacy.isShown(path.level)) {
+      naming.claim(new ConstantValue(path.name, read.bits()));
+    } else {
+      hide(path.culprit);
+    }
+  }
+
+  private void hide(@Nullable VmField culprit) {
+    if (culprit == null) {
+      isBeyondMending = true;
+    } else {
+      Steering.hide(culprit);
+      hidden.add(
+          naming.canName(culprit.holder.mirror()) ? culprit.toString() : "a generated class");
+    }
+  }
+
+  private VmField fieldAt(Object object, int offset) throws Refusal {
+    if (object instanceof Class<?> type && !type.isArray() && !type.isPrimitive()) {
+      for (VmField field : naming.vm.classOf(type).fields()) {
+        if (field.isStatic() && field.offset == offset) {
+          return field;
+        }
+      }
+    }
+    for (Class<?> type = object.getClass(); type != null; type = type.getSuperclass()) {
+      for (VmField field : naming.vm.classOf(type).fields()) {
+        if (!field.isStatic() && field.offset == offset) {
+          return field;
+        }
+      }
+    }
+    throw new Refusal(Reason.OBJECT, "it holds a field that the VM adds to an object");
+  }
+
+  /** By a search: to hash an object would change it. */
+  private @Nullable Node nodeOf(Object object) {
+    for (int i = 0; i < nodes.size(); i++) {
+      if (nodes.get(i).constant.object == object) {
+        return nodes.get(i);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,81 @@
+package fleetwarm.hotspot.capture;
+
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.Symbols.Symbol;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.names.EntryPoint;
+import fleetwarm.hotspot.names.InLibrary;
+import fleetwarm.hotspot.names.Name;
+import fleetwarm.hotspot.names.Stub;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.VmStubs;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Names the addresses of the VM's own code and data. */
+public final class Places {
+  /** A name, and the address that it has here. That is at or before the one that was asked for. */
+  record Place(Name name, long address) {}
+
+  private static final long LOW = Raw.word(VmTables.offset("CodeCache::_low_bound"));
+  private static final long HIGH = Raw.word(VmTables.offset("CodeCache::_high_bound"));
+
+  private final List<EntryPoint> entryPoints = new ArrayList<>();
+  private final LongMap<Place> known = new LongMap<>();
+
+  public Places() {
+    for (String holder : List.of("_ZN11OptoRuntime", "_ZN13SharedRuntime")) {
+      for (Symbol symbol : Symbols.startingWith(holder)) {
+        String name = symbol.name();
+        int start = name.indexOf('_', holder.length());
+        boolean toBlob = name.endsWith("_blobE");
+        if (symbol.size() == Long.BYTES && (toBlob || name.endsWith("_JavaE"))) {
+          entryPoints.add(
+              new EntryPoint(
+                  name.substring(start + 1, name.length() - 1),
+                  offsetOf(symbol.address()),
+                  toBlob));
+        }
+      }
+    }
+  }
+
+  /** Null if the address is none of the VM's, or lies inside of code that may differ elsewhere. */
+  @Nullable Place of(long address) {
+    Place place = known.get(address);
+    if (place == null) {
+      place = find(address);
+      if (place != null) {
+        known.put(address, place);
+      }
+    }
+    return place;
+  }
+
+  private @Nullable Place find(long address) {
+    if (Libjvm.contains(address)) {
+      return new Place(new InLibrary(offsetOf(address)), address);
+    }
+    if (address < LOW || address >= HIGH) {
+      return null;
+    }
+    for (EntryPoint entry : entryPoints) {
+      if (entry.address() == address) {
+        return new Place(entry, address);
+      }
+    }
+    VmStubs.Stub stub = VmStubs.around(address);
+    if (stub == null || !Libjvm.contains(stub.name()) || VmStubs.named(stub.name()) == null) {
+      return null;
+    }
+    int size = address == stub.begin() ? Stub.ANY_SIZE : (int) (stub.end() - stub.begin());
+    return new Place(new Stub(Raw.text(stub.name()), offsetOf(stub.name()), size), stub.begin());
+  }
+
+  private static int offsetOf(long address) {
+    return Math.toIntExact(address - Libjvm.BASE);
+  }
+}

@@ -1,0 +1,309 @@
+package fleetwarm.hotspot.capture;
+
+import fleetwarm.hotspot.capture.Places.Place;
+import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.code.Patch;
+import fleetwarm.hotspot.names.InLibrary;
+import fleetwarm.hotspot.names.VmValue;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.VmEncodings;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a hole for each address and object in a compiled method, by HotSpot's relocations. */
+final class Relocator {
+  private static final int NONE = 0;
+  private static final int OBJECT = 1;
+  private static final int VIRTUAL_CALL = 2;
+  private static final int BOUND_CALL = 3;
+  private static final int STATIC_CALL = 4;
+  private static final int STATIC_STUB = 5;
+  private static final int RUNTIME_CALL = 6;
+  private static final int EXTERNAL_WORD = 7;
+  private static final int INTERNAL_WORD = 8;
+  private static final int SECTION_WORD = 9;
+  private static final int POLL = 10;
+  private static final int POLL_AT_RETURN = 11;
+  private static final int METADATA = 12;
+  private static final int DATA_PREFIX = 15;
+  private static final int NOP_AFTER_CALL = 16;
+  private static final int ENTRY_GUARD = 17;
+
+  /** A relocation is 16 bits: its type, which operand it is for, and its distance from the last. */
+  private static final int TYPE_SHIFT = 11;
+
+  private static final int LONG_PREFIX = 1 << 10;
+
+  private final Compilation compilation;
+  private final Naming naming;
+  private final Constants constants;
+  private final Places places;
+  private final Blob blob;
+  private final Holes holes = new Holes();
+
+  Relocator(Compilation compilation, Naming naming, Constants constants, Places places) {
+    this.compilation = compilation;
+    this.naming = naming;
+    this.constants = constants;
+    this.places = places;
+    blob = new Blob(compilation.parts()[Image.BLOB]);
+  }
+
+  /** The given methods join the code's table, so that the VM discards it if one is redefined. */
+  Image relocate(List<VmMethod> replaced) throws Refusal {
+    holes.symbol(naming.of(compilation.method()), Image.ADDRESS);
+    ByteBuffer tables =
+        ByteBuffer.wrap(compilation.parts()[Image.TABLES]).order(ByteOrder.LITTLE_ENDIAN);
+    int relocationBytes = blob.i4(Header.RELOCATIONS_SIZE);
+    List<Long> metadata = listed(tables.position(relocationBytes), replaced);
+    ByteBuffer kept =
+        ByteBuffer.allocate(relocationBytes + Long.BYTES * (metadata.size() + 1))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    follow(tables.position(0).limit(relocationBytes), kept);
+    kept.position((kept.position() + 7) & ~7);
+    blob.put4(Header.RELOCATIONS_SIZE, kept.position());
+    for (long address : metadata) {
+      if (address != 0) {
+        holes.patch(
+            ((blob.bytes.length + 7) & ~7) + kept.position(),
+            metadataSymbol(address, Image.ADDRESS),
+            Patch.WORD);
+      }
+      kept.putLong(0);
+    }
+    blob.put4(Header.TABLES_SIZE, kept.position());
+    blob.put2(Unpublished.CODE_METADATA_SIZE, Long.BYTES * metadata.size());
+
+    new UnmarkedValues(compilation, blob, holes, naming, places).cut();
+    cutObjectTable();
+    cutHeader();
+    for (Object object : constants.distinct()) {
+      objectSymbol(object);
+    }
+    constants.requirePublic();
+    AddressCheck.requireNone(blob);
+    byte[][] parts = compilation.parts();
+    return holes.image(
+        new byte[][] {
+          blob.bytes,
+          Arrays.copyOf(kept.array(), kept.position()),
+          parts[Image.SCOPES],
+          parts[Image.MAPS]
+        });
+  }
+
+  private List<Long> listed(ByteBuffer table, List<VmMethod> replaced) throws Refusal {
+    List<Long> addresses = new ArrayList<>();
+    while (table.hasRemaining()) {
+      addresses.add(table.getLong());
+    }
+    Set<Long> listed = new HashSet<>(addresses);
+    for (Compilation.Parsed parsed : compilation.parsed()) {
+      // One that C2 parsed in a first try only is missing. Its loader must be kept like the
+      // others'.
+      if (!listed.contains(parsed.method().address)
+          && !parsed.method().holder.mirror().isHidden()
+          && parsed.method().holder.loader().isBuiltIn()) {
+        replaced.add(parsed.method());
+      }
+    }
+    for (VmMethod method : replaced) {
+      if (listed.add(method.address)) {
+        addresses.add(method.address);
+      }
+    }
+    if (Long.BYTES * addresses.size() > Character.MAX_VALUE) {
+      throw new Refusal(Reason.OBJECT, "it has too many classes and methods");
+    }
+    return addresses;
+  }
+
+  /** Cuts the hole of each relocation, and copies those that mean the same in every process. */
+  private void follow(ByteBuffer relocations, ByteBuffer kept) throws Refusal {
+    int at = blob.constantsStart;
+    while (relocations.hasRemaining()) {
+      int start = relocations.position();
+      int relocation = relocations.getChar();
+      if (relocation >> TYPE_SHIFT == DATA_PREFIX) {
+        int data = (relocation & LONG_PREFIX) == 0 ? 0 : relocation & (LONG_PREFIX - 1);
+        relocation = relocations.position(relocations.position() + 2 * data).getChar();
+      }
+      int type = relocation >> TYPE_SHIFT;
+      at += relocation & 0xFF;
+      cut(type, at, relocation >> 8 & 7);
+      if (type == EXTERNAL_WORD || type == Compilation.CLASS_BASE_RELOCATION) {
+        kept.putChar((char) (relocation & 0xFF));
+      } else {
+        kept.put(relocations.slice(start, relocations.position() - start));
+      }
+    }
+  }
+
+  private void cut(int type, int at, int operand) throws Refusal {
+    switch (type) {
+      case NONE, STATIC_STUB, POLL, POLL_AT_RETURN, NOP_AFTER_CALL, ENTRY_GUARD -> {}
+      case OBJECT -> cutObject(at, operand);
+      case METADATA -> cutMetadata(at, operand);
+      case VIRTUAL_CALL,
+          BOUND_CALL,
+          STATIC_CALL,
+          RUNTIME_CALL,
+          EXTERNAL_WORD,
+          INTERNAL_WORD,
+          SECTION_WORD ->
+          cutAddress(at);
+      case Compilation.CLASS_BASE_RELOCATION -> cutClassBase(wideOperand(at));
+      default -> throw new Refusal(Reason.ADDRESS, "it has a relocation of the type " + type);
+    }
+  }
+
+  private void cutObject(int at, int operand) throws Refusal {
+    if (operand == Blob.NARROW) {
+      int hole = blob.operand(at, operand);
+      long address =
+          (Integer.toUnsignedLong(blob.i4(hole)) << VmEncodings.OBJECT_SHIFT)
+              + VmEncodings.OBJECT_BASE;
+      holes.patch(hole, objectSymbol(compilation.references().get(address)), Patch.NARROW_OBJECT);
+      blob.put4(hole, 0);
+    } else {
+      cutWideObject(wideOperand(at));
+    }
+  }
+
+  private void cutWideObject(int hole) throws Refusal {
+    if (blob.word(hole) != 0) {
+      holes.patch(hole, objectSymbol(compilation.references().get(blob.word(hole))), Patch.OBJECT);
+      blob.putWord(hole, 0);
+    }
+  }
+
+  private void cutObjectTable() throws Refusal {
+    for (int at = 0; at < blob.u2(Unpublished.CODE_OOPS_SIZE); at += Long.BYTES) {
+      cutWideObject(blob.codeEnd + at);
+    }
+  }
+
+  /** The stub of a call has room for a method, which the VM fills in when it resolves the call. */
+  private void cutMetadata(int at, int operand) throws Refusal {
+    if (operand == Blob.NARROW) {
+      int hole = blob.operand(at, operand);
+      long address =
+          (Integer.toUnsignedLong(blob.i4(hole)) << VmEncodings.CLASS_SHIFT)
+              + VmEncodings.CLASS_BASE;
+      holes.patch(hole, metadataSymbol(address, Image.NARROW_CLASS), Patch.INT);
+      blob.put4(hole, 0);
+    } else if (blob.word(wideOperand(at)) != 0) {
+      holes.patch(at + 2, metadataSymbol(blob.word(at + 2), Image.ADDRESS), Patch.WORD);
+      blob.putWord(at + 2, 0);
+    }
+  }
+
+  private void cutAddress(int at) throws Refusal {
+    long self = compilation.address();
+    if (at < blob.codeStart || blob.isWideMove(at)) {
+      int hole = at < blob.codeStart ? at : at + 2;
+      long target = blob.word(hole);
+      if (isInside(target)) {
+        holes.patch(hole, 0, Patch.SELF);
+        blob.putWord(hole, target - self);
+      } else {
+        Place place = placeOf(target);
+        holes.patch(hole, holes.symbol(naming.present(place.name()), Image.ADDRESS), Patch.WORD);
+        blob.putWord(hole, target - place.address());
+      }
+      return;
+    }
+    int hole = blob.operand(at, blob.isCallOrJump(at) ? Blob.CALL_DISTANCE : Blob.DISPLACEMENT);
+    long target =
+        self + (blob.isCallOrJump(at) ? hole + Integer.BYTES : blob.next(at)) + blob.i4(hole);
+    if (!isInside(target)) {
+      Place place = placeOf(target);
+      if (place.name() instanceof InLibrary
+          || (blob.isCallOrJump(at) && target != place.address())) {
+        throw new Refusal(
+            Reason.ADDRESS, "it reaches " + place.name() + " in a way that holds only here");
+      }
+      holes.patch(hole, holes.symbol(naming.present(place.name()), Image.ADDRESS), Patch.DISTANCE);
+      blob.put4(hole, (int) (blob.i4(hole) + self - place.address()));
+    }
+  }
+
+  private void cutClassBase(int hole) throws Refusal {
+    for (VmValue.Kind kind :
+        List.of(
+            VmValue.Kind.CLASS_BASE,
+            VmValue.Kind.NEGATED_CLASS_BASE,
+            VmValue.Kind.SHIFTED_CLASS_BASE)) {
+      if (new VmValue(kind).value() == blob.word(hole)) {
+        holes.patch(
+            hole, holes.symbol(naming.present(new VmValue(kind)), Image.ADDRESS), Patch.WORD);
+        blob.putWord(hole, 0);
+        return;
+      }
+    }
+    throw new Refusal(Reason.ADDRESS, "it decodes classes in an unknown way");
+  }
+
+  /** The installer gives the rest: the tables, the epoch and the number. */
+  private void cutHeader() throws Refusal {
+    Place name = placeOf(blob.word(Header.NAME));
+    long loopEntry = blob.word(Header.LOOP_ENTRY) - compilation.address();
+    Arrays.fill(blob.bytes, 0, Header.SIZE, (byte) 0);
+    Arrays.fill(blob.bytes, Unpublished.CODE_PROCESS_FIELDS, Header.ENTRY_OFFSET, (byte) 0);
+    Arrays.fill(blob.bytes, Header.BYTES, blob.constantsStart, (byte) 0);
+    for (int gap : Unpublished.CODE_GAPS) {
+      blob.bytes[gap] = 0;
+    }
+    blob.put4(Header.COMPILE_ID, 0);
+    blob.bytes[Unpublished.CODE_UNLOADING_STATE] = 0;
+    blob.putWord(Header.LOOP_ENTRY, loopEntry);
+    holes.patch(Header.LOOP_ENTRY, 0, Patch.SELF);
+    holes.patch(Header.METHOD, 0, Patch.WORD);
+    holes.patch(Header.NAME, holes.symbol(naming.present(name.name()), Image.ADDRESS), Patch.WORD);
+  }
+
+  private int wideOperand(int at) throws Refusal {
+    if (at < blob.codeStart || !blob.isWideMove(at)) {
+      throw new Refusal(Reason.ADDRESS, "it holds a pointer in an unknown instruction");
+    }
+    return at + 2;
+  }
+
+  private int objectSymbol(@Nullable Object object) throws Refusal {
+    if (object == null) {
+      throw new Refusal(Reason.OBJECT, "it holds an object that is not in its record");
+    }
+    return holes.symbol(constants.nameOf(object), Image.OBJECT);
+  }
+
+  private int metadataSymbol(long address, byte form) throws Refusal {
+    Object found = compilation.metadata().get(address);
+    if (found == null) {
+      throw new Refusal(Reason.ADDRESS, "it holds a class or method that is not in its record");
+    }
+    return holes.symbol(
+        found instanceof Class<?> type ? naming.of(type) : naming.bound((VmMethod) found), form);
+  }
+
+  private Place placeOf(long address) throws Refusal {
+    Place place = places.of(address);
+    if (place == null) {
+      throw new Refusal(Reason.ADDRESS, "it holds an address that has no name");
+    }
+    return place;
+  }
+
+  private boolean isInside(long address) {
+    return address >= compilation.address() && address <= compilation.address() + blob.codeEnd;
+  }
+}

@@ -1,0 +1,168 @@
+package fleetwarm.hotspot.capture;
+
+import fleetwarm.hotspot.claims.Exported;
+import fleetwarm.hotspot.claims.Visible;
+import fleetwarm.hotspot.names.AtSite;
+import fleetwarm.hotspot.names.Name;
+import fleetwarm.hotspot.vm.Digest;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.hotspot.vm.VmSite;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Claims that names in a class file stand for the same classes in an instance, and that resolving
+ * them would succeed there: loaders give them, modules export them, and two loaders agree on them.
+ * A class that C2 never looked at needs no claim, as it took that one for not loaded.
+ */
+final class Resolution {
+  private final Naming naming;
+
+  Resolution(Naming naming) {
+    this.naming = naming;
+  }
+
+  /**
+   * Claims the class that an internal name stands for, or its elements' class, and returns it.
+   *
+   * @param asks whether running the code would ask the loader for it, and check the access
+   */
+  @Nullable Class<?> type(String name, VmClass user, boolean asks) throws Refusal {
+    if (name.startsWith("[")) {
+      if (name.endsWith(";")) {
+        type(name.substring(name.indexOf('L') + 1, name.length() - 1), user, asks);
+      }
+      return null;
+    }
+    if (name.isEmpty() || (user.mirror().isHidden() && user.isCalled(name))) {
+      return name.isEmpty() ? null : user.mirror();
+    }
+    Class<?> type = type(name, user.loader(), asks);
+    if (type != null
+        && asks
+        && needsExport(type, user.mirror())
+        && Exported.isExported(type, user.mirror())) {
+      naming.claim(new Exported(naming.of(type), naming.of(user.mirror())));
+    }
+    return type;
+  }
+
+  /** Claims the classes of a descriptor, which C2 trusts values to have. */
+  void types(String descriptor, VmLoader loader) throws Refusal {
+    for (String name : namesIn(descriptor)) {
+      type(name, loader, false);
+    }
+  }
+
+  /**
+   * Claims what a reference to a member needs beyond its class, and returns the class that declares
+   * it. Which that is follows from the shape of the class that is named.
+   */
+  @Nullable VmClass member(VmSite site, Class<?> type, VmClass user, Name method) throws Refusal {
+    String descriptor = site.descriptor();
+    VmClass declarer =
+        declarerOf(naming.vm.classOf(type), site.memberName(), descriptor, site.isFieldAccess());
+    types(descriptor, user.loader());
+    if (declarer != null && declarer.loader() != user.loader()) {
+      types(descriptor, declarer.loader());
+      for (String name : namesIn(descriptor)) {
+        if (!isTheJdks(name) && !agree(name, user.loader(), declarer.loader())) {
+          // Only resolving it makes the VM keep the two loaders from disagreeing later.
+          naming.present(new AtSite(AtSite.Linkage.RESOLUTION, method, site.bci));
+        }
+      }
+    }
+    return declarer;
+  }
+
+  private @Nullable Class<?> type(String name, VmLoader loader, boolean asks) throws Refusal {
+    Class<?> type = naming.seenAt(loader.bound(name));
+    if (type != null) {
+      Name named = naming.of(type);
+      boolean sure = isTheJdks(name) && (!asks || loader.isBuiltIn());
+      if (!sure && !loader.refersTo(type.getClassLoader())) {
+        naming.claim(new Visible(named, naming.of(loader), asks && loader.asked(name) != null));
+      }
+    }
+    return type;
+  }
+
+  /** Claims that two loaders are bound to one class for a name, if they are. */
+  private boolean agree(String name, VmLoader one, VmLoader other) throws Refusal {
+    Class<?> type = one.asked(name);
+    type = type != null ? type : other.asked(name);
+    if (type == null || one.bound(name) != other.bound(name)) {
+      return false;
+    }
+    for (VmLoader loader : List.of(one, other)) {
+      if (!loader.refersTo(type.getClassLoader())) {
+        naming.claim(new Visible(naming.of(type), naming.of(loader), false));
+      }
+    }
+    return true;
+  }
+
+  /** Only the JDK can define such a class, so all loaders that have it have the same. */
+  private static boolean isTheJdks(String name) {
+    return name.startsWith("java/");
+  }
+
+  private static boolean needsExport(Class<?> type, Class<?> user) {
+    Module from = type.getModule();
+    Module to = user.getModule();
+    if (from == to || (isOfTheJdk(type) && isOfTheJdk(user))) {
+      return false;
+    }
+    if (isOfTheJdk(type) && type.getName().startsWith("java.")) {
+      return to.isNamed() && from != Object.class.getModule();
+    }
+    return to.isNamed() || from.isNamed();
+  }
+
+  private static boolean isOfTheJdk(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return type.getModule().getLayer() == ModuleLayer.boot()
+        && (loader == null || loader == ClassLoader.getPlatformClassLoader());
+  }
+
+  /** A field is looked for in interfaces before the superclass, and a method after it. */
+  private static @Nullable VmClass declarerOf(
+      VmClass type, String name, String descriptor, boolean isField) {
+    if (isField ? declaresField(type, name, descriptor) : type.method(name, descriptor) != null) {
+      return type;
+    }
+    List<VmClass> supertypes = type.supertypes();
+    if (isField && type.mirror().getSuperclass() != null) {
+      supertypes.add(supertypes.removeFirst());
+    }
+    for (VmClass supertype : supertypes) {
+      VmClass declarer = declarerOf(supertype, name, descriptor, isField);
+      if (declarer != null) {
+        return declarer;
+      }
+    }
+    return null;
+  }
+
+  private static boolean declaresField(VmClass type, String name, String descriptor) {
+    long nameDigest = Digest.of(name);
+    for (VmField field : type.fields()) {
+      if (field.hasName(nameDigest) && field.descriptor().equals(descriptor)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<String> namesIn(String descriptor) {
+    List<String> names = new ArrayList<>();
+    for (int at = descriptor.indexOf('L'), end; at >= 0; at = descriptor.indexOf('L', end)) {
+      end = descriptor.indexOf(';', at);
+      names.add(descriptor.substring(at + 1, end));
+    }
+    return names;
+  }
+}

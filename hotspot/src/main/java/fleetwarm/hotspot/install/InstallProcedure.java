@@ -1,0 +1,225 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.install.Installation.Outcome;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmProcedure;
+import fleetwarm.hotspot.vm.VmSettings;
+
+/**
+ * Registers a compiled method in the steps, and under the locks, that HotSpot takes for one from
+ * its own compilers ({@code ciEnv::register_method}).
+ *
+ * <p>It can block only until it holds the compile lock. From then on no class joins the hierarchy
+ * and no safepoint comes, so checking the dependencies, filling in objects and publishing the code
+ * are one step to every other thread. Nothing is allocated until all checks have passed.
+ */
+final class InstallProcedure {
+  /**
+   * We leave this much of the code cache to the VM, which cannot go on without room for adapters.
+   */
+  private static final long RESERVE_BYTES =
+      Math.max(1 << 20, VmFlags.get("ReservedCodeCacheSize") / 8);
+
+  private static final long LOCK = Libjvm.symbol("_ZN5Mutex4lockEv");
+  private static final long LOCK_AT_ONCE =
+      Libjvm.symbol("_ZN5Mutex28lock_without_safepoint_checkEv");
+  private static final long UNLOCK = Libjvm.symbol("_ZN5Mutex6unlockEv");
+  private static final long ALLOCATE =
+      Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
+  private static final long COPY = Native.function("memcpy");
+
+  private final VmProcedure vm = new VmProcedure();
+  private final Procedure p = vm.code;
+  private final Word plan = vm.a;
+  private final Word method = vm.b;
+  private final Word handle = vm.handleOf(method);
+  private final Word draft = part(Image.BLOB);
+  private final Word outcome = p.variable(Word.ZERO);
+  private final Label unlock = p.label();
+
+  long finish() {
+    prepareMethod();
+    Word queues = lock("MethodCompileQueue_lock", LOCK);
+    Word hierarchy = lock("Compile_lock", LOCK);
+    checkState();
+    Patching.fill(vm, plan);
+    p.store(draft, Header.TABLES, part(Image.TABLES));
+    p.store(draft, Header.SCOPES, part(Image.SCOPES));
+    failIf(Dependencies.anyFalse(vm, draft), Outcome.LOST_BET);
+    Word code = place();
+    cancelCompiles("_ZN13CompileBroker17_c1_compile_queueE");
+    cancelCompiles("_ZN13CompileBroker17_c2_compile_queueE");
+    open(code);
+    p.call(UNLOCK, hierarchy);
+    p.call(UNLOCK, queues);
+    p.call(
+        Libjvm.symbol("_ZN7nmethod31post_compiled_method_load_eventEP16JvmtiThreadState"),
+        code,
+        Word.ZERO);
+    vm.give(wordOf(Outcome.INSTALLED));
+
+    p.mark(unlock);
+    p.call(UNLOCK, hierarchy);
+    p.call(UNLOCK, queues);
+    vm.give(outcome);
+    return vm.finish();
+  }
+
+  /** Deoptimization counts on the method's counters. Either call may collect. */
+  private void prepareMethod() {
+    Label counted = p.label();
+    long counters = VmTables.offset("Method::_method_counters");
+    p.jumpUnlessZero(p.load(method, counters), counted);
+    p.call(Libjvm.symbol("_ZN6Method21build_method_countersEP6ThreadPS_"), vm.thread, method);
+    vm.clearException();
+    vm.giveIfZero(p.load(method, counters), wordOf(Outcome.NO_ROOM));
+    p.mark(counted);
+    p.call(Libjvm.symbol("_ZN9CodeCache16gc_on_allocationEv"));
+  }
+
+  private void checkState() {
+    Word redefinitions = p.load(Word.of(Vm.REDEFINITIONS), 0);
+    failIf(p.subtract(redefinitions, p.load(plan, Plan.REDEFINITIONS)), Outcome.REDEFINED);
+    for (long ability : VmSettings.debuggingAbilities()) {
+      failIf(p.load(Word.of(ability), 0, 1), Outcome.DEBUGGED);
+    }
+    Label slower = p.label();
+    Word old = p.load(method, VmMethod.CODE);
+    p.jumpIfZero(old, slower);
+    p.jumpIf(p.load(old, Header.LEVEL, 1), Test.BELOW, Word.of(Header.TOP_LEVEL), slower);
+    failIf(Word.ONE, Outcome.TOO_LATE);
+    p.mark(slower);
+  }
+
+  /** Copies the draft into the code cache, and makes it known to the collector and to classes. */
+  private Word place() {
+    Label full = p.label();
+    Label placed = p.label();
+    Word size = p.load(draft, Header.SIZE, 4);
+    Word cache = lock("CodeCache_lock", LOCK_AT_ONCE);
+    Word free = p.call(Libjvm.symbol("_ZN9CodeCache20unallocated_capacityEv"));
+    p.jumpIf(free, Test.BELOW, p.add(size, RESERVE_BYTES), full);
+    Word code =
+        p.call(
+            Libjvm.symbol("_ZN9CodeCache8allocateEj12CodeBlobTypebS0_"),
+            size,
+            Word.of(Unpublished.CODE_HEAP_NOT_PROFILED),
+            Word.ZERO,
+            Word.of(Unpublished.CODE_HEAP_ANY));
+    p.jumpUnlessZero(code, placed);
+    p.mark(full);
+    p.call(UNLOCK, cache);
+    failIf(Word.ONE, Outcome.NO_ROOM);
+
+    p.mark(placed);
+    Patching.move(p, plan, code);
+    completeHeader();
+    p.call(COPY, code, draft, size);
+    p.call(Libjvm.symbol("_ZN7nmethod9post_initEv"), code);
+    Dependencies.register(vm, code);
+    p.call(UNLOCK, cache);
+    return code;
+  }
+
+  /** The VM frees these tables with the code, so they come from its own allocator. */
+  private void completeHeader() {
+    Word scopes = copyOf(Image.SCOPES);
+    p.store(draft, Header.SCOPES, scopes);
+    p.store(draft, Header.TABLES, copyOf(Image.TABLES));
+    p.store(draft, Header.MAPS, copyOf(Image.MAPS));
+    Word recent = allocate(Word.of(Long.BYTES * Unpublished.CODE_PC_CACHE_ROWS));
+    for (int row = 0; row < Unpublished.CODE_PC_CACHE_ROWS; row++) {
+      p.store(recent, (long) Long.BYTES * row, p.add(scopes, p.load(draft, Header.PCS_OFFSET, 4)));
+    }
+    p.store(draft, Unpublished.CODE_PC_CACHE, recent);
+    p.store(draft, Unpublished.CODE_GC_EPOCH, p.call(Libjvm.symbol("_ZN9CodeCache8gc_epochEv")));
+    Word id =
+        p.call(
+            Libjvm.symbol("_ZN13CompileBroker17assign_compile_idERK12methodHandlei"),
+            handle,
+            Word.of(-1));
+    p.store(draft, Header.COMPILE_ID, id, 4);
+    p.store(plan, Plan.COMPILE_ID, id, 4);
+  }
+
+  /** A compile that is still waiting would be wasted, and would then displace this code. */
+  private void cancelCompiles(String queueName) {
+    Label done = p.label();
+    Label other = p.label();
+    Word queue = p.load(Word.of(Libjvm.symbol(queueName)), 0);
+    p.jumpIfZero(queue, done);
+    p.jumpIfZero(p.and(p.load(method, VmMethod.FLAGS, 4), Unpublished.METHOD_QUEUED), done);
+    Word task = p.load(queue, Unpublished.QUEUE_FIRST);
+    Label loop = p.here();
+    p.jumpIfZero(task, done);
+    p.jumpIf(p.load(task, VmTables.offset("CompileTask::_method")), Test.UNEQUAL, method, other);
+    p.jumpIf(
+        p.withSign(p.load(task, VmTables.offset("CompileTask::_osr_bci"), 4)),
+        Test.UNEQUAL,
+        Word.of(-1),
+        done);
+    p.call(Libjvm.symbol("_ZN12CompileQueue21remove_and_mark_staleEP11CompileTask"), queue, task);
+    p.jump(done);
+    p.mark(other);
+    p.set(task, p.load(task, VmTables.offset("CompileTask::_next")));
+    p.jump(loop);
+    p.mark(done);
+  }
+
+  private void open(Word code) {
+    Label none = p.label();
+    Label discarded = p.label();
+    Word old = p.load(method, VmMethod.CODE);
+    p.jumpIfZero(old, none);
+    p.call(Discards.MAKE_NOT_ENTRANT, old, Word.of(Unpublished.REASON_NOT_USED));
+    p.mark(none);
+    Word states = lock("NMethodState_lock", LOCK_AT_ONCE);
+    p.jumpIfZero(
+        p.low(p.call(Libjvm.symbol("_ZN7nmethod14try_transitionEa"), code, Word.ZERO), 1),
+        discarded);
+    p.call(Libjvm.symbol("_ZN6Method8set_codeERK12methodHandleP7nmethod"), handle, code);
+    p.mark(discarded);
+    p.call(UNLOCK, states);
+    p.store(plan, Plan.ENTRY, p.add(code, p.load(code, Header.CODE_OFFSET, 4)));
+  }
+
+  private Word part(int part) {
+    return p.load(plan, Plan.PARTS + (long) Long.BYTES * part);
+  }
+
+  private Word copyOf(int part) {
+    Word size = p.subtract(part(part + 1), part(part));
+    return p.call(COPY, allocate(size), part(part), size);
+  }
+
+  private Word allocate(Word size) {
+    return p.call(ALLOCATE, size, Word.of(Unpublished.MEMORY_TAG_CODE), Word.ZERO);
+  }
+
+  private Word lock(String name, long how) {
+    Word mutex = p.load(Word.of(Libjvm.symbol(name)), 0);
+    p.call(how, mutex);
+    return mutex;
+  }
+
+  private void failIf(Word condition, Outcome why) {
+    p.set(outcome, wordOf(why));
+    p.jumpUnlessZero(condition, unlock);
+  }
+
+  private static Word wordOf(Outcome outcome) {
+    return Word.of(outcome.ordinal());
+  }
+}

@@ -1,0 +1,107 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmEncodings;
+import fleetwarm.hotspot.vm.VmMethod;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an image, whose claims all hold, the code of its method. */
+public final class Installation {
+  /** What came of it. */
+  public enum Outcome {
+    INSTALLED,
+    /** A class that it names has been unloaded. */
+    UNLOADED,
+    /** Two of its constants are one object here. */
+    SAME_OBJECTS,
+    /** One of C2's bets on the class hierarchy or on a call site is false here. */
+    LOST_BET,
+    /** The method has C2's code already. */
+    TOO_LATE,
+    /** The claims must be checked again. */
+    REDEFINED,
+    /** A debugger has come. */
+    DEBUGGED,
+    NO_ROOM
+  }
+
+  /** With HotSpot's number for the code, if it is installed. */
+  public record Result(Outcome outcome, int compileId) {}
+
+  private static final Outcome[] OUTCOMES = Outcome.values();
+  private static final long PROCEDURE = new InstallProcedure().finish();
+
+  private Installation() {}
+
+  public static Result install(Image image, VmMethod method, World world) {
+    if (!(world.valueOf(image.symbols()[0]) instanceof VmMethod owner)) {
+      return new Result(Outcome.UNLOADED, 0);
+    }
+    if (owner.address != method.address || image.sizes()[Image.BLOB] <= Header.BYTES) {
+      throw new MalformedException("the code is another method's");
+    }
+    int count = image.symbols().length;
+    long plan =
+        Raw.UNSAFE.allocateMemory(
+            Plan.VALUES + (long) Long.BYTES * count + image.patches().length + image.body().length);
+    try {
+      Object[] found = new Object[count];
+      Outcome outcome = resolve(image, world, found, plan + Plan.VALUES);
+      if (outcome != null) {
+        return new Result(outcome, 0);
+      }
+      Plan.write(plan, image, world.vm.redefinitions());
+      outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];
+      if (outcome == Outcome.INSTALLED) {
+        InstallLog.write(method, Raw.word(plan + Plan.ENTRY));
+      }
+      return new Result(outcome, Raw.i4(plan + Plan.COMPILE_ID));
+    } finally {
+      Raw.UNSAFE.freeMemory(plan);
+    }
+  }
+
+  /** Finds each symbol, and writes its value. Returns why that fails, or null. */
+  private static @Nullable Outcome resolve(Image image, World world, Object[] found, long values) {
+    byte[] forms = image.forms();
+    for (int i = 0; i < found.length; i++) {
+      Object symbol = world.valueOf(image.symbols()[i]);
+      if (symbol == null) {
+        return Outcome.UNLOADED;
+      }
+      found[i] = symbol;
+      if (forms[i] != Image.OBJECT) {
+        Raw.UNSAFE.putLong(null, values + (long) Long.BYTES * i, valueOf(symbol, forms[i]));
+        continue;
+      }
+      for (int other = 0; other < i; other++) {
+        if (found[other] == symbol && forms[other] == Image.OBJECT) {
+          return Outcome.SAME_OBJECTS;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static long valueOf(Object symbol, byte form) {
+    if (symbol instanceof Class<?> type) {
+      long klass = VmClass.addressOf(type);
+      return form == Image.ADDRESS
+          ? klass
+          : form == Image.HEADER ? VmEncodings.headerOf(klass) : VmEncodings.narrowClass(klass);
+    }
+    if (symbol instanceof VmMethod method) {
+      return method.address;
+    }
+    if (symbol instanceof World.Address address) {
+      return address.value();
+    }
+    throw new MalformedException("the code takes an object for an address");
+  }
+}

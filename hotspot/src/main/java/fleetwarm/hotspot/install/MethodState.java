@@ -1,0 +1,70 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmProcedure;
+
+/**
+ * How a method runs at one moment.
+ *
+ * @param level HotSpot's tier: 0 in the interpreter, 1 to 3 for C1, 4 for C2
+ * @param calls in the interpreter and in code that profiles
+ */
+public record MethodState(int level, long calls) {
+  /** In place of a level. */
+  public static final int UNLOADED = -1;
+
+  private static final long COUNTERS = VmTables.offset("Method::_method_counters");
+  private static final long PROFILE = VmTables.offset("Method::_method_data");
+  private static final long CALLS = VmTables.offset("MethodCounters::_invocation_counter");
+  private static final long TRAPS =
+      VmTables.offset("MethodData::_compiler_counters._trap_hist._array[0]");
+  private static final int TRAP_KINDS =
+      VmTables.constant("Deoptimization::Reason_TRAP_HISTORY_LENGTH");
+  private static final long LEVEL = levelProcedure();
+
+  public static MethodState of(VmMethod method) {
+    long counters = Raw.UNSAFE.getLongVolatile(null, method.address + COUNTERS);
+    long profile = Raw.UNSAFE.getLongVolatile(null, method.address + PROFILE);
+    long calls = counters == 0 ? 0 : Raw.i4(counters + CALLS) >>> 1;
+    calls += profile == 0 ? 0 : Raw.i4(profile + Unpublished.PROFILE_CALLS) >>> 1;
+    return new MethodState(levelOf(method.id()), calls);
+  }
+
+  /** Of the method with a {@link VmMethod#id}. */
+  public static int levelOf(long id) {
+    return (int) Native.run(LEVEL, null, null, id, 0);
+  }
+
+  /** A number that changes when the method's optimized code meets a path that it left out. */
+  public static int trapsOf(VmMethod method) {
+    long profile = Raw.UNSAFE.getLongVolatile(null, method.address + PROFILE);
+    int traps = 0;
+    if (profile != 0) {
+      for (byte count : Raw.bytes(profile + TRAPS, TRAP_KINDS)) {
+        traps += count & 0xFF;
+      }
+    }
+    return traps;
+  }
+
+  public boolean isOptimized() {
+    return level == Header.TOP_LEVEL;
+  }
+
+  /** Code can be freed at any safepoint, so Java must not read it. */
+  private static long levelProcedure() {
+    VmProcedure vm = new VmProcedure();
+    Word method = vm.code.load(vm.a, 0);
+    vm.giveIfZero(method, Word.of(UNLOADED));
+    Word code = vm.code.load(method, VmMethod.CODE);
+    vm.giveIfZero(code, Word.ZERO);
+    vm.give(vm.code.load(code, Header.LEVEL, 1));
+    return vm.finish();
+  }
+}

@@ -1,0 +1,33 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.Raw;
+
+/** The memory through which Java and the {@link InstallProcedure} talk: offsets of its words. */
+final class Plan {
+  static final int REDEFINITIONS = 0;
+  static final int PATCHES = 8;
+
+  /** Where each part of the body starts, and then where the last one ends. */
+  static final int PARTS = 16;
+
+  static final int COMPILE_ID = PARTS + Long.BYTES * (Image.PARTS + 1);
+  static final int ENTRY = COMPILE_ID + 8;
+
+  /** One for each symbol. The patches and the body follow. */
+  static final int VALUES = ENTRY + 8;
+
+  private Plan() {}
+
+  static void write(long plan, Image image, long redefinitions) {
+    long patches = plan + VALUES + (long) Long.BYTES * image.symbols().length;
+    long body = patches + image.patches().length;
+    Raw.put(patches, image.patches());
+    Raw.put(body, image.body());
+    Raw.UNSAFE.putLong(null, plan + REDEFINITIONS, redefinitions);
+    Raw.UNSAFE.putLong(null, plan + PATCHES, patches);
+    for (int part = 0; part <= Image.PARTS; part++) {
+      Raw.UNSAFE.putLong(null, plan + PARTS + (long) Long.BYTES * part, body + image.start(part));
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package fleetwarm.hotspot.receiver;
+
+import fleetwarm.claims.Ledger;
+import fleetwarm.hotspot.claims.JvmClaims;
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.install.Installation;
+import fleetwarm.hotspot.install.MethodLookout;
+import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.names.Routine;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.role.Role;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.sharing.Explanation;
+import fleetwarm.sharing.Observer;
+import fleetwarm.sharing.Sharing;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An instance that takes code. The VM reports no events, so it looks: less often as less happens.
+ *
+ * <p>All that it knows of names and claims is in one {@link World} and its ledger, which it can
+ * drop at any time. It does so when an agent redefines a class or a redeploy brings a new loader,
+ * as verdicts may then be wrong; and when the start is over, to give the service its heap back.
+ */
+public final class Receiver implements Role, Observer<World> {
+  private static final long SHORTEST_PAUSE_NS = Long.getLong("fw.pause", 4) * 1_000_000;
+  private static final long LONGEST_PAUSE_NS = 500_000_000;
+
+  /** A look that finds so many changes came late. */
+  private static final int BUSY = 24;
+
+  /** So long after the last install, names are dropped if there are many; and later, entries. */
+  private static final long SHED_NS = 3_000_000_000L;
+
+  private static final int FEW_NAMES = 2000;
+  private static final long SHRINK_NS = 15_000_000_000L;
+
+  private final Loaders loaders = new Loaders();
+  private final Totals totals = new Totals();
+  private final OwnCode ownCode = new OwnCode();
+  private final MethodLookout unused = new MethodLookout();
+  private final Search search = new Search(unused);
+  private final Losses losses = new Losses(totals);
+  private final List<MethodSlot> wanted = new ArrayList<>();
+  private final Sharing<World> sharing;
+  private World world = new World(new Vm(loaders));
+  private long pauseNs = SHORTEST_PAUSE_NS;
+  private long nextLookNs = System.nanoTime();
+  private int looks;
+  private long installsSeen;
+  private long lastInstallNs = nextLookNs;
+  private int namesAfterShed;
+  private boolean shrunk;
+
+  public Receiver(Sharing.Wiring wiring) {
+    sharing = Sharing.start(newLedger(), this, wiring, System.nanoTime());
+  }
+
+  @Override
+  public Sharing<World> sharing() {
+    return sharing;
+  }
+
+  @Override
+  public void arrived(int number, String text) {
+    Routine routine = Routine.parse(text);
+    if (routine != null) {
+      search.add(number, routine);
+      pauseNs = SHORTEST_PAUSE_NS;
+      nextLookNs = Math.min(nextLookNs, System.nanoTime() + pauseNs);
+    }
+  }
+
+  @Override
+  public long work(long nowNs) {
+    try {
+      if (world.vm.isStale()) {
+        restart();
+      }
+      drain();
+      if (nowNs - nextLookNs >= 0) {
+        int changes = look();
+        drain();
+        tidy(nowNs);
+        pauseNs =
+            Math.clamp(
+                changes >= BUSY ? pauseNs / 2 : pauseNs * 9 / 8,
+                SHORTEST_PAUSE_NS,
+                LONGEST_PAUSE_NS);
+        nextLookNs = System.nanoTime() + pauseNs;
+      }
+    } catch (Redefined e) {
+      // Rows that were due may have been dropped halfway.
+      restart();
+      searchAgain(Set.of());
+    } finally {
+      world.vm.release();
+    }
+    return nextLookNs - System.nanoTime();
+  }
+
+  private int look() {
+    long startNs = System.nanoTime();
+    ownCode.leaveToC1(world.vm);
+    followLoaders();
+    int changes = search.look(sharing, world);
+    int due = unused.look();
+    for (int i = 0; i < due; i++) {
+      if (sharing.slot(unused.number(i)) == null && !sharing.isResting(unused.number(i))) {
+        wanted.add(new MethodSlot(unused.number(i), unused.method(i), world, losses, totals));
+        sharing.want(unused.number(i), wanted.getLast());
+      }
+    }
+    List<MethodSlot> lost = losses.look(sharing, world);
+    wanted.addAll(lost);
+    totals.lookNs += System.nanoTime() - startNs;
+    world.progress.changed();
+    return changes + due + lost.size();
+  }
+
+  private void drain() {
+    boolean more = sharing.hasWork();
+    while (more) {
+      more = sharing.work(System.nanoTime());
+    }
+  }
+
+  /** A label stands for the newest loader that has it. */
+  private void followLoaders() {
+    Set<String> replaced = new HashSet<>();
+    for (VmLoader loader : loaders.discover()) {
+      VmLoader before = loaders.prefer(loader);
+      if (before != null && before != loader) {
+        replaced.add(loader.label);
+      }
+    }
+    // Verdicts on the older loader's classes must not serve code of the newer one's.
+    for (String label : replaced) {
+      if (world.hasUsed(label) || search.knows(label)) {
+        restart();
+        searchAgain(replaced);
+        return;
+      }
+    }
+  }
+
+  private void tidy(long nowNs) {
+    if (looks++ % 8 == 0) {
+      dropServed();
+    }
+    if (installsSeen != totals.of(Installation.Outcome.INSTALLED)) {
+      installsSeen = totals.of(Installation.Outcome.INSTALLED);
+      lastInstallNs = nowNs;
+      shrunk = false;
+    } else if (nowNs - lastInstallNs > SHED_NS && namesAfterShed < 0) {
+      namesAfterShed = world.size();
+    } else if (nowNs - lastInstallNs > SHED_NS && world.size() > namesAfterShed + FEW_NAMES) {
+      dropServed();
+      restart();
+      namesAfterShed = -1;
+    } else if (nowNs - lastInstallNs > SHRINK_NS && !shrunk) {
+      sharing.shrink();
+      Symbols.rest();
+      shrunk = true;
+    }
+  }
+
+  /** Forgets the slots that have code, shared or C2's own, or no method any more. */
+  private void dropServed() {
+    int kept = 0;
+    for (int i = 0; i < wanted.size(); i++) {
+      MethodSlot slot = wanted.get(i);
+      if (slot.outcome == Installation.Outcome.INSTALLED) {
+        continue;
+      }
+      int level = MethodState.levelOf(slot.method);
+      if (level == MethodState.UNLOADED || level == Header.TOP_LEVEL) {
+        totals.leftToC2 += level == Header.TOP_LEVEL ? 1 : 0;
+        if (System.getProperty("fw.log") != null && level == Header.TOP_LEVEL) {
+          String r = sharing.routine(slot.number);
+          if (slot.outcome == null) System.err.println("LEFT " + explain(r));
+        }
+        sharing.unwant(slot.number);
+      } else {
+        wanted.set(kept++, slot);
+      }
+    }
+    wanted.subList(kept, wanted.size()).clear();
+    sharing.retry();
+  }
+
+  /** Forgets all names and verdicts. Installed code stays: the VM watches what it depends on. */
+  private void restart() {
+    totals.restarts++;
+    world.vm.release();
+    world = new World(new Vm(loaders));
+    sharing.restart(newLedger());
+    for (MethodSlot slot : wanted) {
+      if (slot.outcome != Installation.Outcome.INSTALLED) {
+        unused.awaitCalls(slot.method, slot.number, 1);
+      }
+    }
+    wanted.clear();
+  }
+
+  /** Looks anew for the methods of all routines without code, and of all in some loaders. */
+  private void searchAgain(Set<String> labels) {
+    search.clear();
+    unused.clear();
+    for (int number = 0; number < sharing.routineCount(); number++) {
+      if (labels.isEmpty() && sharing.isResting(number)) {
+        continue;
+      }
+      Routine routine = Routine.parse(sharing.routine(number));
+      if (routine != null && labels.contains(routine.loader())) {
+        sharing.unwant(number);
+        losses.forget(number);
+      }
+      if (routine != null && !sharing.isResting(number)) {
+        search.add(number, routine);
+      }
+    }
+  }
+
+  private Ledger<World> newLedger() {
+    return Ledger.ofLastingClaims(world, new JvmClaims());
+  }
+
+  @Override
+  public String explain(String filter) {
+    try {
+      return Explanation.of(sharing, world, new MethodsInWords(sharing, world, wanted), filter);
+    } catch (Redefined e) {
+      return "An agent has just redefined a class, so all claims are being checked again.\n";
+    } finally {
+      world.vm.release();
+    }
+  }
+
+  @Override
+  public void addStatistics(Map<String, Number> statistics) {
+    totals.addTo(statistics);
+  }
+
+  @Override
+  public void close() {
+    if (System.getProperty("fw.log") != null) System.err.println(explain(""));
+    world.vm.release();
+  }
+}

@@ -1,0 +1,144 @@
+package fleetwarm.hotspot.receiver;
+
+import fleetwarm.hotspot.install.ClassLookout;
+import fleetwarm.hotspot.install.MethodLookout;
+import fleetwarm.hotspot.names.Routine;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Digest;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.sharing.Sharing;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Finds the methods that routines stand for, as the service loads their classes. */
+final class Search {
+  /** Calls that make a method worth its install. Nothing is checked for one that never runs. */
+  private static final int IN_USE = Integer.getInteger("fw.calls", 2);
+
+  private static final int END = -1;
+
+  private final MethodLookout unused;
+  private final Map<String, ClassLookout> byLoader = new HashMap<>();
+
+  /** For each class that is awaited, its routine that arrived last. */
+  private LongMap<int[]> lastOfClass = new LongMap<>();
+
+  /** For each routine, the one of its class that arrived before, or {@link #END}. */
+  private int[] earlier = new int[1024];
+
+  /** The methods that make lambdas which have routines. */
+  private final MethodLookout makers = new MethodLookout();
+
+  /** Routines of lambdas whose makers have run, but not their sites. */
+  private final ArrayDeque<Integer> unmade = new ArrayDeque<>();
+
+  /** Each method that is found goes into {@code unused}. */
+  Search(MethodLookout unused) {
+    this.unused = unused;
+  }
+
+  void add(int number, Routine routine) {
+    if (number >= earlier.length) {
+      earlier = Arrays.copyOf(earlier, 2 * number);
+    }
+    int[] last = lastOfClass.get(keyOf(routine));
+    if (last == null) {
+      last = new int[] {END};
+      lastOfClass.put(keyOf(routine), last);
+    }
+    if (last[0] == END) {
+      ClassLookout lookout = byLoader.get(routine.loader());
+      if (lookout == null) {
+        lookout = new ClassLookout();
+        byLoader.put(routine.loader(), lookout);
+      }
+      lookout.add(routine.className(), number);
+    }
+    for (int known = last[0]; known != END; known = earlier[known]) {
+      if (known == number) {
+        return;
+      }
+    }
+    earlier[number] = last[0];
+    last[0] = number;
+  }
+
+  /** Tells whether any routine has been of a loader with this label. */
+  boolean knows(String label) {
+    return byLoader.containsKey(label);
+  }
+
+  /** Forgets all routines. */
+  void clear() {
+    for (ClassLookout lookout : byLoader.values()) {
+      lookout.clear();
+    }
+    lastOfClass = new LongMap<>();
+    makers.clear();
+    unmade.clear();
+  }
+
+  /** Returns how many classes and lambdas have come. */
+  int look(Sharing<World> sharing, World world) {
+    int arrivals = 0;
+    for (Map.Entry<String, ClassLookout> each : byLoader.entrySet()) {
+      VmLoader loader = world.vm.loaders.labelled(each.getKey());
+      int due = loader == null ? 0 : each.getValue().look(loader);
+      for (int i = 0; i < due; i++) {
+        findMethods(each.getValue().number(i), sharing, world);
+      }
+      arrivals += due;
+    }
+    for (int i = 0, due = makers.look(); i < due; i++) {
+      if (!findLambda(makers.number(i), sharing, world)) {
+        unmade.add(makers.number(i));
+      }
+    }
+    // Most of these are on paths that this instance does not take, so they take turns.
+    for (int turns = Math.min(unmade.size(), 8); turns > 0; turns--) {
+      int number = unmade.remove();
+      if (!findLambda(number, sharing, world)) {
+        unmade.add(number);
+      }
+    }
+    return arrivals;
+  }
+
+  private void findMethods(int first, Sharing<World> sharing, World world) {
+    Routine ofClass = routine(first, sharing);
+    int[] last = Objects.requireNonNull(lastOfClass.get(keyOf(ofClass)));
+    VmClass type = world.classOf(ofClass.anchor());
+    for (int number = last[0]; type != null && number != END; number = earlier[number]) {
+      Routine routine = number == first ? ofClass : routine(number, sharing);
+      VmMethod method = routine.memberIn(type);
+      if (method != null && routine.isOfLambda()) {
+        makers.awaitCalls(method.id(), number, 1);
+      } else if (method != null) {
+        unused.awaitCalls(method.id(), number, IN_USE);
+      }
+    }
+    last[0] = END;
+  }
+
+  private boolean findLambda(int number, Sharing<World> sharing, World world) {
+    if (!(world.resolve(routine(number, sharing).name()) instanceof VmMethod method)) {
+      return false;
+    }
+    unused.awaitCalls(method.id(), number, IN_USE);
+    return true;
+  }
+
+  private static Routine routine(int number, Sharing<World> sharing) {
+    return Objects.requireNonNull(Routine.parse(sharing.routine(number)));
+  }
+
+  private static long keyOf(Routine routine) {
+    return Digest.mix(Digest.of(routine.className()), routine.loader().hashCode());
+  }
+}

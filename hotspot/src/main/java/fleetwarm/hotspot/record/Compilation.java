@@ -1,0 +1,71 @@
+package fleetwarm.hotspot.record;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One compile of C2's.
+ *
+ * @param isWhole false if the trace overflowed, or a class has been redefined since. Then nothing
+ *     below the method and its number is filled in.
+ * @param address where the code was put
+ * @param parts a copy of each of an {@link Image}'s parts, as it was there
+ * @param parsed each method whose instructions C2 parsed, in the order that it met them
+ * @param metadata each class and method that it looked at, by address
+ * @param classes the same classes, with what state it took each to be in
+ * @param methods the same methods
+ * @param constants each object that it looked at
+ * @param references those, and the objects in the code's table, by their addresses in the parts
+ */
+public record Compilation(
+    VmMethod method,
+    int id,
+    boolean isWhole,
+    long address,
+    byte[][] parts,
+    List<Parsed> parsed,
+    LongMap<Object> metadata,
+    List<Seen> classes,
+    List<VmMethod> methods,
+    List<Constant> constants,
+    LongMap<Object> references) {
+
+  /** The type of the relocation that marks the base of compressed classes. Only ZGC has others. */
+  public static final int CLASS_BASE_RELOCATION = 18;
+
+  /** A method, and the offsets of the instructions that were parsed. */
+  public record Parsed(VmMethod method, BitSet instructions) {}
+
+  /** A class, and whether C2 may have left out the check that it is initialized. */
+  public record Seen(Class<?> type, boolean initialized) {}
+
+  /** An object, and what was read from it. */
+  public static final class Constant {
+    public final Object object;
+    public final List<Read> reads = new ArrayList<>(0);
+
+    Constant(Object object) {
+      this.object = object;
+    }
+  }
+
+  /**
+   * A field or element that was read.
+   *
+   * @param offset its place in the object; an element's index
+   * @param value what a reference led to, or null
+   */
+  public record Read(int offset, boolean isReference, long bits, @Nullable Constant value) {}
+
+  /** Tells whether it is for entering a running loop, and not for calls. */
+  public boolean isForLoop() {
+    return Raw.UNSAFE.getInt(parts[Image.BLOB], Raw.BYTES + Header.ENTRY_BCI) != -1;
+  }
+}

@@ -1,0 +1,341 @@
+package fleetwarm.hotspot.record;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.Symbols.Symbol;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmProcedure;
+
+/**
+ * What runs on C2's threads. Each hook stands in for one of HotSpot's functions, and calls it. They
+ * fill a {@link Trace}, and offer it to the {@link Tap} at the end of a compile.
+ */
+final class Hooks {
+  static final int FUTEX = 202;
+  private static final int FUTEX_WAIT = 128;
+  private static final long WAIT_NS = 20_000_000;
+
+  /** A compile that nobody has taken after so many waits is lost to the pack. */
+  private static final int MAX_WAITS = 500;
+
+  private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x4022;
+  private static final int NOT_NEEDED = 4;
+  private static final long GET = Native.function("pthread_getspecific");
+
+  private final Detours detours = new Detours();
+  private final Word key = Word.of(newKey());
+  private final Word pipe;
+  private final Word open;
+
+  /**
+   * @param pipe where to write the address of each trace that is offered
+   * @param open the address of a word that is 0 once nobody reads
+   */
+  Hooks(int pipe, long open) {
+    this.pipe = Word.of(pipe);
+    this.open = Word.of(open);
+  }
+
+  /** The hook that starts a trace goes in last, as all others do nothing without one. */
+  void install() {
+    Symbol parse = Symbols.find("_ZN5Parse12do_one_blockEv");
+    requireUse(parse, Unpublished.PARSE_METHOD);
+    requireUse(parse, Unpublished.COMPILE_ENV);
+    requireUse(Symbols.find("_ZN15ciObjectFactory3getEP7oopDesc"), Unpublished.FACTORY_OBJECTS);
+
+    markClassBases();
+    long allocate = Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
+    redirect(
+        allocate,
+        zeroing(allocate),
+        "_ZN22ImmutableOopMapBuilder5build",
+        "_ZN18ImmutableOopMapSet10build_from");
+    long malloc = Libjvm.symbol("_ZN2os6mallocEm6MemTag");
+    redirect(malloc, zeroing(malloc), "_ZN7nmethod11new_nmethod");
+    long finish = Libjvm.symbol("_ZN7nmethod20finalize_relocationsEv");
+    redirect(finish, copying(finish), "_ZN7nmethodC1E", "_ZN7nmethod9post_init");
+    long announce = Libjvm.symbol("_ZN7nmethod20post_compiled_methodEP11CompileTask");
+    redirect(announce, offering(announce), "_ZN5ciEnv15register_method");
+    long step = Libjvm.symbol("_ZN5Parse15do_one_bytecodeEv");
+    redirect(step, tracing(step), parse.name());
+  }
+
+  /** Notes each instruction that C2 parses. It leaves out those that the profile never saw. */
+  private long tracing(long original) {
+    Procedure p = new Procedure();
+    Word parser = p.argument(0);
+    Label has = p.label();
+    Label same = p.label();
+    Label go = p.label();
+    Word trace = p.call(GET, key);
+    p.jumpUnlessZero(trace, has);
+    Word access = Word.of(Native.READ | Native.WRITE);
+    p.set(
+        trace,
+        p.call(
+            Native.function("mmap"),
+            Word.ZERO,
+            Word.of(Trace.BYTES),
+            access,
+            Word.of(PRIVATE_ANONYMOUS_UNRESERVED),
+            Word.of(-1),
+            Word.ZERO));
+    p.jumpIf(trace, Test.EQUAL, Word.of(-1), go);
+    p.call(Native.function("pthread_setspecific"), key, trace);
+    p.mark(has);
+
+    Word environment = p.load(p.load(parser, Unpublished.PARSE_COMPILE), Unpublished.COMPILE_ENV);
+    Word id = compileIdOf(p, p.load(environment, VmTables.offset("ciEnv::_task")));
+    p.jumpIf(id, Test.EQUAL, p.load(trace, Trace.COMPILE_ID), same);
+    p.store(trace, Trace.COMPILE_ID, id);
+    p.store(trace, Trace.ENVIRONMENT, environment);
+    p.store(trace, Trace.STEP_COUNT, Word.ZERO);
+    p.mark(same);
+
+    Word method = p.load(p.load(parser, Unpublished.PARSE_METHOD), Unpublished.CI_SUBJECT);
+    append(p, trace, Trace.STEP_COUNT, method, p.load(parser, Unpublished.PARSE_BCI, 4));
+    p.mark(go);
+    p.give(p.call(original, parser));
+    return p.finish();
+  }
+
+  /** Copies a new method before the VM links it. No object can move during this. */
+  private long copying(long original) {
+    Procedure p = new Procedure();
+    Word code = p.argument(0);
+    Label go = p.label();
+    Word trace = traceOf(p, p.load(code, Header.COMPILE_ID, 4), go);
+    Word maps = p.load(code, Header.MAPS);
+    p.jumpIfZero(maps, go);
+    copy(p, trace, Image.BLOB, code, p.load(code, Header.SIZE, 4));
+    copy(p, trace, Image.TABLES, p.load(code, Header.TABLES), p.load(code, Header.TABLES_SIZE, 4));
+    copy(p, trace, Image.SCOPES, p.load(code, Header.SCOPES), p.load(code, Header.SCOPES_SIZE, 4));
+    Word mapBytes = p.load(maps, VmTables.offset("ImmutableOopMapSet::_size"), 4);
+    copy(p, trace, Image.MAPS, maps, p.add(mapBytes, VmTables.sizeOf("ImmutableOopMapSet")));
+    p.store(trace, Trace.CODE_ADDRESS, code);
+    p.store(trace, Trace.REDEFINITIONS, p.load(Word.of(Vm.REDEFINITIONS), 0));
+    p.store(trace, Trace.REFERENCE_COUNT, Word.ZERO);
+    noteTable(p, trace, code);
+    noteConstants(p, trace);
+    p.mark(go);
+    p.give(p.call(original, code));
+    return p.finish();
+  }
+
+  private static void noteTable(Procedure p, Word trace, Word code) {
+    Label done = p.label();
+    Word at = p.add(code, p.load(code, Header.OBJECTS_OFFSET, 4));
+    Word end = p.add(at, p.load(code, Unpublished.CODE_OOPS_SIZE, 2));
+    Label loop = p.here();
+    p.jumpIf(at, Test.NOT_BELOW, end, done);
+    Word object = p.load(at, 0);
+    append(p, trace, Trace.REFERENCE_COUNT, object, p.call(VmProcedure.MAKE_HANDLE, object));
+    p.set(at, p.add(at, Long.BYTES));
+    p.jump(loop);
+    p.mark(done);
+  }
+
+  private static void noteConstants(Procedure p, Word trace) {
+    Label done = p.label();
+    Word factory = p.load(p.load(trace, Trace.ENVIRONMENT), Unpublished.ENV_FACTORY);
+    Word bucket = p.add(factory, Unpublished.FACTORY_OBJECTS - Long.BYTES);
+    Word end =
+        p.add(factory, Unpublished.FACTORY_OBJECTS + Long.BYTES * Unpublished.FACTORY_BUCKETS);
+    Label buckets = p.here();
+    p.set(bucket, p.add(bucket, Long.BYTES));
+    p.jumpIf(bucket, Test.NOT_BELOW, end, done);
+    Word link = p.load(bucket, 0);
+    Label links = p.here();
+    p.jumpIfZero(link, buckets);
+    Word handle = p.and(p.load(p.load(link, 0), Unpublished.CI_SUBJECT), ~3);
+    append(p, trace, Trace.REFERENCE_COUNT, p.load(handle, 0), handle);
+    p.set(link, p.load(link, Long.BYTES));
+    p.jump(links);
+    p.mark(done);
+  }
+
+  /** The code is in use by now. The thread waits in native state, so that collections go on. */
+  private long offering(long original) {
+    Procedure p = new Procedure();
+    Word code = p.argument(0);
+    Label done = p.label();
+    Word flags = p.load(code, Unpublished.CODE_FLAGS, 1);
+    p.call(original, code, p.argument(1));
+    Word trace = traceOf(p, compileIdOf(p, p.argument(1)), done);
+    p.jumpIfZero(p.load(trace, Trace.COPIES), done);
+    p.store(trace, Trace.CODE_FLAGS, flags);
+    Word thread = p.call(Libjvm.symbol("_ZN18ThreadLocalStorage6threadEv"));
+    VmProcedure.leaveVm(p, thread);
+    p.store(trace, Trace.STATE, Word.of(Trace.OFFERED), 4);
+    Word message = p.buffer(Long.BYTES);
+    p.store(message, 0, trace);
+    p.call(Native.function("write"), pipe, message, Word.of(Long.BYTES));
+    awaitReader(p, trace);
+    VmProcedure.enterVm(p, thread);
+    for (int part = 0; part < Image.PARTS; part++) {
+      p.call(Native.function("free"), p.load(trace, Trace.COPIES + (long) Long.BYTES * part));
+    }
+    p.store(trace, Trace.COPIES, Word.ZERO);
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** An offer can be taken back. A reader is waited for, unless the JVM is halting under it. */
+  private void awaitReader(Procedure p, Word trace) {
+    Label done = p.label();
+    Label withdraw = p.label();
+    Label wait = p.label();
+    Word waits = p.variable(Word.ZERO);
+    Word timeout = p.buffer(2 * Long.BYTES);
+    p.store(timeout, 0, Word.ZERO);
+    p.store(timeout, Long.BYTES, Word.of(WAIT_NS));
+    Label loop = p.here();
+    Word state = p.load(trace, Trace.STATE, 4);
+    p.jumpIfZero(state, done);
+    p.jumpUnlessZero(
+        p.load(Word.of(Libjvm.symbol("_ZN13CompileBroker13_should_blockE")), 0, 1), done);
+    p.jumpIfZero(p.load(open, 0), withdraw);
+    p.jumpIf(waits, Test.BELOW, Word.of(MAX_WAITS), wait);
+    p.mark(withdraw);
+    Word before = p.exchange(trace, Trace.STATE, Word.of(Trace.OFFERED), Word.of(Trace.IDLE));
+    p.jumpIf(before, Test.UNEQUAL, Word.of(Trace.TAKEN), done);
+    p.mark(wait);
+    p.call(Native.function("syscall"), Word.of(FUTEX), trace, Word.of(FUTEX_WAIT), state, timeout);
+    p.set(waits, p.add(waits, 1));
+    p.jump(loop);
+    p.mark(done);
+  }
+
+  /**
+   * C2 writes the base of compressed classes into code as any other number, in as few bytes as it
+   * can. This gives it eight bytes and a relocation.
+   */
+  private void markClassBases() {
+    String[] coders = {
+      "_ZN14MacroAssembler21decode_klass_not_null",
+      "_ZN14MacroAssembler21encode_klass_not_null",
+      "_ZN14MacroAssembler30decode_and_move_klass_not_null",
+      "_ZN14MacroAssembler30encode_and_move_klass_not_null"
+    };
+    String[] moves = {"4movlE8Registeri", "4movqE8Registeri", "5mov64E8Registerl"};
+    for (int i = 0; i < moves.length; i++) {
+      long original = Libjvm.symbol("_ZN9Assembler" + moves[i]);
+      Procedure p = new Procedure();
+      Label notC2 = p.label();
+      Word given = p.argument(2);
+      p.jumpIfZero(p.call(GET, key), notC2);
+      p.give(
+          p.call(
+              Libjvm.symbol("_ZN9Assembler5mov64E8RegisterlN9relocInfo9relocTypeEi"),
+              p.argument(0),
+              p.argument(1),
+              i == 0 ? p.low(given, 4) : i == 1 ? p.withSign(given) : given,
+              Word.of(Compilation.CLASS_BASE_RELOCATION),
+              Word.ZERO));
+      p.mark(notC2);
+      p.give(p.call(original, p.argument(0), p.argument(1), given));
+      long hook = p.finish();
+      for (String coder : coders) {
+        redirect(original, hook, coder);
+      }
+    }
+  }
+
+  /** The gaps between tables would otherwise carry what the memory held before. */
+  private static long zeroing(long allocator) {
+    Procedure p = new Procedure();
+    Label failed = p.label();
+    Word memory = p.call(allocator, p.argument(0), p.argument(1), p.argument(2));
+    p.jumpIfZero(memory, failed);
+    p.call(Native.function("memset"), memory, Word.ZERO, p.argument(0));
+    p.mark(failed);
+    p.give(memory);
+    return p.finish();
+  }
+
+  private Word traceOf(Procedure p, Word compileId, Label none) {
+    Word trace = p.call(GET, key);
+    p.jumpIfZero(trace, none);
+    p.jumpIf(p.load(trace, Trace.COMPILE_ID), Test.UNEQUAL, compileId, none);
+    return trace;
+  }
+
+  private static Word compileIdOf(Procedure p, Word task) {
+    return p.load(task, VmTables.offset("CompileTask::_compile_id"), 4);
+  }
+
+  /** Counts the row even if there is no room for it. */
+  private static void append(Procedure p, Word trace, int countAt, Word first, Word second) {
+    boolean steps = countAt == Trace.STEP_COUNT;
+    Label full = p.label();
+    Word count = p.load(trace, countAt);
+    p.store(trace, countAt, p.add(count, 1));
+    p.jumpIf(count, Test.NOT_BELOW, Word.of(steps ? Trace.MAX_STEPS : Trace.MAX_REFERENCES), full);
+    Word row = p.add(p.add(trace, p.shift(count, 4)), steps ? Trace.STEPS : Trace.REFERENCES);
+    p.store(row, 0, first);
+    p.store(row, Long.BYTES, second);
+    p.mark(full);
+  }
+
+  /** A copy starts with its length. */
+  private static void copy(Procedure p, Word trace, int part, Word source, Word bytes) {
+    Word copy = p.call(Native.function("malloc"), p.add(bytes, Long.BYTES));
+    Label failed = p.label();
+    p.store(trace, Trace.COPIES + (long) Long.BYTES * part, copy);
+    p.jumpIfZero(copy, failed);
+    p.store(copy, 0, bytes);
+    p.call(Native.function("memcpy"), p.add(copy, Long.BYTES), source, bytes);
+    p.mark(failed);
+  }
+
+  /** In all functions whose names start so. */
+  private void redirect(long callee, long hook, String... callers) {
+    int calls = 0;
+    for (String prefix : callers) {
+      for (Symbol caller : Symbols.startingWith(prefix)) {
+        calls += detours.redirect(caller, callee, hook);
+      }
+    }
+    if (calls == 0) {
+      throw new UnsupportedJvm("its " + callers[0] + " is not built as expected");
+    }
+  }
+
+  /** A wrong offset would crash a hook before the probe could tell. */
+  private static void requireUse(Symbol function, int offset) {
+    for (long at = function.address(); at < function.address() + function.size(); at++) {
+      if (Raw.i4(at) == offset) {
+        return;
+      }
+    }
+    throw new UnsupportedJvm("its compiler's structures have another layout");
+  }
+
+  /**
+   * A trace's pages go back when its thread ends. The mapping stays, as an offer may outlive it.
+   */
+  private static long newKey() {
+    Procedure p = new Procedure();
+    p.give(
+        p.call(
+            Native.function("madvise"), p.argument(0), Word.of(Trace.BYTES), Word.of(NOT_NEEDED)));
+    long key = Raw.allocate(Long.BYTES);
+    if ((int) Native.call(Native.function("pthread_key_create"), key, p.finish(), 0) != 0) {
+      throw new UnsupportedJvm("the process has no room for another thread-local");
+    }
+    return Raw.word(key);
+  }
+}

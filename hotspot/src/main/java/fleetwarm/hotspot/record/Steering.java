@@ -1,0 +1,88 @@
+package fleetwarm.hotspot.record;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.Processor;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmProcedure;
+
+/** Keeps C2 from making code that could not be shared. Each change holds for later compiles. */
+public final class Steering {
+  private static final long SHARED_VIEWS =
+      Libjvm.symbol("_ZN15ciObjectFactory19_shared_ci_metadataE");
+
+  /** Instructions that only some of the processors with AVX2 have, and that gain little. */
+  private static final String UNCOMMON = "GFNI AVX_IFMA AVX512_VNNI SERIALIZE CLWB FLUSHOPT";
+
+  private static final long QUEUE = Libjvm.symbol("_ZN13CompileBroker17_c2_compile_queueE");
+  private static final long COMPILE = compileProcedure();
+
+  private Steering() {}
+
+  /** Call it before the tap opens. */
+  public static void prepare() {
+    // What C2 finds out about callees that it does not inline has no dependency.
+    VmFlags.set("EstimateArgEscape", 0);
+    // The JVM's library may be out of a short call's reach in another process.
+    VmFlags.set("ForceUnreachable", 1);
+    Processor.deny(Processor.setOf(UNCOMMON));
+  }
+
+  /** Has C2 load a field at run time, in place of folding its value into code. */
+  public static void hide(VmField field) {
+    field.stopFolding();
+    long views = Raw.word(SHARED_VIEWS);
+    long klass = VmClass.addressOf(field.holder.mirror());
+    for (int i = 0; views != 0 && !field.isStatic() && i < Raw.i4(views); i++) {
+      long view = RecordReader.elementOf(views, i);
+      if (Raw.word(view) == RecordReader.CLASS_KIND
+          && Raw.word(view + Unpublished.CI_SUBJECT) == klass) {
+        hideIn(Raw.word(view + Unpublished.CI_CLASS_FIELDS), field.offset);
+      }
+    }
+  }
+
+  /** Asks C2 for a method now, however cold it is. */
+  public static void compile(VmMethod method) {
+    Native.run(COMPILE, null, null, method.address, 0);
+  }
+
+  /** How many compiles wait for C2. */
+  public static int backlog() {
+    long queue = Raw.word(QUEUE);
+    return queue == 0 ? 0 : Raw.i4(queue + Unpublished.QUEUE_SIZE);
+  }
+
+  /** The compilers keep their own copy of the fields of well-known classes. */
+  private static void hideIn(long fields, int offset) {
+    for (int i = 0; fields != 0 && i < Raw.i4(fields); i++) {
+      long view = RecordReader.elementOf(fields, i);
+      if (Raw.i4(view + Unpublished.CI_FIELD_OFFSET) == offset) {
+        Raw.UNSAFE.putByte(view + Unpublished.CI_FIELD_IS_CONSTANT, (byte) 0);
+        Raw.UNSAFE.putByte(view + Unpublished.CI_FIELD_IS_STABLE, (byte) 0);
+      }
+    }
+  }
+
+  private static long compileProcedure() {
+    VmProcedure vm = new VmProcedure();
+    vm.code.call(
+        Libjvm.symbol(
+            "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread"),
+        vm.handleOf(vm.a),
+        Word.of(-1),
+        Word.of(Header.TOP_LEVEL),
+        Word.ZERO,
+        Word.of(Unpublished.REASON_FOR_GOOD),
+        vm.thread);
+    vm.clearException();
+    return vm.finish();
+  }
+}

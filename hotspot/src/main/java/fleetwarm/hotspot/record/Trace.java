@@ -1,0 +1,36 @@
+package fleetwarm.hotspot.record;
+
+/** The memory in which each of C2's threads notes its current compile: offsets of its fields. */
+final class Trace {
+  /** An {@code int} that is {@link #IDLE}, {@link #OFFERED} or {@link #TAKEN}. */
+  static final int STATE = 0;
+
+  static final int COMPILE_ID = 8;
+  static final int ENVIRONMENT = 16;
+  static final int STEP_COUNT = 24;
+  static final int REFERENCE_COUNT = 32;
+  static final int REDEFINITIONS = 40;
+  static final int CODE_ADDRESS = 48;
+  static final int CODE_FLAGS = 56;
+
+  /** The start of a copy of each of the method's parts, or 0 before it is finished. */
+  static final int COPIES = 64;
+
+  /** Rows of two words: an object's address when the copies were made, and a handle for it. */
+  static final int REFERENCES = 128;
+
+  static final int ROW = 16;
+  static final int MAX_REFERENCES = 1 << 14;
+
+  /** Rows of two words: a method, and the offset of an instruction that was parsed. */
+  static final int STEPS = REFERENCES + ROW * MAX_REFERENCES;
+
+  static final int MAX_STEPS = 1 << 18;
+  static final int BYTES = STEPS + ROW * MAX_STEPS;
+
+  static final int IDLE = 0;
+  static final int OFFERED = 1;
+  static final int TAKEN = 2;
+
+  private Trace() {}
+}

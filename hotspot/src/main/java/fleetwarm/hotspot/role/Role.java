@@ -1,0 +1,25 @@
+package fleetwarm.hotspot.role;
+
+import fleetwarm.hotspot.names.World;
+import fleetwarm.sharing.Sharing;
+import java.util.Map;
+
+/** What an instance does with the cache: it seeds, or it receives. The gate's thread calls it. */
+public interface Role extends AutoCloseable {
+  Sharing<World> sharing();
+
+  /** Does all that is due, and returns for how many nanoseconds nothing more will be. */
+  long work(long nowNs);
+
+  /** Called once when the JVM exits, before the client closes. A signal hurries it. */
+  default void finish(boolean hurried) throws InterruptedException {}
+
+  /** Says how the methods whose names contain a text are doing. */
+  String explain(String filter);
+
+  void addStatistics(Map<String, Number> statistics);
+
+  /** Gives the JVM back whatever is held, however the thread ends. */
+  @Override
+  void close();
+}

@@ -1,0 +1,145 @@
+package fleetwarm.hotspot.seeder;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.hotspot.capture.Entry;
+import fleetwarm.hotspot.capture.Refusal;
+import fleetwarm.hotspot.claims.ConstantValue;
+import fleetwarm.hotspot.install.Discards;
+import fleetwarm.hotspot.install.Installation;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.record.Tap;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a method whose answers are known all the way: C2 compiles it, its record is read and
+ * captured, its claims are checked, and the entry is installed and run. That tries every offset
+ * that a seeder or an instance of this JVM relies on.
+ */
+final class Probe {
+  private static final long TIMEOUT_NS = 60_000_000_000L;
+  private static final int WAIT_MS = 50;
+
+  private Probe() {}
+
+  /** What C2 compiles. It folds, inlines, bets on a class, checks a type, allocates and stores. */
+  static class Subject {
+    static final int NUMBER = Integer.rotateLeft(0x5EED, 4);
+    static final Subject SOLE = new Subject();
+
+    @Nullable Object kept;
+
+    int step(int value) {
+      return value * NUMBER;
+    }
+
+    static int answer(Subject subject, Object any, int value) {
+      SOLE.kept = new int[] {value};
+      return subject.step(value) + (any instanceof List ? 1 : 0) + any.getClass().getModifiers();
+    }
+  }
+
+  /** Our classes come from no file that the JVM knows of. These are named in the probe's entry. */
+  static List<String> publicClasses() {
+    ClassLoader loader = Objects.requireNonNull(Subject.class.getClassLoader());
+    Class<?> first = Objects.requireNonNull(VmLoader.classAt(loader, 0));
+    return List.of(Subject.class.getName(), loader.getClass().getName(), first.getName());
+  }
+
+  /** Other compiles that end meanwhile are left unread. */
+  static void run(Tap tap, Session first) {
+    long deadlineNs = System.nanoTime() + TIMEOUT_NS;
+    for (Session session = first; tap.isOpen(); session = session.renewedIfStale()) {
+      try {
+        tryOnce(tap, session, deadlineNs);
+        return;
+      } catch (Redefined e) {
+        require(System.nanoTime() - deadlineNs < 0, "classes are redefined all the time");
+      } catch (Refusal e) {
+        require(session.vm.isStale(), "its probe gives no entry: " + e.getMessage());
+      } finally {
+        session.vm.release();
+      }
+    }
+  }
+
+  private static void tryOnce(Tap tap, Session session, long deadlineNs) throws Refusal {
+    session.capturer.hideProcessFields();
+    int expected = answers();
+    VmMethod method =
+        Objects.requireNonNull(
+            session
+                .vm
+                .classOf(Subject.class)
+                .method(
+                    "answer",
+                    "(L" + Subject.class.getName().replace('.', '/') + ";Ljava/lang/Object;I)I"));
+    Discards.discard(method, Integer.MAX_VALUE);
+    Compilation compilation = compile(tap, method, session.vm, deadlineNs);
+    if (compilation == null) {
+      return;
+    }
+    Entry entry = session.capturer.capture(compilation);
+    Discards.discard(method, compilation.id());
+
+    Loaders loaders = session.vm.loaders;
+    loaders.prefer(loaders.of(Subject.class));
+    World world = new World(session.vm);
+    boolean hasNumber = false;
+    for (Claim<World> claim : entry.claims().claims()) {
+      requireHolds(claim, world);
+      hasNumber |=
+          claim instanceof ConstantValue
+              && claim.describe().endsWith(".NUMBER is " + Subject.NUMBER);
+    }
+    require(hasNumber, "its compiler's record lacks a value that was folded");
+    Installation.Outcome outcome = Installation.install(entry.image(), method, world).outcome();
+    if (outcome == Installation.Outcome.REDEFINED) {
+      throw new Redefined();
+    }
+    require(
+        outcome == Installation.Outcome.INSTALLED, "its probe's code does not go in: " + outcome);
+    require(answers() == expected, "its probe's code gives a wrong answer");
+  }
+
+  private static int answers() {
+    return 31 * Subject.answer(Subject.SOLE, "", 7) + Subject.answer(Subject.SOLE, List.of(), 9);
+  }
+
+  /** Null if the tap closes first. */
+  private static @Nullable Compilation compile(Tap tap, VmMethod method, Vm vm, long deadlineNs) {
+    while (tap.isOpen()) {
+      require(System.nanoTime() - deadlineNs < 0, "C2 does not compile its probe");
+      Steering.compile(method);
+      Compilation next = tap.await(WAIT_MS) ? tap.take(vm) : null;
+      if (next != null && next.method().address == method.address) {
+        return next;
+      }
+    }
+    return null;
+  }
+
+  private static void requireHolds(Claim<World> claim, World world) {
+    boolean holds = claim.check(world, fact -> {}) == Verdict.HOLDS;
+    if (!holds && world.vm.isStale()) {
+      throw new Redefined();
+    }
+    require(holds, "a claim of its probe fails: " + (holds ? "" : claim.describe()));
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new UnsupportedJvm(otherwise);
+    }
+  }
+}

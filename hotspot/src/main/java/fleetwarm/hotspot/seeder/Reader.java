@@ -1,0 +1,198 @@
+package fleetwarm.hotspot.seeder;
+
+import fleetwarm.hotspot.capture.Entry;
+import fleetwarm.hotspot.capture.Places;
+import fleetwarm.hotspot.capture.Refusal;
+import fleetwarm.hotspot.install.Discards;
+import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.record.Tap;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The thread that takes each record from the tap, and makes an entry of it or steers C2. */
+final class Reader implements Runnable {
+  /** An entry, and HotSpot's number for its compile. */
+  record Finished(Entry entry, int compileId) {}
+
+  /** Each try hides all that it meets, but the next may get further and meet more. */
+  private static final int MAX_RECOMPILES = 6;
+
+  /**
+   * An instance pays nothing for a compile, so a seeder asks for one sooner than plain java does. A
+   * service with a long tail would otherwise leave most of its methods to each instance's C1.
+   */
+  private static final int EAGERNESS = Integer.getInteger("fw.eager", 5);
+
+  private static final List<String> THRESHOLDS =
+      List.of("Tier4InvocationThreshold", "Tier4MinInvocationThreshold", "Tier4CompileThreshold");
+
+  private static final int IDLE_MS = 250;
+  private static final long SWEEP_NS = 2_000_000_000L;
+  private static final long QUIET_NS = 200_000_000L;
+  private static final long REST_NS = 10_000_000_000L;
+
+  final Refusals refusals = new Refusals();
+  final AtomicLong compiles = new AtomicLong();
+  final AtomicLong busyNs = new AtomicLong();
+
+  private final Seeder.Setup setup;
+  private final Runnable wake;
+  private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
+  private final Loaders loaders = new Loaders();
+  private final OwnCode ownCode = new OwnCode();
+  private final LongMap<Integer> recompiles = new LongMap<>();
+  private volatile boolean finishing;
+  private volatile long finishSinceNs;
+  private volatile long finishByNs;
+  private volatile @Nullable Tap opened;
+
+  Reader(Seeder.Setup setup, Runnable wake) {
+    this.setup = setup;
+    this.wake = wake;
+  }
+
+  static boolean isC2Busy() {
+    return Steering.backlog() > 0;
+  }
+
+  @Nullable Finished poll() {
+    return finished.poll();
+  }
+
+  /** Ends the thread once C2 is idle, or after so long. */
+  void finish(long withinMs) {
+    finishSinceNs = System.nanoTime();
+    finishByNs = finishSinceNs + withinMs * 1_000_000;
+    finishing = true;
+    Tap tap = opened;
+    if (tap != null && withinMs == 0) {
+      tap.close();
+    }
+  }
+
+  @Override
+  public void run() {
+    try {
+      Steering.prepare();
+      try (Tap tap = new Tap()) {
+        opened = tap;
+        read(tap);
+      }
+    } catch (RuntimeException | LinkageError e) {
+      UnsupportedJvm cause = UnsupportedJvm.behind(e);
+      setup
+          .unable()
+          .accept(
+              cause != null ? "this JVM is not supported: " + cause.getMessage() : e.toString());
+    }
+  }
+
+  private void read(Tap tap) {
+    Session session = new Session(setup, loaders, new Places());
+    try {
+      Probe.run(tap, session);
+      session = session.renewedIfStale();
+      for (String threshold : THRESHOLDS) {
+        if (!VmFlags.isGiven(threshold)) {
+          VmFlags.set(threshold, VmFlags.get(threshold) / EAGERNESS);
+        }
+      }
+      int untraced = Tap.lastCompile();
+      int sweeps = 0;
+      long startNs = System.nanoTime();
+      for (long lastNs = startNs; tap.isOpen() && !isDone(lastNs); ) {
+        session = session.renewedIfStale();
+        try {
+          // A compile that was past its parsing when the hooks went in ends unheard, a little
+          // later.
+          if (sweeps == 0 || (sweeps == 1 && System.nanoTime() - startNs > SWEEP_NS)) {
+            sweeps++;
+            discardAll(untraced, session.vm);
+          }
+          ownCode.leaveToC1(session.vm);
+          session.vm.release();
+          if (tap.await(finishing ? 10 : IDLE_MS)) {
+            lastNs = System.nanoTime();
+            session = session.renewedIfStale();
+            take(tap, session, untraced);
+            busyNs.addAndGet(System.nanoTime() - lastNs);
+          } else if (System.nanoTime() - lastNs > REST_NS && session.vm.size() > 0) {
+            session = session.rested();
+          }
+        } catch (Redefined e) {
+          // The next record gets a new session.
+        }
+      }
+    } finally {
+      session.vm.release();
+    }
+  }
+
+  private boolean isDone(long lastRecordNs) {
+    long nowNs = System.nanoTime();
+    boolean quiet = !isC2Busy() && nowNs - Math.max(lastRecordNs, finishSinceNs) > QUIET_NS;
+    return finishing && (quiet || nowNs - finishByNs >= 0);
+  }
+
+  private void take(Tap tap, Session session, int untraced) {
+    Compilation compilation = tap.take(session.vm);
+    if (compilation == null || OwnCode.has(compilation.method().holder.mirror())) {
+      return;
+    }
+    VmMethod method = compilation.method();
+    compiles.incrementAndGet();
+    try {
+      if (compilation.id() <= untraced) {
+        Discards.discard(method, compilation.id());
+        return;
+      }
+      finished.add(new Finished(session.capturer.capture(compilation), compilation.id()));
+      refusals.shared(method.toString());
+      wake.run();
+    } catch (Refusal refusal) {
+      refusals.add(method.toString(), refusal, refusal.mended && compileAgain(compilation));
+    } catch (Redefined e) {
+      compileAgain(compilation);
+    }
+  }
+
+  /** At once, since its callers may have inlined it by the time that it would be hot again. */
+  private boolean compileAgain(Compilation compilation) {
+    int tries = Objects.requireNonNullElse(recompiles.get(compilation.method().address), 0);
+    if (tries == MAX_RECOMPILES) {
+      return false;
+    }
+    recompiles.put(compilation.method().address, tries + 1);
+    Discards.discard(compilation.method(), compilation.id());
+    Steering.compile(compilation.method());
+    return true;
+  }
+
+  /** What C2 compiled before the tap was open is compiled again. */
+  private void discardAll(int untraced, Vm vm) {
+    for (Class<?> type : setup.instrumentation().getAllLoadedClasses()) {
+      if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type)) {
+        VmClass linked = vm.classOf(type);
+        for (int i = 0; i < linked.methodCount(); i++) {
+          if (linked.method(i).hasCode()) {
+            Discards.discard(linked.method(i), untraced);
+          }
+        }
+      }
+    }
+  }
+}

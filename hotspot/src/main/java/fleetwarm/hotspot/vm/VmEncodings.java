@@ -1,0 +1,35 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+
+/** How this process packs pointers into 32 bits, and finds the card or region of an object. */
+public final class VmEncodings {
+  public static final long CLASS_BASE = Raw.word(VmTables.offset("CompressedKlassPointers::_base"));
+  public static final int CLASS_SHIFT = Raw.i4(VmTables.offset("CompressedKlassPointers::_shift"));
+  public static final long OBJECT_BASE = Raw.word(VmTables.offset("CompressedOops::_base"));
+  public static final int OBJECT_SHIFT = Raw.i4(VmTables.offset("CompressedOops::_shift"));
+  private static final long FIRST_HEADER = VmTables.offset("Klass::_prototype_header");
+
+  private VmEncodings() {}
+
+  public static long narrowClass(long klass) {
+    return (klass - CLASS_BASE) >>> CLASS_SHIFT;
+  }
+
+  /** The header of a new object. A compact one holds its class. */
+  public static long headerOf(long klass) {
+    return Raw.word(klass + FIRST_HEADER);
+  }
+
+  public static long cardTable() {
+    long barriers = Raw.word(VmTables.offset("BarrierSet::_barrier_set"));
+    long table = Raw.word(barriers + VmTables.offset("CardTableBarrierSet::_card_table"));
+    return Raw.word(table + VmTables.offset("CardTable::_byte_map_base"));
+  }
+
+  /** Of G1. */
+  public static int regionShift() {
+    return Raw.i4(VmTables.offset("G1HeapRegion::LogOfHRGrainBytes"));
+  }
+}

@@ -1,0 +1,125 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The JVM's {@code -XX} flags. */
+public final class VmFlags {
+  private static final long TABLE = Raw.word(VmTables.offset("JVMFlag::flags"));
+  private static final long COUNT = Raw.word(VmTables.offset("JVMFlag::numFlags")) - 1;
+  private static final int ROW = VmTables.sizeOf("JVMFlag");
+  private static final long NAME = VmTables.offset("JVMFlag::_name");
+  private static final long ADDRESS = VmTables.offset("JVMFlag::_addr");
+  private static final long ORIGIN = VmTables.offset("JVMFlag::_flags");
+  private static final long TYPE = VmTables.offset("JVMFlag::_type");
+
+  /** The types, as the VM numbers them: bool, int, uint, four of 64 bits, double, two of text. */
+  private static final int BOOL = 0;
+
+  private static final int UINT = 2;
+  private static final int DOUBLE = 7;
+
+  private static final int ORIGIN_MASK = 0xF;
+  private static final int DEFAULT = 0;
+  private static final int ERGONOMIC = 5;
+  private static final int WAS_GIVEN = 1 << 17;
+
+  private static final int[] HEADS = heads();
+
+  private VmFlags() {}
+
+  /** The value of a flag that is no text. False is 0. */
+  public static long get(String name) {
+    return numberAt(rowOf(name));
+  }
+
+  public static boolean isOn(String name) {
+    return get(name) != 0;
+  }
+
+  /** Only for flags that the VM reads anew each time. */
+  public static void set(String name, long value) {
+    long row = rowOf(name);
+    long address = Raw.word(row + ADDRESS);
+    switch (sizeAt(row)) {
+      case 1 -> Raw.UNSAFE.putByteVolatile(null, address, (byte) value);
+      case 4 -> Raw.UNSAFE.putIntVolatile(null, address, (int) value);
+      default -> Raw.UNSAFE.putLongVolatile(null, address, value);
+    }
+  }
+
+  /**
+   * The flags that the user has set, by name. A text, which may be private, is given as a digest.
+   */
+  static Map<String, String> given() {
+    Map<String, String> given = new TreeMap<>();
+    for (long row = TABLE; row < TABLE + COUNT * ROW; row += ROW) {
+      if (isGivenAt(row)) {
+        given.put(Raw.text(Raw.word(row + NAME)), textAt(row));
+      }
+    }
+    return given;
+  }
+
+  public static boolean isGiven(String name) {
+    return isGivenAt(rowOf(name));
+  }
+
+  private static boolean isGivenAt(long row) {
+    int flags = Raw.i4(row + ORIGIN);
+    int origin = flags & ORIGIN_MASK;
+    return (origin != DEFAULT && origin != ERGONOMIC) || (flags & WAS_GIVEN) != 0;
+  }
+
+  static String text(String name) {
+    return textAt(rowOf(name));
+  }
+
+  private static String textAt(long row) {
+    int type = Raw.i4(row + TYPE);
+    long value = numberAt(row);
+    if (type > DOUBLE) {
+      return value == 0 ? "" : Long.toHexString(Digest.of(Raw.text(value)));
+    }
+    return type == BOOL
+        ? String.valueOf(value != 0)
+        : type == DOUBLE ? Long.toHexString(value) : String.valueOf(value);
+  }
+
+  private static long numberAt(long row) {
+    long address = Raw.word(row + ADDRESS);
+    int size = sizeAt(row);
+    return size == 1 ? Raw.u1(address) : size == 4 ? Raw.i4(address) : Raw.word(address);
+  }
+
+  private static int sizeAt(long row) {
+    int type = Raw.i4(row + TYPE);
+    return type == BOOL ? 1 : type <= UINT ? 4 : 8;
+  }
+
+  /** The first four letters rule out nearly all rows, so few names are read. */
+  private static long rowOf(String name) {
+    int head = Raw.UNSAFE.getInt(name.getBytes(StandardCharsets.ISO_8859_1), Raw.BYTES);
+    for (int i = 0; i < HEADS.length; i++) {
+      long row = TABLE + (long) i * ROW;
+      if (HEADS[i] == head
+          && Raw.u1(Raw.word(row + NAME) + 4) == name.charAt(4)
+          && Raw.text(Raw.word(row + NAME)).equals(name)) {
+        return row;
+      }
+    }
+    throw new UnsupportedJvm("this JVM has no flag " + name);
+  }
+
+  private static int[] heads() {
+    int[] heads = new int[(int) COUNT];
+    for (int i = 0; i < heads.length; i++) {
+      heads[i] = Raw.i4(Raw.word(TABLE + (long) i * ROW + NAME));
+    }
+    return heads;
+  }
+}

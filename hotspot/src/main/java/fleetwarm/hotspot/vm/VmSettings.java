@@ -1,0 +1,156 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a seeder's JVM and an instance's must have in common. */
+public final class VmSettings {
+  /**
+   * Flags that are part of the contract between compiled code and the VM, and that the VM may set
+   * by itself. The processor's features are claimed by each entry instead.
+   */
+  private static final String CONTRACT =
+      "UseSerialGC UseParallelGC UseG1GC UseCompressedOops UseCompressedClassPointers"
+          + " UseCompactObjectHeaders UseObjectMonitorTable ObjectAlignmentInBytes GCCardSizeInBytes"
+          + " UseCondCardMark LockingMode PreserveFramePointer CompactStrings AutoBoxCacheMax"
+          + " OmitStackTraceInFastThrow StackShadowPages UseTLAB";
+
+  /**
+   * The starts of the names of flags that compiled code neither obeys nor relies on: sizes, threads
+   * and tuning of the collector, logs, archives, and when to compile. Any other that is given must
+   * match.
+   */
+  private static final String HARMLESS =
+      "AOT ActiveProcessorCount AllowArchiving AlwaysActAsServer AlwaysPreTouch ArchiveClasses"
+          + " ArchiveRelocation AutoCreateSharedArchive BackgroundCompilation CICompilerCount"
+          + " ClassUnloading CodeCache Compil CompressedClassSpaceSize ConcGCThreads Crash CreateCoredump"
+          + " DisableAttach DisableExplicitGC DisplayVMOutput DumpLoaded EnableDynamicAgentLoading"
+          + " Error ExitOnOutOf ExplicitGC ExtensiveErrorReports Flags FlightRecorder G1 GCHeapFree"
+          + " GCPause GCTime Heap IgnoreUnrecognized Initia Log Management MaxDirectMemory"
+          + " MaxFDLimit MaxGC MaxHeap MaxJavaStackTraceDepth MaxMetaspace MaxNew MaxRAM MaxTenuring"
+          + " Metaspace MinHeap MinMetaspace MinRAM NativeMemoryTracking NeverActAsServer New"
+          + " NonNMethodCodeHeap NonProfiledCodeHeap OnError OnOutOfMemory Parallel Perf Print"
+          + " ProfiledCodeHeap ReduceSignalUsage ReservedCodeCache SegmentedCodeCache Shared"
+          + " ShowCodeDetails SoftMaxHeap SoftRef StartAttach StartFlight StringDedup StringTable"
+          + " Survivor TLAB TargetSurvivor ThreadStackSize Tier TrimNative Unlock UseAVX"
+          + " UseAdaptiveSize UseContainer UseDynamicNumberOf UseGCOverhead UseLargePages UseNUMA"
+          + " UsePerfData UseStringDedup UseTransparentHuge VMOptionsFile VMThreadStackSize"
+          + " VerifyAfterGC VerifyBeforeGC VerifyDuringGC VerifyShared DebugNonSafepoints";
+
+  /** The VM's abilities for debuggers that C2's code must be compiled for. */
+  private static final String[] DEBUGGING = {
+    "27_can_access_local_variables",
+    "23_can_post_on_exceptions",
+    "14_can_pop_frame",
+    "27_can_get_owned_monitor_info",
+    "19_can_walk_any_space"
+  };
+
+  private VmSettings() {}
+
+  /** Why this JVM can neither take nor give shared code, or null. Call it before all else here. */
+  public static @Nullable String obstacle() {
+    try {
+      Unpublished.check();
+      for (long ability : debuggingAbilities()) {
+        if (Raw.u1(ability) != 0) {
+          return "a debugger or agent may look into frames, which shared code does not allow";
+        }
+      }
+      if (!VmFlags.isOn("UseSerialGC")
+          && !VmFlags.isOn("UseParallelGC")
+          && !VmFlags.isOn("UseG1GC")) {
+        return "only G1 and the serial and parallel collectors are supported";
+      }
+      return optimizingCompiler() == 0 || VmFlags.get("TieredStopAtLevel") < 4
+          ? "its optimizing compiler, C2, is turned off"
+          : null;
+    } catch (RuntimeException | LinkageError e) {
+      UnsupportedJvm cause = UnsupportedJvm.behind(e);
+      if (cause == null) {
+        throw e;
+      }
+      return cause.getMessage();
+    }
+  }
+
+  /** In words that hold nothing private. */
+  public static Map<String, String> traits() {
+    Map<String, String> traits = new LinkedHashMap<>();
+    String version =
+        System.getProperty("java.vm.vendor") + " " + System.getProperty("java.vm.version");
+    traits.put("JDK", version + " (" + Libjvm.buildId().substring(0, 8) + ")");
+    Map<String, String> given = VmFlags.given();
+    for (String flag : CONTRACT.split(" ")) {
+      traits.put(flag, VmFlags.text(flag));
+      given.remove(flag);
+    }
+    traits.put("encoding of references", encoding("CompressedOops"));
+    traits.put("encoding of classes", encoding("CompressedKlassPointers"));
+    traits.put("order of Object's methods", objectMethods());
+    String[] harmless = HARMLESS.split(" ");
+    for (Map.Entry<String, String> flag : given.entrySet()) {
+      if (!startsWithAny(flag.getKey(), harmless)) {
+        traits.put(flag.getKey(), flag.getValue());
+      }
+    }
+    return traits;
+  }
+
+  /** The addresses of bytes that must all be 0. An agent that attaches later can still set one. */
+  public static long[] debuggingAbilities() {
+    long[] addresses = new long[DEBUGGING.length];
+    for (int i = 0; i < addresses.length; i++) {
+      addresses[i] = Libjvm.symbol("_ZN11JvmtiExport" + DEBUGGING[i] + "E");
+    }
+    return addresses;
+  }
+
+  /** The address of C2, or 0. */
+  public static long optimizingCompiler() {
+    long compiler = Raw.word(Libjvm.symbol("_ZN13CompileBroker10_compilersE") + Long.BYTES);
+    long ofC2 = Libjvm.symbol("_ZTV10C2Compiler") + 2 * Long.BYTES;
+    return compiler != 0 && Raw.word(compiler) == ofC2 ? compiler : 0;
+  }
+
+  private static String encoding(String type) {
+    boolean based = Raw.word(VmTables.offset(type + "::_base")) != 0;
+    String text =
+        "shifted by " + Raw.i4(VmTables.offset(type + "::_shift")) + (based ? ", with a base" : "");
+    return type.equals("CompressedOops")
+            && based
+            && Raw.u1(VmTables.offset(type + "::_use_implicit_null_checks")) == 0
+        ? text + " that is not guarded"
+        : text;
+  }
+
+  /** C2 reads these two from a class's table of methods. */
+  private static String objectMethods() {
+    Vm vm = new Vm(new Loaders());
+    try {
+      VmClass object = vm.classOf(Object.class);
+      return Objects.requireNonNull(object.method("hashCode", "()I")).vtableIndex()
+          + ", "
+          + Objects.requireNonNull(object.method("clone", "()Ljava/lang/Object;")).vtableIndex();
+    } catch (Redefined e) {
+      return objectMethods();
+    } finally {
+      vm.release();
+    }
+  }
+
+  private static boolean startsWithAny(String name, String[] starts) {
+    for (String start : starts) {
+      if (name.startsWith(start)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
