@@ -31,6 +31,12 @@ final class Follower implements Runnable {
   /** During an outage a round asks so few nodes, or the fleet would swamp them as they start. */
   private static final int PROBE_WIDTH = 2;
 
+  /** So many followers at one node may be downloading the pack together. */
+  private static final int HERD = 16;
+
+  /** By then a race has asked more than a minority, so it was not only a few nodes that lagged. */
+  private static final long BUSY_ANSWER_NS = 500_000_000;
+
   private static final int FAILURES_UNTIL_PROBING = 3;
 
   private final CacheClient.Config config;
@@ -109,7 +115,8 @@ final class Follower implements Runnable {
     node = call.link.index;
     Answer.Segments answer;
     try {
-      answer = download(call);
+      // A long poll's wait says nothing of the nodes' load.
+      answer = download(call, connected ? 0 : System.nanoTime() - startNs);
     } catch (Download.Outpaced slow) {
       node = slow.fasterNode;
       movedForSpeed = true;
@@ -175,9 +182,12 @@ final class Follower implements Runnable {
         config.fingerprint(), config.cohort(), cursor, waitMs, desk.warmth.state());
   }
 
-  private Answer.Segments download(Call call) throws IOException {
+  private Answer.Segments download(Call call, long answerNs) throws IOException {
     Download download = new Download(call, pace, Clock.after(DOWNLOAD_MS));
     Answer.Segments answer = download.answer(Answer.Segments.class);
+    if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
+      pace.expectBusyNodes(answerNs);
+    }
     for (byte[] nonce : answer.nonces()) {
       if (closed) {
         throw new IOException("the client is closed");

@@ -53,9 +53,6 @@ final class Pace {
 
   /** Begins a download from a node. */
   void begin(int from, long roundTripNs) {
-    if (known() == 0) {
-      forget();
-    }
     node = from;
     int doublings = Math.min(Math.max(0, moves - minority + 1), MAX_DOUBLINGS);
     tickNs = Math.max(TICK_NS << doublings, TICK_ROUND_TRIPS * roundTripNs);
@@ -64,6 +61,14 @@ final class Pace {
     bytes = 0;
     waitedNs = 0;
     rate = UNKNOWN;
+  }
+
+  /**
+   * Gives the present download a longer trial. Busy nodes send in fits, and a move means waiting
+   * for another answer, and adding to the queue for those.
+   */
+  void expectBusyNodes(long answerNs) {
+    tickNs = Math.max(tickNs, 2 * Math.max(TICK_NS, answerNs));
   }
 
   /** How long to wait for bytes before asking {@link #next} again. */

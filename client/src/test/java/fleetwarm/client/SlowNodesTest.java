@@ -128,6 +128,23 @@ class SlowNodesTest extends Fixture {
         .isLessThan(nodes.get(0).packBytes() * 5 / 4);
   }
 
+  @Test
+  void start_allNodesAreSlowToAnswer_joinsNoSecondQueue() throws Exception {
+    List<FakeNode> nodes = cluster(3);
+    storeLarge(nodes, "a", true);
+    storeLarge(nodes, "b", true);
+    for (FakeNode node : nodes) {
+      node.delayMs = 800;
+      node.throttleMs = 20;
+    }
+    client(nodes);
+
+    eventually(() -> recorder.booted);
+    assertThat(nodes.stream().flatMap(node -> node.requests(Request.Follow.class).stream()))
+        .filteredOn(asked -> asked.cursor().position().length == 0)
+        .hasSizeLessThanOrEqualTo(nodes.size());
+  }
+
   private Entry storeLarge(List<FakeNode> nodes, String routine, boolean inPack) {
     String code = new BigInteger(8 * ENTRY_BYTES, random).toString(32);
     List<Entry> same = nodes.stream().map(n -> store(n, BUILD, routine, code, inPack)).toList();
