@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +26,18 @@ public final class Explanation<W> {
 
     /** The first lines, from the counts of routines that are wanted, and of those with code. */
     default String sumUp(long wanted, long cached, long local) {
-      return """
-          Of %d routines and loops that have run, %d are on cached code, %d on code compiled here,
-          and %d interpreted. The hottest of those come first."""
-          .formatted(wanted, cached, local, wanted - cached - local);
+      return ("Of " + wanted + " routines and loops that have run, " + cached)
+          + (" are on cached code, " + local + " on code compiled here,\nand ")
+          + ((wanted - cached - local) + " interpreted. The hottest of those come first.");
     }
 
     /** For when none is to be listed, of all the routines that are wanted or have arrived. */
     default String describeNone(String filter, int routines) {
       return filter.isEmpty()
           ? "Every routine that has run has optimized code."
-          : "No routine whose name contains \"%s\" has run here or arrived from the cache."
-              .formatted(filter);
+          : "No routine whose name contains \""
+              + filter
+              + "\" has run here or arrived from the cache.";
     }
 
     /** For a routine that is not wanted. Of its entries, so many are in memory. */
@@ -192,8 +193,12 @@ public final class Explanation<W> {
     if (!blocked.isEmpty()) {
       line("\nClaims that keep the most routines from cached code:");
     }
-    blocked.entrySet().stream()
-        .sorted(Map.Entry.<Claim<W>, Integer>comparingByValue().reversed())
+    // Sorting would read java.util.Arrays.useLegacyMergeSort, which a service may yet set.
+    Map<Long, Map.Entry<Claim<W>, Integer>> mostFirst = new TreeMap<>();
+    for (Map.Entry<Claim<W>, Integer> entry : blocked.entrySet()) {
+      mostFirst.put((long) -entry.getValue() << Integer.SIZE | mostFirst.size(), entry);
+    }
+    mostFirst.values().stream()
         .limit(MAX_BLOCKERS)
         .forEach(
             entry ->

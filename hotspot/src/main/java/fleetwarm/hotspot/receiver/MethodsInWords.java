@@ -44,10 +44,9 @@ final class MethodsInWords implements Explanation.Heat<World> {
 
   @Override
   public String sumUp(long wanted, long cached, long local) {
-    return """
-        Of %d methods in use that can have shared code, %d run code from the cache,
-        and %d are left to the JVM's own compilers for now. The hottest come first."""
-        .formatted(wanted, cached, wanted - cached - local);
+    return ("Of " + wanted + " methods in use that can have shared code, " + cached)
+        + (" run code from the cache,\nand " + (wanted - cached - local))
+        + " are left to the JVM's own compilers for now. The hottest come first.";
   }
 
   @Override
@@ -63,7 +62,7 @@ final class MethodsInWords implements Explanation.Heat<World> {
           The cache has supplied no entry for a method whose name contains "%s".
           It may be inlined in its callers, or not have been hot in the seeder, whose own 'explain'
           says what it could not share."""
-            .formatted(filter);
+            .replace("%s", filter);
   }
 
   @Override

@@ -113,8 +113,8 @@ public final class Seeder implements Role {
 
   @Override
   public String explain(String filter) {
-    return "This seeder has published %d methods, of which %d are not saved yet.\n%s"
-        .formatted(published.cardinality(), unsaved.cardinality(), reader.refusals.explain(filter));
+    return ("This seeder has published " + published.cardinality() + " methods, of which ")
+        + (unsaved.cardinality() + " are not saved yet.\n" + reader.refusals.explain(filter));
   }
 
   @Override
