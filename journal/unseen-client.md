@@ -57,12 +57,15 @@ VM table but the one that calling C needs. Any HTTP status but 5xx counts, so a 
 | Never completes the handshake | 2,234 ms | 18 ms | 27 ms |
 
 The p99 of the wall time could not be told on this machine: plain `java` differed from itself by 5 s there. For a service that does nothing, the median delay
-was 70 to 78 ms. An agent with an empty `premain` costs 28 of them, and the launcher about 12.
+was 70 to 78 ms. An agent with an empty `premain` costs 28 of them, and the launcher about 12. With JVMCI gone and a load of 75, 100 runs of that
+service were 100 to 107 ms late at the median, and 270 to 312 ms at the p99; plain `java` was 42 ms behind itself there. So neither the 200 ms at the p99 nor
+the target of 50 ms has been shown.
 
 ## Surprises
 
 - **The log of `class+init` found more than reading did.** `System.getenv` starts `ProcessImpl`, which reads `jdk.lang.Process.launchMechanism`.
-  `Files.readAllBytes` loads libnet. `Path.of` reads which file system is the default. `LateSettingsIT` now holds that log against a list. It asks
+  `Files.readAllBytes` loads libnet. `Path.of` reads which file system is the default. `%d` in `explain` fixed the locale providers,
+  and a sort of objects reads `useLegacyMergeSort`. `LateSettingsIT` now holds that log against a list. It asks
   only about classes whose files could read a setting, or the list would change with every new collection that the agent uses.
 - **Some settings are read for any agent,** because the JDK opens its jar: `java.security.debug` and five about jars, files and threads. A service that
   is itself in a jar has them read before `main` under plain `java` too. X25519 was first a ladder of ours on the JDK's field arithmetic, to avoid
