@@ -29,11 +29,14 @@ public record MethodState(int level, long calls) {
   private static final long LEVEL = levelProcedure();
 
   public static MethodState of(VmMethod method) {
+    return new MethodState(levelOf(method.id()), callsOf(method));
+  }
+
+  public static long callsOf(VmMethod method) {
     long counters = Raw.UNSAFE.getLongVolatile(null, method.address + COUNTERS);
     long profile = Raw.UNSAFE.getLongVolatile(null, method.address + PROFILE);
     long calls = counters == 0 ? 0 : Raw.i4(counters + CALLS) >>> 1;
-    calls += profile == 0 ? 0 : Raw.i4(profile + Unpublished.PROFILE_CALLS) >>> 1;
-    return new MethodState(levelOf(method.id()), calls);
+    return calls + (profile == 0 ? 0 : Raw.i4(profile + Unpublished.PROFILE_CALLS) >>> 1);
   }
 
   /** Of the method with a {@link VmMethod#id}. */

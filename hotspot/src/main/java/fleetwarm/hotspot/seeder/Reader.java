@@ -12,8 +12,6 @@ import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Redefined;
-import fleetwarm.hotspot.vm.Vm;
-import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.List;
@@ -56,7 +54,6 @@ final class Reader implements Runnable {
   private final OwnCode ownCode = new OwnCode();
   private final LongMap<Integer> recompiles = new LongMap<>();
   private volatile boolean finishing;
-  private volatile long finishSinceNs;
   private volatile long finishByNs;
   private volatile @Nullable Tap opened;
 
@@ -73,10 +70,9 @@ final class Reader implements Runnable {
     return finished.poll();
   }
 
-  /** Ends the thread once C2 is idle, or after so long. */
+  /** Ends the thread once C2 has compiled all that is hot, or after so long. */
   void finish(long withinMs) {
-    finishSinceNs = System.nanoTime();
-    finishByNs = finishSinceNs + withinMs * 1_000_000;
+    finishByNs = System.nanoTime() + withinMs * 1_000_000;
     finishing = true;
     Tap tap = opened;
     if (tap != null && withinMs == 0) {
@@ -112,16 +108,24 @@ final class Reader implements Runnable {
         }
       }
       int untraced = Tap.lastCompile();
+      Sweep sweep = new Sweep(setup.instrumentation());
       int sweeps = 0;
       long startNs = System.nanoTime();
-      for (long lastNs = startNs; tap.isOpen() && !isDone(lastNs); ) {
+      for (long lastNs = startNs; tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
         try {
           // A compile that was past its parsing when the hooks went in ends unheard, a little
           // later.
           if (sweeps == 0 || (sweeps == 1 && System.nanoTime() - startNs > SWEEP_NS)) {
+            sweep.replaceUpTo(untraced, session.vm);
             sweeps++;
-            discardAll(untraced, session.vm);
+          }
+          if (finishing && isQuiet(lastNs)) {
+            sweep.replaceUpTo(untraced, session.vm);
+            if (!sweep.compileHot(session.vm) && !isC2Busy()) {
+              return;
+            }
+            lastNs = System.nanoTime();
           }
           ownCode.leaveToC1(session.vm);
           session.vm.release();
@@ -142,10 +146,12 @@ final class Reader implements Runnable {
     }
   }
 
-  private boolean isDone(long lastRecordNs) {
-    long nowNs = System.nanoTime();
-    boolean quiet = !isC2Busy() && nowNs - Math.max(lastRecordNs, finishSinceNs) > QUIET_NS;
-    return finishing && (quiet || nowNs - finishByNs >= 0);
+  private boolean isOverdue() {
+    return finishing && System.nanoTime() - finishByNs >= 0;
+  }
+
+  private static boolean isQuiet(long lastRecordNs) {
+    return !isC2Busy() && System.nanoTime() - lastRecordNs > QUIET_NS;
   }
 
   private void take(Tap tap, Session session, int untraced) {
@@ -157,7 +163,7 @@ final class Reader implements Runnable {
     compiles.incrementAndGet();
     try {
       if (compilation.id() <= untraced) {
-        Discards.discard(method, compilation.id());
+        compileAgain(compilation);
         return;
       }
       finished.add(new Finished(session.capturer.capture(compilation), compilation.id()));
@@ -180,19 +186,5 @@ final class Reader implements Runnable {
     Discards.discard(compilation.method(), compilation.id());
     Steering.compile(compilation.method());
     return true;
-  }
-
-  /** What C2 compiled before the tap was open is compiled again. */
-  private void discardAll(int untraced, Vm vm) {
-    for (Class<?> type : setup.instrumentation().getAllLoadedClasses()) {
-      if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type)) {
-        VmClass linked = vm.classOf(type);
-        for (int i = 0; i < linked.methodCount(); i++) {
-          if (linked.method(i).hasCode()) {
-            Discards.discard(linked.method(i), untraced);
-          }
-        }
-      }
-    }
   }
 }

@@ -32,7 +32,8 @@ public final class Seeder implements Role {
 
   private static final long REPORT_NS = 250_000_000;
   private static final long SAVE_MS = 20_000;
-  private static final long LAST_COMPILES_MS = 5_000;
+  private static final long LAST_COMPILES_MS = 120_000;
+  private static final long LAST_RECORD_MS = 5_000;
 
   private final Setup setup;
   private final Sharing<World> sharing;
@@ -100,8 +101,9 @@ public final class Seeder implements Role {
   /** A service that ends by itself has shown all that it does. One that is stopped may not have. */
   @Override
   public void finish(boolean hurried) throws InterruptedException {
-    reader.finish(hurried ? 0 : LAST_COMPILES_MS);
-    thread.join(2 * LAST_COMPILES_MS);
+    long compilesMs = hurried ? 0 : LAST_COMPILES_MS;
+    reader.finish(compilesMs);
+    thread.join(compilesMs + LAST_RECORD_MS);
     work(System.nanoTime());
     String problem = sharing.save(SAVE_MS);
     if (!problem.isEmpty()) {

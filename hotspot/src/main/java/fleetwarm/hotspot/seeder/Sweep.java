@@ -1,0 +1,77 @@
+package fleetwarm.hotspot.seeder;
+
+import fleetwarm.hotspot.install.Discards;
+import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.lang.instrument.Instrumentation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Asks C2 for the hot methods that a seeder would otherwise never hear of: those that it compiled
+ * before the tap was open, and those that the service does not call again before its exit.
+ */
+final class Sweep {
+  /** C1's code for a method that C2 could not improve. */
+  private static final int TRIVIAL_LEVEL = 1;
+
+  private final Instrumentation instrumentation;
+  private final LongMap<Boolean> asked = new LongMap<>();
+
+  Sweep(Instrumentation instrumentation) {
+    this.instrumentation = instrumentation;
+  }
+
+  /** Replaces all of C2's code whose number is at most this. */
+  void replaceUpTo(int compileId, Vm vm) {
+    for (VmMethod method : compiledOrCalled(vm, Long.MAX_VALUE)) {
+      if (MethodState.of(method).isOptimized()) {
+        Discards.discard(method, compileId);
+        Steering.compile(method);
+      }
+    }
+  }
+
+  /** Asks once for each hot method without C2's code. Returns whether any is still to come. */
+  boolean compileHot(Vm vm) {
+    long hot = VmFlags.get("Tier4InvocationThreshold");
+    boolean pending = false;
+    for (VmMethod method : compiledOrCalled(vm, hot)) {
+      MethodState state = MethodState.of(method);
+      if (state.calls() < hot || state.isOptimized() || state.level() == TRIVIAL_LEVEL) {
+        continue;
+      }
+      if (method.hasFlags(Unpublished.METHOD_QUEUED)) {
+        pending = true;
+      } else if (asked.get(method.address) == null) {
+        asked.put(method.address, true);
+        Steering.compile(method);
+        pending = true;
+      }
+    }
+    return pending;
+  }
+
+  private List<VmMethod> compiledOrCalled(Vm vm, long calls) {
+    List<VmMethod> methods = new ArrayList<>();
+    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+      if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type) && !OwnCode.has(type)) {
+        VmClass linked = vm.classOf(type);
+        for (int i = 0; i < linked.methodCount(); i++) {
+          VmMethod method = linked.method(i);
+          if (method.hasCode() || MethodState.callsOf(method) >= calls) {
+            methods.add(method);
+          }
+        }
+      }
+    }
+    return methods;
+  }
+}
