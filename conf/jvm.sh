@@ -24,9 +24,8 @@ note_option() {
     ;;
   *SharedArchiveFile=* | *AOTCache=* | -Xshare:on) has_archive=yes ;;
   -minimal | -zero | -XXaltjvm=* | --disable-@files) obstacle="the agent cannot start with $1" ;;
-  # Each of these takes back what conf/java.options says of the heap's place.
+  # From a variable, it would come before conf/java.options, and lose.
   -XX:HeapBaseMinAddress=*) heap_base=$1 ;;
-  -Xmx2[89][gG] | -Xmx2[89]???[mM] | -Xmx30???[mM]) heap_base=${heap_base:--XX:HeapBaseMinAddress=2g} ;;
   esac
   case $previous=$1 in *--add-modules=*java.instrument*) has_module=yes ;; esac
   previous=$1

@@ -21,9 +21,25 @@ class OperatorIT {
 
   @ParameterizedTest
   @Execution(CONCURRENT)
-  @ValueSource(strings = {"-Xmx256m", "-Xmx2560m", "--add-opens=java.base/java.util=ALL-UNNAMED"})
-  void commonDifference_startsWarm(String flag) throws Exception {
-    shop.with(flag).assertWarmAndRight(ORDER);
+  @ValueSource(
+      strings = {
+        "--add-opens=java.base/java.util=ALL-UNNAMED",
+        "-Xmx256m -XX:HeapBaseMinAddress=4g"
+      })
+  void commonDifference_startsWarm(String flags) throws Exception {
+    shop.with(flags.split(" ")).assertWarmAndRight(ORDER);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void heapsOnEitherSideOf2Gb_shareCode() throws Exception {
+    try (Stage own = new Stage()) {
+      Guest guest = own.guest("-cp", shop.stage.box.path(SeededShop.JAR).toString(), "shop.Driver");
+      guest.withFlags("-Xmx2g").seed(ORDER);
+
+      guest.withFlags("-Xmx2560m").assertWarmAndRight(ORDER);
+      guest.withFlags("-Xmx256m").assertWarmAndRight(ORDER);
+    }
   }
 
   @Test
@@ -36,7 +52,7 @@ class OperatorIT {
     Sandbox.await(() -> instance.running().err().contains("\n"));
 
     assertThat(instance.end().err())
-        .contains("starting cold", "'" + SeededShop.NAME + "'", "collector", "G1")
+        .contains("starting cold", "'" + SeededShop.NAME + "'", "UseSerialGC is true here")
         .hasLineCount(1);
   }
 

@@ -56,7 +56,7 @@ class OtherMachineIT {
         "-XX:ObjectAlignmentInBytes=16",
         "-XX:HeapBaseMinAddress=64g",
         "-Xmx40g",
-        "-Xmx200m -XX:HeapBaseMinAddress=2g -Xshare:off"
+        "-Xmx200m -Xshare:off"
       })
   void otherCollectorOrEncoding_isAnotherBuild_andRefusesOurCodeToo(String flags) throws Exception {
     Guest guest = shop.with(flags.split(" "));

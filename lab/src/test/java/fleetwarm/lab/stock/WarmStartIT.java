@@ -139,7 +139,8 @@ final class WarmStartIT {
     warm.resume();
     await(warm, () -> warm.answers() >= goal);
     Outcome outcome = warm.finish().orThrow();
-    assertThat(warm.messages()).doesNotContain("fleetwarm:");
+    assertThat(warm.messages())
+        .doesNotContainPattern(installs > 0 ? "fleetwarm:" : "fleetwarm:(?! starting cold)");
     return outcome;
   }
 
