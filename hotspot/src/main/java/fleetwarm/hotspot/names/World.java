@@ -44,13 +44,18 @@ public final class World {
     this.vm = vm;
   }
 
-  /** What a name stands for, or null if it is not there yet. It can throw {@link Redefined}. */
+  /**
+   * What a name stands for, or null if it is not there yet. It can throw {@link Redefined}.
+   *
+   * <p>A name never comes to stand for a second thing, not even once the first is gone, as the
+   * verdicts on the first would pass for the second's. A call site's target can change so.
+   */
   public @Nullable Object resolve(Name name) {
     long id = name.id();
-    Object value = valueOf(id);
-    if (value != null || depth == MAX_DEPTH) {
-      return value;
+    if (bindings.get(id) != null || depth == MAX_DEPTH) {
+      return valueOf(id);
     }
+    Object value;
     depth++;
     try {
       value = name.find(this);
