@@ -154,7 +154,10 @@ final class InstallProcedure {
     p.store(plan, Plan.COMPILE_ID, id, 4);
   }
 
-  /** A compile that is still waiting would be wasted, and would then displace this code. */
+  /**
+   * A compile that is still waiting would be wasted, and would then displace this code. One that a
+   * thread waits for stays: the VM looks at cancelled ones only when the next one comes.
+   */
   private void cancelCompiles(String queueName) {
     Label done = p.label();
     Label other = p.label();
@@ -170,6 +173,9 @@ final class InstallProcedure {
         Test.UNEQUAL,
         Word.of(-1),
         done);
+    p.jumpUnlessZero(p.load(task, Unpublished.TASK_IS_AWAITED, 1), done);
+    // Otherwise the VM would never ask for the method again.
+    p.setBits(method, VmMethod.FLAGS, Unpublished.METHOD_QUEUED, false);
     p.call(Libjvm.symbol("_ZN12CompileQueue21remove_and_mark_staleEP11CompileTask"), queue, task);
     p.jump(done);
     p.mark(other);

@@ -50,6 +50,7 @@ public final class Unpublished {
   /** Unsafe access, method handle calls, wide vectors, monitors, scoped access. */
   public static final int CODE_FLAGS_OF_COMPILER = 0x1F;
 
+  public static final int CODE_HAS_WIDE_VECTORS = 4;
   public static final int CODE_HEAP_NOT_PROFILED = 0;
   public static final int CODE_HEAP_ANY = 3;
   public static final int MEMORY_TAG_CODE = 4;
@@ -65,6 +66,7 @@ public final class Unpublished {
 
   public static final int QUEUE_FIRST = 8;
   public static final int QUEUE_SIZE = 0x20;
+  public static final int TASK_IS_AWAITED = 0x1E;
   public static final int DIRECTIVE_EXCLUDE = 0xE4;
 
   public static final int STUB_NAME = 0x10;
@@ -127,6 +129,7 @@ public final class Unpublished {
     expect("nmethod::_nul_chk_table_offset", 0xC0);
     expect("nmethod::_state", 0xDB);
     expect("ciEnv::_task", 0x70);
+    expect("CompileTask::_osr_bci", 0x18);
     if (VmTables.sizeOf("nmethod") != 0xE0 || VmTables.sizeOf("InstanceKlass") != 0x1D8) {
       throw new UnsupportedJvm("its classes or compiled methods have another layout");
     }
