@@ -7,6 +7,7 @@ import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Jdk;
+import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Unsigned5;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Bets {
   /** How many arguments each of HotSpot's kinds of dependency has. */
   private static final int[] ARGUMENTS = {0, 1, 1, 2, 2, 4, 2, 1, 2};
+
+  /** The one that C2 records for each method that it starts to parse. */
+  private static final int UNCHANGED_METHOD = 1;
 
   /** The one on the method that a call selects, whose third argument is the class that it names. */
   private static final int SELECTED_METHOD = 5;
@@ -47,6 +51,11 @@ final class Bets {
       }
     }
     return replaced;
+  }
+
+  /** The method that was compiled, and all that are inlined in it. */
+  static List<VmMethod> inlinedMethods(Compilation compilation) {
+    return arguments(compilation, UNCHANGED_METHOD, 0).stream().map(VmMethod.class::cast).toList();
   }
 
   private boolean claimIntrinsic(VmMethod method, Constants constants) throws Refusal {
@@ -84,6 +93,14 @@ final class Bets {
 
   /** At a constant offset C2 finds the field, and trusts its type. No instruction names that. */
   private void claimFieldTypes() throws Refusal {
+    // The object's class may be known only from a profile or a bet, and so have no name yet.
+    byte[] blob = compilation.parts()[Image.BLOB];
+    int listed = Raw.UNSAFE.getChar(blob, Raw.BYTES + Unpublished.CODE_METADATA_SIZE) / Long.BYTES;
+    for (int index = 1; index <= listed; index++) {
+      if (metadataAt(compilation, index) instanceof Class<?> type) {
+        naming.of(type);
+      }
+    }
     Resolution resolution = new Resolution(naming);
     for (Class<?> named : List.copyOf(naming.named())) {
       for (Class<?> type = named;
@@ -98,24 +115,33 @@ final class Bets {
   }
 
   private void claimDependencies() throws Refusal {
+    for (Object named : arguments(compilation, SELECTED_METHOD, 2)) {
+      naming.claim(new Linked(naming.of((Class<?>) named)));
+    }
+  }
+
+  /** One of the classes or methods in each dependency of a kind. */
+  private static List<Object> arguments(Compilation compilation, int ofKind, int position) {
+    List<Object> found = new ArrayList<>();
     byte[] blob = compilation.parts()[Image.BLOB];
     if (Raw.UNSAFE.getChar(blob, Raw.BYTES + Header.DEPENDENCIES_SIZE) == 0) {
-      return;
+      return found;
     }
     Unsigned5 in = new Unsigned5(compilation.parts()[Image.SCOPES], 0);
     for (int head; (head = in.nextByte()) != 0; ) {
       int kind = head & KIND_BITS;
       for (int i = (head & LEAVES_OUT_CONTEXT) == 0 ? 0 : 1; i < ARGUMENTS[kind]; i++) {
         int index = in.next();
-        if (kind == SELECTED_METHOD && i == 2) {
-          naming.claim(new Linked(naming.of((Class<?>) Objects.requireNonNull(metadataAt(index)))));
+        if (kind == ofKind && i == position) {
+          found.add(Objects.requireNonNull(metadataAt(compilation, index)));
         }
       }
     }
+    return found;
   }
 
   /** Indexes start at 1. */
-  private @Nullable Object metadataAt(int index) {
+  private static @Nullable Object metadataAt(Compilation compilation, int index) {
     int relocations =
         Raw.UNSAFE.getInt(compilation.parts()[Image.BLOB], Raw.BYTES + Header.RELOCATIONS_SIZE);
     long at = Raw.BYTES + relocations + (long) Long.BYTES * (index - 1);

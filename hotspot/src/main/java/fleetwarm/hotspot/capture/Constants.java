@@ -159,6 +159,11 @@ final class Constants {
     }
   }
 
+  /** Tells whether C2 looked at an object. */
+  boolean has(Object object) {
+    return nodeOf(object) != null;
+  }
+
   /** The classes that were constants. */
   List<Class<?>> classes() {
     List<Class<?>> classes = new ArrayList<>();
@@ -177,13 +182,23 @@ final class Constants {
       Object object = node.constant.object;
       boolean counts =
           object instanceof Class<?> type
-              ? type.isHidden() && !Origins.isLambdaForm(type) && naming.canName(type)
+              ? mayCoincide(type) && naming.canName(type)
               : node.path != null && !node.anonymous;
       if (counts) {
         objects.add(object);
       }
     }
+    // C2 can compare two classes without looking at their objects.
+    for (Class<?> type : naming.named()) {
+      if (mayCoincide(type)) {
+        objects.add(type);
+      }
+    }
     return objects;
+  }
+
+  private static boolean mayCoincide(Class<?> type) {
+    return type.isHidden() && !Origins.isLambdaForm(type);
   }
 
   /** The name of an object that the code holds. */
@@ -193,6 +208,11 @@ final class Constants {
     }
     Node node = nodeOf(object);
     if (node != null && node.path != null) {
+      // The VM drops code when a loader in its table goes, so that must be its classes' loader.
+      Name asLoader = object instanceof ClassLoader ? unrecordedName(object) : null;
+      if (asLoader != null && !asLoader.equals(node.path.name)) {
+        naming.claim(new Identity(asLoader, node.path.name));
+      }
       return node.path.name;
     }
     Name name =

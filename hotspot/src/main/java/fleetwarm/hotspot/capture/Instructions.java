@@ -12,6 +12,8 @@ import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -29,12 +31,14 @@ final class Instructions {
           "java/lang/runtime/SwitchBootstraps");
 
   private final Compilation compilation;
+  private final List<Parsed> inlined;
   private final Naming naming;
   private final Constants constants;
   private final Resolution resolution;
 
   Instructions(Compilation compilation, Naming naming, Constants constants) {
     this.compilation = compilation;
+    inlined = inlinedIn(compilation);
     this.naming = naming;
     this.constants = constants;
     resolution = new Resolution(naming);
@@ -44,7 +48,7 @@ final class Instructions {
   void claimAll() throws Refusal {
     requireTravel();
     naming.initialized(compilation.method().holder.mirror());
-    List<Parsed> left = compilation.parsed();
+    List<Parsed> left = inlined;
     for (boolean more = true; more; ) {
       List<Parsed> later = new ArrayList<>();
       for (Parsed parsed : left) {
@@ -64,10 +68,25 @@ final class Instructions {
     constants.requireNamed();
   }
 
+  /** Of a method whose first instruction became a trap, C2 parses none. Its frame still counts. */
+  private static List<Parsed> inlinedIn(Compilation compilation) {
+    List<Parsed> all = new ArrayList<>(compilation.parsed());
+    Set<Long> addresses = new HashSet<>();
+    for (Parsed parsed : all) {
+      addresses.add(parsed.method().address);
+    }
+    for (VmMethod method : Bets.inlinedMethods(compilation)) {
+      if (addresses.add(method.address)) {
+        all.add(new Parsed(method, new BitSet()));
+      }
+    }
+    return all;
+  }
+
   /** A method that must not travel is called from now on, and so left out of its callers. */
   private void requireTravel() throws Refusal {
     Class<?> generated = null;
-    for (Parsed parsed : compilation.parsed()) {
+    for (Parsed parsed : inlined) {
       if (!naming.origins.mayTravel(parsed.method())) {
         parsed.method().addFlags(VmMethod.DONT_INLINE);
         generated = parsed.method().holder.mirror();
@@ -132,7 +151,8 @@ final class Instructions {
   private void claimConstant(VmSite site, VmMethod method, Name name) throws Refusal {
     Object object = site.constant();
     if (site.isComputed()) {
-      if (object == null) {
+      // For null the VM keeps an object of its own, which C2 never takes for a constant.
+      if (object == null || !constants.has(object)) {
         throw new Refusal(
             Reason.OBJECT,
             "it loads a computed number or null",
