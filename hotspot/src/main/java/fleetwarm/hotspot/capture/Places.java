@@ -23,6 +23,9 @@ public final class Places {
   private static final long LOW = Raw.word(VmTables.offset("CodeCache::_low_bound"));
   private static final long HIGH = Raw.word(VmTables.offset("CodeCache::_high_bound"));
 
+  /** What saves wide vectors at a safepoint. A VM that uses none itself has no such code. */
+  static final Name WIDE_SAFEPOINT = findWideSafepoint();
+
   private final List<EntryPoint> entryPoints = new ArrayList<>();
   private final LongMap<Place> known = new LongMap<>();
 
@@ -53,6 +56,12 @@ public final class Places {
       }
     }
     return place;
+  }
+
+  private static Name findWideSafepoint() {
+    String label = "_polling_page_vectors_safepoint_handler_blob";
+    long holder = Libjvm.symbol("_ZN13SharedRuntime" + label.length() + label + "E");
+    return new EntryPoint(label.substring(1), offsetOf(holder), true);
   }
 
   private @Nullable Place find(long address) {

@@ -87,6 +87,9 @@ final class Relocator {
     new UnmarkedValues(compilation, blob, holes, naming, places).cut();
     cutObjectTable();
     cutHeader();
+    if ((blob.u1(Unpublished.CODE_FLAGS) & Unpublished.CODE_HAS_WIDE_VECTORS) != 0) {
+      naming.present(Places.WIDE_SAFEPOINT);
+    }
     for (Object object : constants.distinct()) {
       objectSymbol(object);
     }
