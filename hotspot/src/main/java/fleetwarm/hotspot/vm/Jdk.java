@@ -14,7 +14,10 @@ public final class Jdk {
 
   /** Loads a class of {@code java.base}, without initializing it. */
   public static @Nullable Class<?> load(String name) {
-    return Class.forName(Object.class.getModule(), name);
+    // The boot loader would load any class of its own, and only then look at the module.
+    Module base = Object.class.getModule();
+    String inPackage = name.substring(0, Math.max(name.lastIndexOf('.'), 0));
+    return base.getPackages().contains(inPackage) ? Class.forName(base, name) : null;
   }
 
   public static Class<?> type(String name) {
