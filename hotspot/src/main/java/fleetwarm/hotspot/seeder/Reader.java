@@ -82,6 +82,11 @@ final class Reader implements Runnable {
 
   @Override
   public void run() {
+    if (!VmFlags.isOn("BackgroundCompilation")) {
+      // This thread would wait for C2, while C2 waits for it.
+      setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
+      return;
+    }
     try {
       Steering.prepare();
       try (Tap tap = new Tap()) {

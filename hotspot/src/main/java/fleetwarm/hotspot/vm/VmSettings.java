@@ -43,6 +43,14 @@ public final class VmSettings {
           + " UsePerfData UseStringDedup UseTransparentHuge VMOptionsFile VMThreadStackSize"
           + " VerifyAfterGC VerifyBeforeGC VerifyDuringGC VerifyShared DebugNonSafepoints";
 
+  /**
+   * Without these, C2 would rely on what has no claim: the order of a class's methods, a method
+   * that it inlines and does not list, and a zero in a stable field.
+   */
+  private static final String[] NEEDED = {
+    "UseInlineCaches", "AlwaysRecordEvolDependencies", "FoldStableValues"
+  };
+
   /** The VM's abilities for debuggers that C2's code must be compiled for. */
   private static final String[] DEBUGGING = {
     "27_can_access_local_variables",
@@ -67,6 +75,11 @@ public final class VmSettings {
           && !VmFlags.isOn("UseParallelGC")
           && !VmFlags.isOn("UseG1GC")) {
         return "only G1 and the serial and parallel collectors are supported";
+      }
+      for (String flag : NEEDED) {
+        if (!VmFlags.isOn(flag)) {
+          return "shared code needs -XX:+".concat(flag);
+        }
       }
       return optimizingCompiler() == 0 || VmFlags.get("TieredStopAtLevel") < 4
           ? "its optimizing compiler, C2, is turned off"
