@@ -19,7 +19,7 @@ public final class MethodName extends Name {
   @Override
   protected @Nullable Object find(World world) {
     VmClass type = world.classOf(holder);
-    return type == null ? null : type.method(name, descriptor);
+    return type == null || type.mayReplaceMethods() ? null : type.method(name, descriptor);
   }
 
   @Override

@@ -105,7 +105,8 @@ public final class Bytecode {
 
   /**
    * The digest of the method as it was loaded, after any agent, with what each operand means. Its
-   * number counts too, as a trap can name it; but not in a generated class, whose order may vary.
+   * number counts too, and its class's, as a trap can name them; but not in a generated class,
+   * whose order may vary.
    */
   public long digest() {
     VmPool pool = method.holder.pool;
@@ -118,9 +119,10 @@ public final class Bytecode {
       end = next(at);
       int opcode = opcode(at);
       int index = end - at == 1 ? 0 : poolIndex(at);
+      boolean ofMember = opcode >= GETSTATIC && opcode <= INVOKEINTERFACE;
+      long number = (ofMember ? (long) pool.classOfMember(index) << 16 | index : index) & numbers;
       int rest = index == 0 ? at + 1 : opcode == MULTIANEWARRAY ? at + 3 : end;
-      long instruction =
-          index == 0 ? opcode : pool.digestAt(index) + ((long) (index & numbers) << 8 | opcode);
+      long instruction = index == 0 ? opcode : pool.digestAt(index) + (number << 8 | opcode);
       for (; rest < end; rest++) {
         instruction = instruction * 0x10001B3 + bytes[rest];
       }

@@ -19,6 +19,7 @@ public final class VmClass extends WeakReference<Class<?>> {
   static final long MIRROR = VmTables.offset("Klass::_java_mirror");
   private static final long INTERFACES = VmTables.offset("InstanceKlass::_local_interfaces");
   private static final long POINTERS = VmTables.offset("Array<Method*>::_data");
+  private static final int FIRST_WITHOUT_JSR = 51;
   private static final long REDEFINITIONS =
       Raw.UNSAFE.objectFieldOffset(Class.class, "classRedefinedCount");
   private static final long ARCHIVE_START =
@@ -146,6 +147,11 @@ public final class VmClass extends WeakReference<Class<?>> {
   /** Null if it declares none of that name, or more than one. */
   public @Nullable VmField field(String name) {
     return VmField.named(this, Digest.of(name));
+  }
+
+  /** Linking replaces and frees some methods that use {@code jsr}, which old class files allow. */
+  public boolean mayReplaceMethods() {
+    return !isLinked(mirror()) && pool.classFileVersion() < FIRST_WITHOUT_JSR;
   }
 
   public int methodCount() {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A class's constant pool, and the tables of what its entries have been resolved to. */
 final class VmPool {
   private static final long TAGS = VmTables.offset("ConstantPool::_tags");
+  private static final long VERSION = VmTables.offset("ConstantPool::_major_version");
   private static final long OPERANDS = VmTables.offset("ConstantPool::_operands");
   private static final long CACHE = VmTables.offset("ConstantPool::_cache");
   private static final long ENTRIES = VmTables.sizeOf("ConstantPool");
@@ -41,6 +42,10 @@ final class VmPool {
   VmPool(long address, long ownName) {
     this.address = address;
     this.ownName = ownName;
+  }
+
+  int classFileVersion() {
+    return Raw.u2(address + VERSION);
   }
 
   long symbolAt(int index) {

@@ -69,15 +69,17 @@ public final class VmSite {
 
   /** Tells whether the VM has resolved this field access or call. */
   public boolean isResolved() {
+    if (!isCall() && !isFieldAccess() && opcode != Bytecode.INVOKEDYNAMIC) {
+      return false;
+    }
     int row = code.tableIndex(bci);
     if (isCall()) {
       return Raw.UNSAFE.getCharVolatile(null, pool.callRow(row) + Unpublished.CALL_ENTRY_BYTECODES)
           != 0;
     }
-    return (isFieldAccess() || opcode == Bytecode.INVOKEDYNAMIC)
-        && Raw.UNSAFE.getLongVolatile(
-                null, isFieldAccess() ? pool.fieldRow(row) : pool.dynamicRow(row))
-            != 0;
+    return Raw.UNSAFE.getLongVolatile(
+            null, isFieldAccess() ? pool.fieldRow(row) : pool.dynamicRow(row))
+        != 0;
   }
 
   /** The object that the VM passes to this call as a hidden argument, once the call is linked. */
