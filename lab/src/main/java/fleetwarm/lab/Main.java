@@ -12,6 +12,7 @@ import fleetwarm.lab.report.MergeCommand;
 import fleetwarm.lab.rollout.RolloutCommand;
 import fleetwarm.lab.services.GenerateCommand;
 import fleetwarm.lab.validation.ValidationBenchmark;
+import fleetwarm.lab.soak.SoakCommand;
 import java.util.Arrays;
 import java.util.List;
 
@@ -36,6 +37,7 @@ public final class Main {
     new Command("rollout", "start a fleet while nodes fail", RolloutCommand::main),
     new Command("merge", "join the shares of a rollout into one report", MergeCommand::main),
     new Command("fuzz", "compare all tiers on generated programs", FuzzCommand::main),
+    new Command("soak", "check many or long starts on the stock JVM", SoakCommand::main),
     new Command("generate", "write a sample service and its requests", GenerateCommand::main),
   };
 
