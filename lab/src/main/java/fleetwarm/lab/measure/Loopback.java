@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 /** Addresses on this machine for the servers that the lab starts. */
 public final class Loopback {
   // Below the ports that the kernel gives to clients, so that a restarted node finds its own free.
-  private static final int LOWEST_PORT = 15_000;
-  private static final int HIGHEST_PORT = 32_000;
+  // On some machines those begin at 16,384.
+  private static final int LOWEST_PORT = 9_000;
+  private static final int HIGHEST_PORT = 16_384;
   private static final int PROBE_TIMEOUT_MS = 1_000;
 
   private Loopback() {}
