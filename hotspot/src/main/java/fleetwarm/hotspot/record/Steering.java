@@ -21,6 +21,7 @@ public final class Steering {
   /** Instructions that only some of the processors with AVX2 have, and that gain little. */
   private static final String UNCOMMON = "GFNI AVX_IFMA AVX512_VNNI SERIALIZE CLWB FLUSHOPT";
 
+  private static final long MAY_WALK_HEAP = Libjvm.symbol("_ZN11JvmtiExport19_can_walk_any_spaceE");
   private static final long QUEUE = Libjvm.symbol("_ZN13CompileBroker17_c2_compile_queueE");
   private static final long COMPILE = compileProcedure();
 
@@ -32,6 +33,9 @@ public final class Steering {
     VmFlags.set("EstimateArgEscape", 0);
     // The JVM's library may be out of a short call's reach in another process.
     VmFlags.set("ForceUnreachable", 1);
+    // Any agent that asks the VM for anything turns this on, and C2's code must then say where its
+    // objects do not escape. That changes no instruction, so all shared code says it.
+    Raw.UNSAFE.putByteVolatile(null, MAY_WALK_HEAP, (byte) 1);
     Processor.deny(Processor.setOf(UNCOMMON));
   }
 

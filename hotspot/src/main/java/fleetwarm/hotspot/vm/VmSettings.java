@@ -56,8 +56,7 @@ public final class VmSettings {
     "27_can_access_local_variables",
     "23_can_post_on_exceptions",
     "14_can_pop_frame",
-    "27_can_get_owned_monitor_info",
-    "19_can_walk_any_space"
+    "27_can_get_owned_monitor_info"
   };
 
   private VmSettings() {}
