@@ -11,8 +11,8 @@ import fleetwarm.lab.herd.HerdCommand;
 import fleetwarm.lab.report.MergeCommand;
 import fleetwarm.lab.rollout.RolloutCommand;
 import fleetwarm.lab.services.GenerateCommand;
-import fleetwarm.lab.validation.ValidationBenchmark;
 import fleetwarm.lab.soak.SoakCommand;
+import fleetwarm.lab.validation.ValidationBenchmark;
 import java.util.Arrays;
 import java.util.List;
 

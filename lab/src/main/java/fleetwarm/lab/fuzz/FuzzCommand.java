@@ -1,5 +1,6 @@
 package fleetwarm.lab.fuzz;
 
+import fleetwarm.lab.fuzz.generator.Crowd;
 import fleetwarm.lab.fuzz.jvm.Batch;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.program.Findings;
@@ -95,7 +96,11 @@ public final class FuzzCommand implements Callable<Integer> {
   private Findings check(@Nullable Jdk jdk, long seed, int seeds)
       throws IOException, InterruptedException {
     for (int i = 0; print && i < seeds; i++) {
-      for (Scenario scenario : Differential.scenarios(seed + i)) {
+      List<Scenario> scenarios = new ArrayList<>(Differential.scenarios(seed + i));
+      if (stock) {
+        scenarios.add(Crowd.scenario(seed + i));
+      }
+      for (Scenario scenario : scenarios) {
         System.out.printf(
             "%s// publisher: %s%n// consumer: %s%n",
             scenario.source(), scenario.publisher(), scenario.consumer());

@@ -21,6 +21,9 @@ public final class WhiteBox {
 
   public native int getMethodCompilationLevel0(Executable method, boolean loopEntry);
 
+  /** For the level -1, of all compilers. */
+  public native int getCompileQueueSize(int level);
+
   public native void youngGC();
 
   public native void fullGC();

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,7 @@ public final class Batch {
   private static final String STATISTICS = "statistics.json";
   private static final String LOG = "messages.txt";
   private static final List<String> COUNTED =
-      List.of("published_saved", "installed_from_cache", "invalidated", "not_shared_failed");
+      List.of("published_saved", "installed_from_cache", "lost_to_traps", "refused_by_vm");
 
   /** C1's code may call a receiver that no longer has the interface, as under plain java. */
   private static final String MISSED_BY_C1 = "java.lang.IncompatibleClassChangeError use";
@@ -96,6 +97,7 @@ public final class Batch {
             .redirectErrorStream(true)
             .redirectOutput(file(role, LOG).toFile());
     builder.environment().put("JAVA_HOME", jdk.home().toString());
+    long startNs = System.nanoTime();
     Process process = scratch.start(builder);
     if (!process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES)) {
       return fault(role, "it does not end");
@@ -105,6 +107,9 @@ public final class Batch {
         fault(role, line);
       }
     }
+    add(
+        role.name().toLowerCase(Locale.ROOT) + "_seconds",
+        (System.nanoTime() - startNs) / 1_000_000_000);
     return process.exitValue() == 0 || fault(role, "exit status " + process.exitValue());
   }
 
@@ -138,8 +143,8 @@ public final class Batch {
   private void count(Role role) throws IOException {
     JsonObject statistics =
         JsonParser.parseString(Files.readString(file(role, STATISTICS))).getAsJsonObject();
-    COUNTED.stream()
-        .filter(statistics::has)
+    statistics.keySet().stream()
+        .filter(key -> COUNTED.contains(key) || key.startsWith("not_shared_"))
         .forEach(key -> add(key, statistics.get(key).getAsLong()));
     if (role == Role.SEEDER) {
       return;
@@ -152,9 +157,10 @@ public final class Batch {
       List<String> seen = Files.readAllLines(file(role, Jolts.SEEN));
       String name = role == Role.TWIN ? "twin_" : "consumer_";
       add(name + "methods_met_in_cached_code", seen.size());
-      add(
-          name + "services_met_in_cached_code",
-          seen.stream().map(method -> method.split("\\.")[0]).distinct().count());
+      seen.stream()
+          .map(method -> method.split("\\.")[0])
+          .distinct()
+          .forEach(tenant -> add(name + Tenant.kindOf(tenant) + "_met_in_cached_code", 1));
       if (seen.isEmpty()) {
         fault(role, "no program ran cached code");
       }

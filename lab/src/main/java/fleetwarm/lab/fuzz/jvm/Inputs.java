@@ -2,6 +2,7 @@ package fleetwarm.lab.fuzz.jvm;
 
 import static java.util.Objects.requireNonNull;
 
+import fleetwarm.lab.fuzz.jvm.host.Callers;
 import fleetwarm.lab.fuzz.jvm.host.Host;
 import fleetwarm.lab.fuzz.jvm.host.Jolts;
 import fleetwarm.lab.fuzz.jvm.host.Pace;
@@ -30,7 +31,7 @@ record Inputs(Path folder, List<Tenant> tenants) {
   static final String BOOT = "boot.jar";
   static final String BUILDS = "builds.jar";
 
-  /** Each call is made so often: an instance asks for a method's code after eight. */
+  /** Each call is made so often, so that a seeder's C2 has profiles which it trusts. */
   private static final int REPEATS = 24;
 
   /** A process's plugins and requests. */
@@ -55,7 +56,7 @@ record Inputs(Path folder, List<Tenant> tenants) {
 
   void write() throws IOException {
     List<String> host = new ArrayList<>(List.of(Host.class.getPackageName() + ".Throwables"));
-    List.of(Host.class, Jolts.class, Pace.class, StockSystem.class)
+    List.of(Host.class, Jolts.class, Pace.class, Callers.class, StockSystem.class)
         .forEach(type -> host.add(type.getName()));
     jar(HOST, copies(host));
     jar(BOOT, copies(List.of(Type.getInternalName(WhiteBox.class))));

@@ -10,12 +10,21 @@ enum Role {
   /** Plain java interprets the programs, because C1 has a fault that they meet. */
   PLAIN_PUBLISHER(Past.PUBLISHER, Flags.UNCOMPILED),
   PLAIN_CONSUMER(Past.CONSUMER, Flags.UNCOMPILED),
-  SEEDER(Past.SEEDER, "-Xmx1g -XX:CompileThresholdScaling=0.1"),
+  /** It compiles a program's method with C2 after some fifty calls. */
+  SEEDER(
+      Past.SEEDER,
+      "-Xmx1g -Dpace=seeder "
+          + Flags.forPrograms("CompileThresholdScaling", "0.05")
+          + Flags.PATIENT_QUEUES),
   /** Goes on where the seeder stopped. */
   TWIN(Past.PUBLISHER, Flags.INSTANCE + Flags.UNCOMPILED + Flags.VERIFIED),
   CONSUMER(Past.CONSUMER, Flags.INSTANCE + Flags.UNCOMPILED + Flags.VERIFIED),
   /** Cached code beside C1's and C2's. Its collections are not verified, and so can be many. */
-  MIXED(Past.CONSUMER, Flags.INSTANCE + "-XX:CompileThresholdScaling=0.3 -Djolts.collect=20");
+  MIXED(
+      Past.CONSUMER,
+      Flags.INSTANCE
+          + Flags.forPrograms("CompileThresholdScaling", "0.2")
+          + "-Djolts.collect=20 -Djolts.discard=300");
 
   final Past past;
   private final String flags;
@@ -42,13 +51,26 @@ enum Role {
   }
 
   private static final class Flags {
+    /**
+     * Scales thresholds out of reach. A method that is excluded would get no cached code either.
+     */
+    private static final String NEVER = "1000000.0";
+
     static final String INSTANCE =
-        "-Xmx600m -Xmn16m -Dpace=instance -Djolts.gap=150 -XX:CompileCommand=exclude,"
-            + Pace.class.getName()
-            + "::"
-            + Pace.HERALD
-            + " ";
-    static final String UNCOMPILED = "-XX:CompileCommand=exclude," + Jolts.GUESTS + "*::* ";
+        "-Xmx600m -Xmn16m -Dpace=instance -Djolts.gap=150 -XX:CompileCommand=CompileThresholdScaling,%s::%s,%s "
+            .formatted(Pace.class.getName(), Pace.HERALD, NEVER);
+    static final String UNCOMPILED =
+        forPrograms("CompileThresholdScaling", NEVER) + forPrograms("dontinline", "true");
+
+    /** A long queue neither raises thresholds nor drops the methods that are idle meanwhile. */
+    static final String PATIENT_QUEUES =
+        "-XX:TieredCompileTaskTimeout=1000000 -XX:Tier3LoadFeedback=100000"
+            + " -XX:Tier4LoadFeedback=100000 -XX:Tier3DelayOn=100000";
+
     static final String VERIFIED = "-XX:+VerifyBeforeGC -XX:+VerifyAfterGC -Djolts.collect=300";
+
+    static String forPrograms(String option, String value) {
+      return "-XX:CompileCommand=%s,%s*::*,%s ".formatted(option, Jolts.GUESTS, value);
+    }
   }
 }

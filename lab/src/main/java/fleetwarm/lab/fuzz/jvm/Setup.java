@@ -2,19 +2,26 @@ package fleetwarm.lab.fuzz.jvm;
 
 import fleetwarm.lab.fuzz.jvm.host.Host;
 import fleetwarm.lab.fuzz.jvm.host.Jolts;
+import fleetwarm.lab.fuzz.jvm.host.Pace;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What all JVMs of a batch have in common. Eight batches in a row try every combination.
+ * What all JVMs of a batch have in common. Twenty-four batches in a row try every combination.
  *
  * @param isPublic whether the programs' statics may be folded whatever they hold
  * @param ownLoader whether the builds are in a loader that an instance never asks for a class
  */
-record Setup(String collector, boolean isPublic, boolean ownLoader) {
+record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean ownLoader) {
+  private static final List<String> COLLECTORS = List.of("G1", "Serial", "Parallel");
+
   static Setup ofBatch(long number) {
-    return new Setup((number & 1) == 0 ? "G1" : "Serial", (number & 2) == 0, (number & 4) != 0);
+    return new Setup(
+        COLLECTORS.get(Math.floorMod(number, COLLECTORS.size())),
+        (number & 1) != 0,
+        (number & 2) == 0,
+        (number & 4) != 0);
   }
 
   List<String> options() {
@@ -27,7 +34,10 @@ record Setup(String collector, boolean isPublic, boolean ownLoader) {
         new ArrayList<>(
             List.of(
                 "-XX:+Use" + collector + "GC",
+                "-XX:" + (compactHeaders ? "+" : "-") + "UseCompactObjectHeaders",
                 "-XX:ActiveProcessorCount=2",
+                "-Djava.util.concurrent.ForkJoinPool.common.parallelism=4",
+                "-Djdk.virtualThreadScheduler.parallelism=6",
                 "-XX:-OmitStackTraceInFastThrow",
                 "-XX:-CreateCoredumpOnCrash",
                 "-XX:ErrorFile=" + role + "/crash.log",
@@ -35,6 +45,7 @@ record Setup(String collector, boolean isPublic, boolean ownLoader) {
                 "-XX:+WhiteBoxAPI",
                 "-Xbootclasspath/a:" + Inputs.BOOT,
                 "-XX:CompileCommand=quiet",
+                "-XX:CompileCommand=dontinline," + Pace.class.getName() + "::" + Pace.HERALD,
                 "-XX:CompileCommand=dontinline," + Jolts.class.getName() + "::" + Jolts.JOLT));
     arguments.addAll(role.flags());
     arguments.addAll(

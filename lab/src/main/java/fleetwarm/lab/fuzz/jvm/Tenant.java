@@ -1,5 +1,6 @@
 package fleetwarm.lab.fuzz.jvm;
 
+import fleetwarm.lab.fuzz.generator.Crowd;
 import fleetwarm.lab.fuzz.generator.Generator;
 import fleetwarm.lab.fuzz.generator.Upgrade;
 import fleetwarm.lab.fuzz.jvm.host.Host;
@@ -30,7 +31,15 @@ record Tenant(String name, Scenario scenario, Program program) {
 
   static List<Tenant> of(long seed) {
     String name = Jolts.GUESTS + Long.toUnsignedString(seed);
-    return List.of(of(name, Generator.scenario(seed)), of(name + "u", Upgrade.scenario(seed)));
+    return List.of(
+        of(name, Generator.scenario(seed)),
+        of(name + "u", Upgrade.scenario(seed)),
+        of(name + "t", Crowd.scenario(seed)));
+  }
+
+  /** A plural, for counts. */
+  static String kindOf(String name) {
+    return name.endsWith("u") ? "upgrades" : name.endsWith("t") ? "crowds" : "services";
   }
 
   private static Tenant of(String name, Scenario scenario) {

@@ -64,6 +64,7 @@ public final class Host {
   private static void play(List<String> script, ClassLoader builds, Pace pace, Writer transcript)
       throws Exception {
     Map<String, Map<String, String>> settings = new HashMap<>();
+    Callers callers = new Callers();
     for (String line : script) {
       String[] words = line.split(" ", 4);
       if (words[0].equals("pause")) {
@@ -75,13 +76,13 @@ public final class Host {
       if (words[0].equals("set")) {
         StockSystem.settings.put(words[2], words[3]);
       } else {
-        ask(builds, Integer.parseInt(words[2]), words[3]);
+        callers.run(() -> ask(builds, Integer.parseInt(words[2]), words[3]));
         write(words[3], transcript);
       }
     }
   }
 
-  private static void ask(ClassLoader builds, int times, String request)
+  private static int ask(ClassLoader builds, int times, String request)
       throws ReflectiveOperationException {
     Method handle = builds.loadClass(program + ".a.Main").getMethod("handle", String.class);
     for (int i = 0; i < times; i++) {
@@ -91,6 +92,7 @@ public final class Host {
         StockSystem.err.println(e.getCause());
       }
     }
+    return times;
   }
 
   private static void write(String request, Writer transcript) throws IOException {

@@ -6,10 +6,11 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import jdk.test.whitebox.WhiteBox;
@@ -21,7 +22,8 @@ import jdk.test.whitebox.WhiteBox;
  * that it finds is one of cached code.
  *
  * <p>The property {@code jolts.gap} is the mean of the calls between two jolts, and {@code
- * jolts.collect} that of the jolts between two collections. Without them there are none.
+ * jolts.collect} that of the jolts between two collections. Without them there are none. With
+ * {@code jolts.discard}, one deoptimization in so many takes the code out too.
  */
 public final class Jolts {
   /** How the names of the programs' packages start. */
@@ -41,16 +43,21 @@ public final class Jolts {
 
   private static final int gap = Integer.getInteger("jolts.gap", 0);
   private static final int collectGap = Integer.getInteger("jolts.collect", 1);
+  private static final int discardGap = Integer.getInteger("jolts.discard", 0);
   private static final Random random = new Random(gap);
   private static final StackWalker walker =
       StackWalker.getInstance(
           Set.of(StackWalker.Option.SHOW_HIDDEN_FRAMES, StackWalker.Option.RETAIN_CLASS_REFERENCE));
-  private static final Set<String> seen = new HashSet<>();
+  private static final Set<String> seen = ConcurrentHashMap.newKeySet();
   private static volatile boolean called;
+  private static final LongAdder jolts = new LongAdder();
+  private static final LongAdder yields = new LongAdder();
+  private static final LongAdder frames = new LongAdder();
+  private static final LongAdder compiledFrames = new LongAdder();
+  private static final LongAdder compiledInVirtualThreads = new LongAdder();
+
+  /** Threads race for it, which only makes it more random. */
   private static int countdown;
-  private static long jolts;
-  private static long frames;
-  private static long compiledFrames;
 
   private Jolts() {}
 
@@ -81,28 +88,41 @@ public final class Jolts {
             "forced_deoptimizations " + jolts,
             "frames_met " + frames,
             "frames_met_compiled " + compiledFrames,
+            "frames_met_compiled_in_virtual_threads " + compiledInVirtualThreads,
+            "forced_yields " + yields,
             "collections " + collections));
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // A yield moves a virtual thread's frames to the heap.
   private static void jolt() {
     countdown = gap == 0 ? 100 : random.nextInt(2 * gap);
     if (gap == 0) {
       return;
     }
     called = true;
+    boolean virtual = Callers.isVirtual();
+    if (virtual && random.nextBoolean()) {
+      yields.increment();
+      Thread.yield();
+    }
     WhiteBox box = new WhiteBox();
     if (!collectOrDeoptimize(box)) {
       return;
     }
-    jolts++;
+    jolts.increment();
     List<StackFrame> stack = walker.walk(Stream::toList);
     for (int depth = 0; depth < stack.size(); depth++) {
       StackFrame frame = stack.get(depth);
       if (frame.getClassName().startsWith(GUESTS)) {
-        frames++;
+        frames.increment();
         if (box.isFrameDeoptimized(depth + 1)) {
-          compiledFrames++;
+          compiledFrames.increment();
+          compiledInVirtualThreads.add(virtual ? 1 : 0);
           seen.add(frame.getClassName() + "." + frame.getMethodName());
+        }
+        // Deeper frames may still lie in the heap, and the hook would take the carrier's for them.
+        if (virtual) {
+          return;
         }
       }
     }
@@ -122,7 +142,7 @@ public final class Jolts {
   /** Returns whether it was the latter. */
   private static boolean collectOrDeoptimize(WhiteBox box) {
     if (random.nextInt(collectGap) != 0) {
-      box.deoptimizeFrames(false);
+      box.deoptimizeFrames(discardGap > 0 && random.nextInt(discardGap) == 0);
       return true;
     }
     if (random.nextInt(YOUNG_PER_FULL) == 0) {

@@ -5,50 +5,68 @@ import java.util.List;
 import jdk.test.whitebox.WhiteBox;
 
 /**
- * Holds the programs back while an instance fetches and installs code, or they would be over before
- * it came. The property {@code pace} is "seeder" or "instance"; plain java has none.
+ * Holds the programs back while a seeder compiles, or an instance fetches and installs code, or
+ * they would be over before it came. The property {@code pace} is "seeder" or "instance"; plain
+ * java has none.
  */
 public final class Pace {
-  /** The method whose code shows that the pack has come. Keep HotSpot's compilers off it. */
+  /** The method whose code shows that the pack has come. Keep an instance's compilers off it. */
   public static final String HERALD = "herald";
 
   private static final int TOP_LEVEL = 4;
-  private static final int HOT = 20_000;
+  private static final int ANY_LEVEL = -1;
+  private static final int HOT = 5_000;
   private static final long PAUSE_MS = 50;
+  private static final long SEEDER_START_MS = 1_000;
   private static final long PATIENCE_NS = 120_000_000_000L;
 
+  private final boolean seeds;
   private final List<Thread> gates;
 
-  private Pace(List<Thread> gates) {
+  private Pace(boolean seeds, List<Thread> gates) {
+    this.seeds = seeds;
     this.gates = gates;
   }
 
   static Pace start() throws NoSuchMethodException, InterruptedException {
+    String pace = System.getProperty("pace");
+    if (pace == null) {
+      return new Pace(false, List.of());
+    }
     Method herald = Pace.class.getDeclaredMethod(HERALD);
-    for (int i = 0; i < HOT; i++) {
-      herald();
-    }
-    if (!"instance".equals(System.getProperty("pace"))) {
-      return new Pace(List.of());
-    }
     long startNs = System.nanoTime();
     while (new WhiteBox().getMethodCompilationLevel0(herald, false) != TOP_LEVEL) {
       if (System.nanoTime() - startNs > PATIENCE_NS) {
         throw new IllegalStateException("no cached code has come");
       }
+      heat();
       Thread.sleep(PAUSE_MS);
     }
+    if (pace.equals("seeder")) {
+      Thread.sleep(SEEDER_START_MS);
+      return new Pace(true, List.of());
+    }
     return new Pace(
+        false,
         Thread.getAllStackTraces().keySet().stream()
             .filter(thread -> thread.getName().equals("fleetwarm-gate"))
             .toList());
   }
 
   void pause() throws InterruptedException {
+    while (seeds && new WhiteBox().getCompileQueueSize(ANY_LEVEL) > 0) {
+      Thread.sleep(PAUSE_MS);
+    }
     for (Thread gate : gates) {
       do {
         Thread.sleep(PAUSE_MS);
       } while (gate.getState() == Thread.State.RUNNABLE);
+    }
+  }
+
+  private static void heat() {
+    for (int i = 0; i < HOT; i++) {
+      herald();
     }
   }
 
