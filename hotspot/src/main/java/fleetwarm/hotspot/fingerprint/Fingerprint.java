@@ -62,6 +62,7 @@ public final class Fingerprint implements Supplier<Hash> {
 
     Map<String, String> parts = new LinkedHashMap<>();
     parts.put("code", hex(code.digest()));
+    parts.put("module path", launch.hasModulePath() ? "given" : "none");
     parts.put("agents", agents());
     parts.put("fleetwarm", hex(own.digest()));
     parts.putAll(machine);

@@ -53,6 +53,11 @@ public record Launch(
     }
   }
 
+  /** The same classes have other shapes in a module. */
+  boolean hasModulePath() {
+    return !property("jdk.module.path").isEmpty();
+  }
+
   /** Without the service's own arguments, which may be secret. */
   String mainClass() throws IOException {
     String command = property("sun.java.command") + " ";

@@ -136,6 +136,13 @@ class FingerprintTest {
   }
 
   @Test
+  void sameJar_asAModule_isAnotherBuild() throws IOException {
+    String jar = jar("a.jar", "A.class", "one");
+
+    assertThat(launched("-Djdk.module.path=" + jar).get()).isNotEqualTo(of(jar));
+  }
+
+  @Test
   void webArchive_countsTheSameWhileItIsUnpacked() throws IOException {
     jar("webapps/shop.war", "WEB-INF/lib/a.jar", "one");
     Hash build = launched("-Dcatalina.base=DIR").get();
@@ -166,7 +173,7 @@ class FingerprintTest {
                 "-agentpath:DIR/libprobe.so=secret")
             .traits();
 
-    assertThat(traits.keySet()).startsWith("main class", "code", "agents");
+    assertThat(traits.keySet()).startsWith("main class", "code", "module path", "agents");
     assertThat(traits).containsEntry("main class", "shop.Main").containsEntry("collector", "G1");
     assertThat(traits.get("agents")).matches("Spy \\p{XDigit}+, libprobe.so");
     assertThat(traits.toString()).doesNotContain("secret", folder.toString());
