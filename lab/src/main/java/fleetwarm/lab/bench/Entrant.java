@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Entrant(String name, Kind kind, Launch launch, @Nullable Path records) {
   static final String WARM = "warm";
+  static final String AOT = "AOT";
+  static final String WARM_AOT = "warm AOT";
 
   enum Kind {
     /** It compiles for itself, and so needs a long run. */

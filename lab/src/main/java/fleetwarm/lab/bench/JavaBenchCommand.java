@@ -3,7 +3,6 @@ package fleetwarm.lab.bench;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Gauge;
-import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.measure.Timetable;
 import fleetwarm.lab.services.Workspace;
@@ -166,18 +165,8 @@ final class JavaBenchCommand implements Callable<Integer> {
       return switch (start) {
         case WARM -> warm(Entrant.WARM, subject);
         case SEEDER -> new Entrant("seeder", Entrant.Kind.SEEDER, subject::seeder);
-        case AOT -> cold("AOT", trained(subject, List.of()));
-        // It must be trained with the modules that an agent brings. Replayed profiles only hurt it.
-        case WARM_AOT ->
-            warm(
-                "warm AOT",
-                trained(
-                    subject,
-                    List.of(
-                        "@" + Path.of(Launcher.script()).resolveSibling("conf/java.options"),
-                        "--add-modules=java.instrument",
-                        "-XX:+UnlockDiagnosticVMOptions",
-                        "-XX:-AOTRecordTraining")));
+        case AOT -> cold(Entrant.AOT, trained(subject));
+        case WARM_AOT -> warm(Entrant.WARM_AOT, prepared(subject));
       };
     }
 
@@ -197,14 +186,18 @@ final class JavaBenchCommand implements Callable<Integer> {
       seedings.add(cache);
       StockSubject warm = subject.withOptions(warmOptions);
       var entrant = new Entrant(name, Entrant.Kind.WARM, lane -> warm.warm(lane, cache.await()));
-      floors.put(entrant, place("floor", subject));
+      floors.put(entrant, place(name.equals(Entrant.WARM) ? "floor" : "aot-floor", subject));
       return entrant;
     }
 
-    private StockSubject trained(StockSubject subject, List<String> trainingOptions)
-        throws IOException, InterruptedException {
+    private StockSubject prepared(StockSubject subject) throws IOException, InterruptedException {
+      Jvm trainer = subject.jvm().on(spare.pinToAll());
+      return subject.withFleetwarmOptions(AotCache.prepare(trainer, subject.training(), notebook));
+    }
+
+    private StockSubject trained(StockSubject subject) throws IOException, InterruptedException {
       StockSubject extracted = subject.extracted();
-      Jvm trainer = subject.jvm().on(spare.pinToAll()).withOptions(trainingOptions);
+      Jvm trainer = subject.jvm().on(spare.pinToAll());
       Patience patience = options.atLeast(options.leastSeconds);
       return extracted.withOptions(
           AotCache.train(trainer, extracted.training(), notebook, patience));

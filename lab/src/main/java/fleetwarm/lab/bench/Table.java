@@ -32,6 +32,12 @@ record Table(List<Column> columns) {
       }
     }
     columns.stream().skip(1).forEach(column -> compare(column, columns.get(0), out));
+    for (Column aot :
+        columns.stream().filter(column -> column.name().startsWith(Entrant.AOT)).toList()) {
+      columns.stream()
+          .filter(column -> column.name().equals(Entrant.WARM_AOT))
+          .forEach(warm -> compare(warm, aot, out));
+    }
   }
 
   private static void compare(Column column, Column base, PrintStream out) {

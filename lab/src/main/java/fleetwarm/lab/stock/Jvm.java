@@ -61,9 +61,16 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     return Long.parseLong(words[words.length - 1]) / 1e6;
   }
 
-  private Instance start(List<String> program, Work work, Path statistics) throws IOException {
-    Job job = work.job();
+  Instance start(List<String> program, Work work, Path statistics) throws IOException {
     String address = Loopback.freeAddresses(1).get(0);
+    return new Instance(
+        scratch,
+        command(program, work.job(), address.split(":")[1]),
+        work.load(address),
+        statistics);
+  }
+
+  List<String> command(List<String> program, Job job, String port) throws IOException {
     List<String> command = new ArrayList<>(pin);
     command.addAll(List.of("env", "JAVA_HOME=" + jdk.home()));
     command.addAll(job.environment());
@@ -71,10 +78,10 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     command.addAll(TO_STANDARD_ERROR);
     command.addAll(options);
     for (String argument : job.arguments()) {
-      String word = argument.replace(Job.PORT, address.split(":")[1]);
+      String word = argument.replace(Job.PORT, port);
       command.add(word.contains(Job.FOLDER) ? word.replace(Job.FOLDER, ownFolder(job)) : word);
     }
-    return new Instance(scratch, command, work.load(address), statistics);
+    return command;
   }
 
   private String ownFolder(Job job) throws IOException {

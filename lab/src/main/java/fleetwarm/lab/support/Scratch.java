@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A temporary folder and the processes that work in it. Both end when it is closed, and also when
@@ -54,7 +55,10 @@ public final class Scratch implements AutoCloseable {
     closed = true;
     // Waiting for one that ended long ago could wait for a stranger that has its number now.
     processes.removeIf(process -> !process.isAlive());
-    processes.forEach(process -> process.toHandle().destroyForcibly());
+    processes.stream()
+        .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process.toHandle())))
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
     try {
       Folders.delete(folder);
