@@ -49,3 +49,86 @@ deleted documents that are not yet merged away.
 Full Lanternpay with the AOT cache had idle compilers while it ran at 60% of the plain run's speed, which had taken 739 s
 to settle. Its loss still came out finite, at 163 s against 364: near the end of a run, "the rest" is one noisy second. So
 the AOT run now lasts as long as the plain one, and a run that is below 90% side by side counts as infinite.
+
+## One bench, and a yardstick that repeats
+
+The same warm start had come out at 16 to 74 s lost. All figures below are of d6c36f9, whose shared code is Graal's, on one core with
+the serial collector unless they say otherwise. The machine's load average was 30 to 130, on 32 cores with no hardware counters.
+
+### A gauge with cold caches
+
+Seven kinds of work ran every 10 ms beside a steady service. The table has the standard deviation of the logarithm of CPU time for
+each whole cycle of requests, after the correction: one run each, of 63 and 52 cycles.
+
+| Correction | Payments | Documents |
+| --- | --- | --- |
+| None | 0.175 | 0.147 |
+| JSON, timed with warm caches, as before | 0.078 | 0.100 |
+| JSON with cold caches | 0.075 | 0.082 |
+| The same to the power 1.25; 1.5 | 0.056; 0.048 | 0.084; 0.096 |
+| The best of 3,000 blends, also of formatting, streaming writes and pointer chasing | 0.042 | 0.091 |
+
+I chose cold JSON to the power 1.4: the blends gain little, and were fitted to the same data. I had expected a test of memory to matter
+most, but chasing pointers hardly varied. The power was not fitted to shop, which is more sensitive: see below.
+
+### Strangers on the core
+
+Pinning keeps an instance in, and nobody else out. What others took is the core's busy time less the instance's own. It counts only as far
+as the instance's threads were waiting for the core, so a sleep of ours is still a loss. Strangers often took 10 to 30% of a run.
+
+### Full speed from the mean of the pairs
+
+A start is judged by its own steady speed over the mean share of all pairs. Only the gauge then relates its warm-up to its end, seconds
+later, and one noisy pair cannot move the bar. No gain was measured for this alone: Graal's code is below 90%, and so infinite.
+
+Pairs must count whole cycles. Over 10 s, shop without shared code ran at 86, 91, 98, 99, 100 and 125% of plain `java`: less than half
+of its cycle fitted in. Over whole cycles and 30 s or more, nine warm starts were at 71 to 81%.
+
+### How well it repeats
+
+| Seconds lost | Each start | Standard deviation |
+| --- | --- | --- |
+| Payments, plain | 37.8, 41.2, 41.7, 42.3 | 5% |
+| Shop, plain | 238, 252, 277 | 8% |
+| Parcels, plain | 29.5, 29.8 | |
+| Payments, warm, by its own speed: two commands | 6.4 to 8.5, median 7.25 of 8; 6.1 to 9.4, median 7.47 of 16 | 11%; 12% |
+| The 16, uncorrected | 5.3 to 9.1 | 15% |
+| Shop, warm, by its own speed | 30 to 57, median 40 of 9 | 24% |
+
+So a median of five or more repeats within 10% on payments, and a single warm start does not. Much of what is left is real: in those 16
+starts C2 took 1.6 to 3.1 s, while our threads' fixed work came out at 1.34 to 1.67 s. The bench therefore prints a standard error.
+
+Warm shop misses. Its C2 ran for 13 s, with a sixth of the core, so the instance stayed just below 90% for a minute. And as the
+machine's load changed, its speed swung about 3.5-fold, of which the gauge saw 2.4.
+
+### Not built
+
+A twin that shares the core during the warm-up would be the perfect gauge. But the instance would see half a core while timers and the
+network keep their speed, and the twin would fill its sleeps. Both flatter a warm start.
+
+### Steady speed sooner
+
+Plain shop needs 400 s on one core, because C2 takes turns with eight workers. Moving only the compiler threads to other cores needs no
+flag, and the JVM still counts one processor. One such twin was idle after 170 s. Two others took longer, on cores that were overrun.
+
+### The floor
+
+`perf` says in which file each sample lies, so "not Java code" needs no symbols. Payments came out at 1.86 s: 1.21 in the VM and the
+kernel, 0.46 in collections, and an assumed 0.19 for installs. An earlier computation by hand had 1.3 s of a start that lost 4.1; this
+start lost 7.3 on a slower core.
+
+### A kept cache has one node
+
+A data folder belongs to its members' addresses, so three kept nodes could start only on their old ports. One node never calls its own name.
+
+## Latency, with an existing load generator
+
+Answers can be checked only if each connection's requests keep their order, and they have many bodies. `hey` and `h2load` send one
+body. `wrk` has no fixed rate, but its script can hold each request until it is due, and time it from then. One process for each
+connection keeps that script to 40 lines, and leaves the check of answers to the lab.
+
+## A smaller lab
+
+The floor and profiles-only starts of the small runtime (`baselines`), `herd boots` with its throttle, and the blocking HTTP clients were
+last in d6c36f9. The asynchronous client stayed, since 3,800 followers cannot each have a thread. In two alternating runs of `lab latency`
+its p50 was 0.3 to 0.9 ms against 0.2 to 1.1, on a machine too busy to tell them apart.
