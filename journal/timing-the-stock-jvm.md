@@ -132,3 +132,10 @@ connection keeps that script to 40 lines, and leaves the check of answers to the
 The floor and profiles-only starts of the small runtime (`baselines`), `herd boots` with its throttle, and the blocking HTTP clients were
 last in d6c36f9. The asynchronous client stayed, since 3,800 followers cannot each have a thread. In two alternating runs of `lab latency`
 its p50 was 0.3 to 0.9 ms against 0.2 to 1.1, on a machine too busy to tell them apart.
+
+## The yardstick on C2's code
+
+With the first shared C2 code, three commands on payments gave warm medians of 5.66, 5.45 and 5.20 s by its own speed (of 10, 5 and 5
+starts), and plain 41.9 s, an hour after the 41.7 above. Ten pairs gave 87.5% of full speed, and the gauge alone 87.0 and 87.1%. Six warm
+starts of shop lost 18.7 to 21.9 s by their own speed. The strict figure was infinite throughout, so how well it repeats is not yet known.
+On four cores, four warm starts of payments under d6c36f9 lost 2.1 to 3.8 s by their own speed, which is not within 10%.

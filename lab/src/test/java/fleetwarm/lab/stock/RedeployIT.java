@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(900)
 final class RedeployIT {
   private static final int SEEDED_ENTRIES = 500;
+  private static final int SEEDER_CYCLES = 10;
 
   @Test
   void parcels_redeployedUnderLoad_answersAsPlainJava() throws Exception {
@@ -44,7 +45,10 @@ final class RedeployIT {
 
       Cache cache = Nodes.start(scratch, 1).cache();
       Instance seeder = jvm.cached(steady, cache, List.of("--seed"));
-      while (!seeder.hasFailed() && cache.entries() < SEEDED_ENTRIES) {
+      // Tomcat's boot alone saves that many, and none of the WAR's.
+      while (!seeder.hasFailed()
+          && (seeder.answers() < SEEDER_CYCLES * seeder.cycleLength()
+              || cache.entries() < SEEDED_ENTRIES)) {
         Thread.sleep(100);
       }
       seeder.terminate().orThrow();
