@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.claims.CpuFeatures;
 import fleetwarm.hotspot.code.Image;
@@ -57,6 +60,30 @@ public final class Capturer {
       throw origins.refusalOf(compilation.method().holder.mirror(), false);
     }
     Naming naming = new Naming(compilation, vm, origins);
+    try {
+      return capture(compilation, routine, naming);
+    } catch (Refusal refusal) {
+      boolean forgot = refusal.reason == Reason.GENERATED && forgetUnnamed(compilation, naming);
+      throw forgot ? new Refusal(refusal.reason, String.valueOf(refusal.getMessage()), true) : refusal;
+    }
+  }
+
+  /** Such a class mostly comes from a profile. Our own threads leave theirs in the JDK's methods. */
+  private static boolean forgetUnnamed(Compilation compilation, Naming naming) {
+    LongMap<Class<?>> unnamed = new LongMap<>();
+    for (Compilation.Seen seen : compilation.classes()) {
+      if (!naming.canName(seen.type())) {
+        unnamed.put(VmClass.addressOf(seen.type()), seen.type());
+      }
+    }
+    boolean found = false;
+    for (Compilation.Parsed parsed : compilation.parsed()) {
+      found |= Steering.forget(unnamed, parsed.method());
+    }
+    return found;
+  }
+
+  private Entry capture(Compilation compilation, Routine routine, Naming naming) throws Refusal {
     naming.claim(features);
     Constants constants = new Constants(compilation, naming, privacy);
     Instructions instructions = new Instructions(compilation, naming, constants);

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.names.Adapter;
+import fleetwarm.hotspot.vm.VmAdapters;
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.ClaimSet;
 import fleetwarm.claims.ClaimTree;
@@ -112,11 +114,10 @@ final class Naming {
   Name of(VmMethod method) throws Refusal {
     Name name = names.get(method.address);
     if (name == null) {
-      name = new MethodName(of(method.holder.mirror()), method.name(), method.descriptor());
-      VmMethod found = method.holder.method(method.name(), method.descriptor());
-      if (found == null || found.address != method.address) {
-        throw new Refusal(Reason.LAMBDA_FORM, "it calls one of the VM's adapters for handles");
-      }
+      name =
+          VmAdapters.isAdapter(method.intrinsic())
+              ? new Adapter(method.intrinsic(), method.descriptor())
+              : new MethodName(of(method.holder.mirror()), method.name(), method.descriptor());
       names.put(method.address, name);
     }
     return name;

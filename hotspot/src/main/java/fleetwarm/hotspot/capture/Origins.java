@@ -72,8 +72,7 @@ final class Origins {
         ? new Refusal(Reason.LAMBDA_FORM, "no constant leads to a lambda form", mended)
         : new Refusal(
             Reason.GENERATED,
-            "it needs a class or method that was generated at run time"
-                + (System.getProperty("fw.log") != null ? type.getName() : ""),
+            "it needs a class or method that was generated at run time",
             mended);
   }
 

@@ -6,7 +6,10 @@ import fleetwarm.hotspot.secrets.Publicity.Level;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmField;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 
 /** Says how much of what a field holds may be published, given how much of its object may. */
 final class Privacy {
@@ -22,6 +25,9 @@ final class Privacy {
 
   private final Vm vm;
   private final Publicity publicity;
+
+  /** The offsets of the statics that hold their defaults. */
+  private final Map<Class<?>, BitSet> atDefault = new WeakHashMap<>();
 
   Privacy(Vm vm, Publicity publicity) {
     this.vm = vm;
@@ -46,9 +52,29 @@ final class Privacy {
   /** A lambda form may hold its handle, so it is as public as the path that led to it. */
   Level ofStatic(VmField field, Level ofHolder) {
     Class<?> type = field.holder.mirror();
-    return Origins.isLambdaForm(type) && ofHolder == Level.DEEP
+    return (Origins.isLambdaForm(type) && ofHolder == Level.DEEP) || holdsDefault(field)
         ? Level.DEEP
         : publicity.of(type, field.name());
+  }
+
+  private boolean holdsDefault(VmField field) {
+    if (field.descriptor().length() > 1) {
+      return false;
+    }
+    Class<?> type = field.holder.mirror();
+    BitSet offsets = atDefault.get(type);
+    if (offsets == null) {
+      offsets = new BitSet();
+      Map<String, Long> defaults = publicity.defaultsOf(type);
+      for (VmField other : field.holder.fields()) {
+        Long bits = other.isStatic() && other.isFinal() ? defaults.get(other.name()) : null;
+        if (bits != null && other.read(type) instanceof VmField.Bits(long held) && held == bits) {
+          offsets.set(other.offset);
+        }
+      }
+      atDefault.put(type, offsets);
+    }
+    return offsets.get(field.offset);
   }
 
   static Level ofField(VmField field, Level ofObject) {

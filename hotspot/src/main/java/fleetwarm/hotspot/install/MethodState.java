@@ -22,10 +22,6 @@ public record MethodState(int level, long calls) {
   private static final long COUNTERS = VmTables.offset("Method::_method_counters");
   private static final long PROFILE = VmTables.offset("Method::_method_data");
   private static final long CALLS = VmTables.offset("MethodCounters::_invocation_counter");
-  private static final long TRAPS =
-      VmTables.offset("MethodData::_compiler_counters._trap_hist._array[0]");
-  private static final int TRAP_KINDS =
-      VmTables.constant("Deoptimization::Reason_TRAP_HISTORY_LENGTH");
   private static final long LEVEL = levelProcedure();
 
   public static MethodState of(VmMethod method) {
@@ -42,18 +38,6 @@ public record MethodState(int level, long calls) {
   /** Of the method with a {@link VmMethod#id}. */
   public static int levelOf(long id) {
     return (int) Native.run(LEVEL, null, null, id, 0);
-  }
-
-  /** A number that changes when the method's optimized code meets a path that it left out. */
-  public static int trapsOf(VmMethod method) {
-    long profile = Raw.UNSAFE.getLongVolatile(null, method.address + PROFILE);
-    int traps = 0;
-    if (profile != 0) {
-      for (byte count : Raw.bytes(profile + TRAPS, TRAP_KINDS)) {
-        traps += count & 0xFF;
-      }
-    }
-    return traps;
   }
 
   public boolean isOptimized() {

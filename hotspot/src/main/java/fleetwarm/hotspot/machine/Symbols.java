@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The symbol table in the file of {@link Libjvm}. It has 70,000 rows, too many for a cold
- * interpreter, so machine code searches it.
+ * interpreter, so machine code chains them by their first eight letters, and searches a chain.
  */
 public final class Symbols {
   /** A function or static of the JVM. */
@@ -38,6 +38,12 @@ public final class Symbols {
   private static final long NAMES;
   private static final long SEARCH = search();
 
+  /** For each hash the number of a row, and then for each row that of the next in its chain. */
+  private static final long CHAINS;
+
+  private static final int HASH_BITS = 14;
+  private static final int LINKS = Integer.BYTES << HASH_BITS;
+
   static {
     long file = Native.syscall(OPEN, Libjvm.PATH, CLOSE_ON_EXEC, 0, 0, 0, 0);
     LENGTH = Native.syscall(SEEK, file, 0, FROM_END, 0, 0, 0);
@@ -50,10 +56,13 @@ public final class Symbols {
     FIRST = FILE + Raw.word(table + 0x18);
     END = FIRST + Raw.word(table + 0x20);
     NAMES = FILE + Raw.word(section(Raw.i4(table + 0x28)) + 0x18);
+    CHAINS = Raw.allocate(LINKS + (END - FIRST) / ROW * Integer.BYTES);
+    Native.call(chain(), FIRST, END, NAMES, CHAINS, 0, 0);
   }
 
   private Symbols() {}
 
+  /** The name must have eight letters or more. */
   public static Symbol find(String name) {
     Symbol symbol = findOptional(name);
     if (symbol == null) {
@@ -63,14 +72,14 @@ public final class Symbols {
   }
 
   public static @Nullable Symbol findOptional(String name) {
-    long row = next(FIRST, name, name.length() + 1);
+    long row = next(0, name, name.length() + 1);
     return row == 0 ? null : symbolAt(row, name);
   }
 
   /** All whose names start with a prefix of eight letters or more. */
   public static List<Symbol> startingWith(String prefix) {
     List<Symbol> found = new ArrayList<>();
-    for (long row = FIRST; (row = next(row, prefix, prefix.length())) != 0; row += ROW) {
+    for (long row = 0; (row = next(row, prefix, prefix.length())) != 0; ) {
       found.add(symbolAt(row, Raw.text(NAMES + Raw.i4(row))));
     }
     return found;
@@ -85,13 +94,20 @@ public final class Symbols {
     return new Symbol(name, Libjvm.BASE + Raw.word(row + 8), Raw.word(row + 16));
   }
 
-  private static long next(long from, String name, int length) {
+  /** The row after this one, or the first, whose name starts with so many bytes of a text. */
+  private static long next(long after, String name, int length) {
     long text = Raw.allocate(name);
     try {
-      return Native.call(SEARCH, from, END, NAMES, text, length, 0);
+      long link = after != 0 ? CHAINS + LINKS + (after - FIRST) / ROW * Integer.BYTES : CHAINS + Integer.BYTES * hashOf(Raw.word(text));
+      return Native.call(SEARCH, Raw.i4(link), FIRST, NAMES, text, length, CHAINS + LINKS);
     } finally {
       Raw.UNSAFE.freeMemory(text);
     }
+  }
+
+  private static long hashOf(long head) {
+    long folded = head + (head >>> 29);
+    return (folded + (folded >>> 17)) & ((1 << HASH_BITS) - 1);
   }
 
   private static long symbolSection() {
@@ -107,22 +123,43 @@ public final class Symbols {
     return FILE + Raw.word(FILE + SECTIONS) + (long) index * SECTION;
   }
 
-  /** {@code (row, end, names, text, length)}: the next row whose name starts so, or 0. */
-  private static long search() {
+  /** {@code (first, end, names, chains)}. The first row is empty, so its number ends a chain. */
+  private static long chain() {
     Procedure p = new Procedure();
     Word row = p.argument(0);
-    Word head = p.load(p.argument(3), 0);
+    Word number = p.variable(Word.ZERO);
+    Label done = p.label();
     Label loop = p.here();
+    p.set(row, p.add(row, ROW));
+    p.set(number, p.add(number, 1));
+    p.jumpIf(row, Test.NOT_BELOW, p.argument(1), done);
+    Word head = p.load(p.add(p.argument(2), p.load(row, 0, 4)), 0);
+    Word folded = p.add(head, p.shift(head, -29));
+    Word hash = p.and(p.add(folded, p.shift(folded, -17)), (1 << HASH_BITS) - 1);
+    Word first = p.add(p.argument(3), p.shift(hash, 2));
+    p.store(p.add(p.argument(3), p.shift(number, 2)), LINKS, p.load(first, 0, 4), 4);
+    p.store(first, 0, number, 4);
+    p.jump(loop);
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** {@code (number, first, names, text, length, links)}: the row in a chain that starts so, or 0. */
+  private static long search() {
+    Procedure p = new Procedure();
+    Word number = p.argument(0);
     Label other = p.label();
     Label none = p.label();
-    p.jumpIf(row, Test.NOT_BELOW, p.argument(1), none);
+    Label loop = p.here();
+    p.jumpIfZero(number, none);
+    Word row = p.add(p.argument(1), p.add(p.shift(number, 4), p.shift(number, 3)));
     Word name = p.add(p.argument(2), p.load(row, 0, 4));
-    p.jumpIf(p.load(name, 0), Test.UNEQUAL, head, other);
     Word order = p.call(Native.function("strncmp"), name, p.argument(3), p.argument(4));
     p.jumpUnlessZero(p.low(order, 4), other);
     p.give(row);
     p.mark(other);
-    p.set(row, p.add(row, ROW));
+    p.set(number, p.load(p.add(p.argument(5), p.shift(number, 2)), 0, 4));
     p.jump(loop);
     p.mark(none);
     p.give(Word.ZERO);

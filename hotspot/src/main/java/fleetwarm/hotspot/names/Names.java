@@ -22,6 +22,8 @@ final class Names {
   static final int VM_VALUE = 15;
   static final int VM_EXCEPTION = 16;
 
+  static final int ADAPTER = 17;
+
   private Names() {}
 
   static Name decode(byte[] encoded) {
@@ -49,6 +51,7 @@ final class Names {
       case ENTRY_POINT -> new EntryPoint(in.string(), index(in), in.u8() != 0);
       case VM_VALUE -> new VmValue(choice(VmValue.Kind.values(), in));
       case VM_EXCEPTION -> new VmException(in.below(VmException.COUNT));
+      case ADAPTER -> new Adapter(index(in), in.string());
       default -> throw new MalformedException("there is no kind of name " + kind);
     };
   }

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.receiver;
 
 import fleetwarm.hotspot.install.MethodLookout;
-import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.sharing.Sharing;
@@ -9,30 +8,42 @@ import fleetwarm.sharing.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-
-/** Watches installed code, and decides what becomes of a routine once the VM has dropped it. */
+/**
+ * Watches installed code, and decides what becomes of a routine once the VM has dropped it. Mostly
+ * the code has met a path that it left out. A young process takes paths that an old one never does,
+ * so code gets further chances, each after a longer wait.
+ */
 final class Losses {
-  /** A young process takes paths that an old one never does. Code gets so many more chances. */
-  private static final int CHANCES = Integer.getInteger("fw.chances", 3);
+  /** Once the start is over. */
+  private static final int CHANCES = 3;
 
-  /** Code that is displaced more often than this has something against it. */
-  private static final int MAX_RETURNS = 12;
+  /** A routine that has lost its code before sits out this share of the instance's age. */
+  private static final int WAIT_DIVISOR = 6;
+
+  private static final long LONGEST_WAIT_NS = 1_000_000_000;
 
   /** C2 inlines a smaller method wherever it is called, and needs no profile of it. */
-  private static final int SMALL_BYTES = Integer.getInteger("fw.small", 35);
+  private static final int SMALL_BYTES = 35;
 
+  /** Bits of a routine's state: we have kept its method from being inlined; it has lost code. */
   private static final int OPAQUE = 0x80;
 
+  private static final int HAS_LOST = 0x40;
+
+  /** The other bits count the chances that it has had. */
+  private static final int USED_CHANCES = 0x3F;
+
+  private record Lost(int number, long method, int compileId, long dueNs) {}
+
   private final MethodLookout running = new MethodLookout();
+  private final List<Lost> waiting = new ArrayList<>();
+  private final long startNs = System.nanoTime();
   private final Totals totals;
 
-  /** For each routine: its code's number, its method's traps then, and its losses so far. */
+  /** For each routine: HotSpot's number for its code, and its state. */
   private int[] compileIds = new int[0];
 
-  private byte[] traps = new byte[0];
-
-  /** With {@link #OPAQUE} if we have kept its method from being inlined. */
-  private byte[] losses = new byte[0];
+  private byte[] states = new byte[0];
 
   Losses(Totals totals) {
     this.totals = totals;
@@ -41,16 +52,12 @@ final class Losses {
   void watch(int number, long id, VmMethod method, int compileId) {
     if (number >= compileIds.length) {
       compileIds = Arrays.copyOf(compileIds, number + number / 2 + 1024);
-      traps = Arrays.copyOf(traps, compileIds.length);
-      losses = Arrays.copyOf(losses, compileIds.length);
+      states = Arrays.copyOf(states, compileIds.length);
     }
     compileIds[number] = compileId;
-    traps[number] = (byte) MethodState.trapsOf(method);
     // Shared code collects no profile, so the local C2 would inline its method badly and slowly.
-    if (method.codeSize() > SMALL_BYTES
-        && !method.hasFlags(VmMethod.FORCE_INLINE)
-        && method.addFlags(VmMethod.DONT_INLINE)) {
-      losses[number] |= (byte) OPAQUE;
+    if (method.codeSize() > SMALL_BYTES && !method.hasFlags(VmMethod.FORCE_INLINE) && method.addFlags(VmMethod.DONT_INLINE)) {
+      states[number] |= (byte) OPAQUE;
     }
     running.awaitLoss(id, number, compileId);
   }
@@ -59,41 +66,50 @@ final class Losses {
   void forget(int number) {
     if (number < compileIds.length) {
       compileIds[number] = 0;
-      losses[number] = 0;
+      states[number] = 0;
     }
   }
 
-  /** Returns the slots of the routines that have lost their code, and may take some again. */
-  List<MethodSlot> look(Sharing<World> sharing, World world) {
-    List<MethodSlot> slots = new ArrayList<>(0);
+  /** Notes the code that has gone. */
+  void look(boolean starting, long nowNs) {
     for (int i = 0, due = running.look(); i < due; i++) {
       int number = running.number(i);
-      if (running.compileId(i) == compileIds[number] && sharing.isResting(number)) {
-        slots.add(new MethodSlot(number, running.method(i), world, this, totals));
+      if (running.compileId(i) == compileIds[number]) {
+        long waitNs = (states[number] & HAS_LOST) == 0 ? 0 : Math.min((nowNs - startNs) / WAIT_DIVISOR, LONGEST_WAIT_NS);
+        boolean counts = !starting && (states[number] & USED_CHANCES) <= CHANCES;
+        states[number] = (byte) ((states[number] | HAS_LOST) + (counts ? 1 : 0));
+        waiting.add(new Lost(number, running.method(i), running.compileId(i), nowNs + waitNs));
+        totals.lost++;
       }
     }
-    for (MethodSlot slot : slots) {
-      VmMethod method = world.vm.methodWith(slot.method);
-      sharing
-          .want(slot.number, slot)
-          .lose(method == null ? Slot.Loss.MAY_RETURN : judge(slot.number, method));
-    }
-    return slots;
   }
 
-  private Slot.Loss judge(int number, VmMethod method) {
-    if ((losses[number] & OPAQUE) != 0) {
+  /** Wants the routines again whose wait is over, and adds their slots to a list. */
+  void bringBack(Sharing<World> sharing, World world, long nowNs, List<MethodSlot> wanted) {
+    for (int i = waiting.size() - 1; i >= 0; i--) {
+      Lost lost = waiting.get(i);
+      if (nowNs - lost.dueNs >= 0) {
+        if (lost.compileId == compileIds[lost.number] && sharing.isResting(lost.number)) {
+          Slot.Loss loss = judge(lost, world);
+          wanted.add(new MethodSlot(lost.number, lost.method, world, this, totals));
+          sharing.want(lost.number, wanted.getLast()).lose(loss);
+        }
+        waiting.set(i, waiting.getLast());
+        waiting.removeLast();
+      }
+    }
+  }
+
+  private Slot.Loss judge(Lost lost, World world) {
+    VmMethod method = (states[lost.number] & OPAQUE) == 0 ? null : world.vm.methodWith(lost.method);
+    if (method != null) {
       method.removeFlags(VmMethod.DONT_INLINE);
     }
-    int count = Math.min((losses[number] & (OPAQUE - 1)) + 1, MAX_RETURNS + 1);
-    losses[number] = (byte) count;
-    if ((byte) MethodState.trapsOf(method) == traps[number]) {
-      // A compile that was under way took its place, or a bet was lost. Then it cannot return.
-      totals.displaced++;
-      return count > MAX_RETURNS ? Slot.Loss.FOR_GOOD : Slot.Loss.MAY_RETURN;
+    states[lost.number] &= (byte) ~OPAQUE;
+    if ((states[lost.number] & USED_CHANCES) <= CHANCES) {
+      return Slot.Loss.MAY_RETURN;
     }
-    totals.traps++;
-    totals.wrongGuesses += count > CHANCES ? 1 : 0;
-    return count > CHANCES ? Slot.Loss.WRONG_GUESS : Slot.Loss.MAY_RETURN;
+    totals.wrongGuesses++;
+    return Slot.Loss.WRONG_GUESS;
   }
 }

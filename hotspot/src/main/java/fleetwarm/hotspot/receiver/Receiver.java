@@ -32,8 +32,11 @@ import java.util.Set;
  * as verdicts may then be wrong; and when the start is over, to give the service its heap back.
  */
 public final class Receiver implements Role, Observer<World> {
-  private static final long SHORTEST_PAUSE_NS = Long.getLong("fw.pause", 4) * 1_000_000;
+  private static final long SHORTEST_PAUSE_NS = 4_000_000;
   private static final long LONGEST_PAUSE_NS = 500_000_000;
+
+  private static final int RECHECK_SHARE = 30;
+  private static final long LONGEST_RECHECK_NS = 50_000_000;
 
   /** A look that finds so many changes came late. */
   private static final int BUSY = 24;
@@ -50,12 +53,16 @@ public final class Receiver implements Role, Observer<World> {
   private final MethodLookout unused = new MethodLookout();
   private final Search search = new Search(unused);
   private final Losses losses = new Losses(totals);
+  private final Brake brake = new Brake();
   private final List<MethodSlot> wanted = new ArrayList<>();
   private final Sharing<World> sharing;
   private World world = new World(new Vm(loaders));
   private long pauseNs = SHORTEST_PAUSE_NS;
   private long nextLookNs = System.nanoTime();
   private int looks;
+  private int arrivals;
+  private long nextRecheckNs = nextLookNs;
+  private long installsBraked;
   private long installsSeen;
   private long lastInstallNs = nextLookNs;
   private int namesAfterShed;
@@ -75,6 +82,7 @@ public final class Receiver implements Role, Observer<World> {
     Routine routine = Routine.parse(text);
     if (routine != null) {
       search.add(number, routine);
+      arrivals++;
       pauseNs = SHORTEST_PAUSE_NS;
       nextLookNs = Math.min(nextLookNs, System.nanoTime() + pauseNs);
     }
@@ -88,8 +96,9 @@ public final class Receiver implements Role, Observer<World> {
       }
       drain();
       if (nowNs - nextLookNs >= 0) {
-        int changes = look();
+        int changes = look(nowNs);
         drain();
+        recheck();
         tidy(nowNs);
         pauseNs =
             Math.clamp(
@@ -105,10 +114,26 @@ public final class Receiver implements Role, Observer<World> {
     } finally {
       world.vm.release();
     }
-    return nextLookNs - System.nanoTime();
+    long endNs = System.nanoTime();
+    long installs = totals.of(Installation.Outcome.INSTALLED) - totals.lost;
+    brake.progress(arrivals + (int) (installs - installsBraked), endNs);
+    arrivals = 0;
+    installsBraked = installs;
+    return Math.min(nextLookNs - endNs, brake.isOn() ? brake.untilNs() - endNs : LONGEST_PAUSE_NS);
   }
 
-  private int look() {
+  /** Asks again about the claims that entries wait for, in a small share of the time. */
+  private void recheck() {
+    long startNs = System.nanoTime();
+    if (startNs - nextRecheckNs >= 0) {
+      world.progress.changed();
+      long endNs = System.nanoTime();
+      nextRecheckNs = endNs + Math.min(RECHECK_SHARE * (endNs - startNs), LONGEST_RECHECK_NS);
+      drain();
+    }
+  }
+
+  private int look(long nowNs) {
     long startNs = System.nanoTime();
     ownCode.leaveToC1(world.vm);
     followLoaders();
@@ -120,11 +145,10 @@ public final class Receiver implements Role, Observer<World> {
         sharing.want(unused.number(i), wanted.getLast());
       }
     }
-    List<MethodSlot> lost = losses.look(sharing, world);
-    wanted.addAll(lost);
+    losses.look(brake.isOn(), nowNs);
+    losses.bringBack(sharing, world, nowNs, wanted);
     totals.lookNs += System.nanoTime() - startNs;
-    world.progress.changed();
-    return changes + due + lost.size();
+    return changes + due;
   }
 
   private void drain() {
@@ -185,10 +209,6 @@ public final class Receiver implements Role, Observer<World> {
       int level = MethodState.levelOf(slot.method);
       if (level == MethodState.UNLOADED || level == Header.TOP_LEVEL) {
         totals.leftToC2 += level == Header.TOP_LEVEL ? 1 : 0;
-        if (System.getProperty("fw.log") != null && level == Header.TOP_LEVEL) {
-          String r = sharing.routine(slot.number);
-          if (slot.outcome == null) System.err.println("LEFT " + explain(r));
-        }
         sharing.unwant(slot.number);
       } else {
         wanted.set(kept++, slot);
@@ -253,7 +273,7 @@ public final class Receiver implements Role, Observer<World> {
 
   @Override
   public void close() {
-    if (System.getProperty("fw.log") != null) System.err.println(explain(""));
+    brake.set(false);
     world.vm.release();
   }
 }

@@ -19,7 +19,7 @@ import java.util.Objects;
 /** Finds the methods that routines stand for, as the service loads their classes. */
 final class Search {
   /** Calls that make a method worth its install. Nothing is checked for one that never runs. */
-  private static final int IN_USE = Integer.getInteger("fw.calls", 2);
+  private static final int IN_USE = 2;
 
   private static final int END = -1;
 

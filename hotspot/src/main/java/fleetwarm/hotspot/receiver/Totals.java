@@ -9,8 +9,7 @@ final class Totals {
   private final long[] outcomes = new long[Installation.Outcome.values().length];
   private long installNs;
   long lookNs;
-  long displaced;
-  long traps;
+  long lost;
   long wrongGuesses;
   long leftToC2;
   long restarts;
@@ -28,8 +27,7 @@ final class Totals {
     statistics.put("installs", of(Installation.Outcome.INSTALLED));
     statistics.put("install_ms", installNs / 1e6);
     statistics.put("poll_ms", lookNs / 1e6);
-    statistics.put("displaced", displaced);
-    statistics.put("lost_to_traps", traps);
+    statistics.put("lost", lost);
     statistics.put("wrong_guesses", wrongGuesses);
     statistics.put(
         "refused_by_vm", of(Installation.Outcome.LOST_BET) + of(Installation.Outcome.SAME_OBJECTS));

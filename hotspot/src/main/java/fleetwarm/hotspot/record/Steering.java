@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -23,7 +26,6 @@ public final class Steering {
 
   private static final long MAY_WALK_HEAP = Libjvm.symbol("_ZN11JvmtiExport19_can_walk_any_spaceE");
   private static final long QUEUE = Libjvm.symbol("_ZN13CompileBroker17_c2_compile_queueE");
-  private static final long COMPILE = compileProcedure();
 
   private Steering() {}
 
@@ -53,9 +55,31 @@ public final class Steering {
     }
   }
 
+  /**
+   * Takes classes out of a method's profile, as if they had been unloaded. If they do come there
+   * again, C2 then calls their methods without naming them. Tells whether it had any.
+   */
+  public static boolean forget(LongMap<Class<?>> classes, VmMethod method) {
+    long profile = Raw.UNSAFE.getLongVolatile(null, method.address + VmTables.offset("Method::_method_data"));
+    if (profile == 0) {
+      return false;
+    }
+    boolean found = false;
+    long start = profile + VmTables.offset("MethodData::_data[0]");
+    long end = start + Raw.i4(profile + VmTables.offset("MethodData::_data_size"));
+    for (long cell = start; cell < end; cell += Long.BYTES) {
+      // The two low bits of a type can be flags. No count comes near an address.
+      long word = Raw.word(cell);
+      if (word > Integer.MAX_VALUE >> 2 && classes.get(word & ~3) != null) {
+        found |= Raw.UNSAFE.compareAndSetLong(null, cell, word, word & 3);
+      }
+    }
+    return found;
+  }
+
   /** Asks C2 for a method now, however cold it is. */
   public static void compile(VmMethod method) {
-    Native.run(COMPILE, null, null, method.address, 0);
+    VmCompilers.compile(method, Header.TOP_LEVEL);
   }
 
   /** How many compiles wait for C2. */
@@ -73,20 +97,5 @@ public final class Steering {
         Raw.UNSAFE.putByte(view + Unpublished.CI_FIELD_IS_STABLE, (byte) 0);
       }
     }
-  }
-
-  private static long compileProcedure() {
-    VmProcedure vm = new VmProcedure();
-    vm.code.call(
-        Libjvm.symbol(
-            "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread"),
-        vm.handleOf(vm.a),
-        Word.of(-1),
-        Word.of(Header.TOP_LEVEL),
-        Word.ZERO,
-        Word.of(Unpublished.REASON_FOR_GOOD),
-        vm.thread);
-    vm.clearException();
-    return vm.finish();
   }
 }

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.secrets;
 
 import java.util.List;
+import java.util.Map;
 
 /** Tells how much of a static's value follows from the build alone, and so may be published. */
 public final class Publicity {
@@ -37,6 +38,16 @@ public final class Publicity {
   /** The holder must declare the field, and its initializer must have ended normally. */
   public Level of(Class<?> holder, String staticField) {
     return statics.kindOf(holder, staticField).level;
+  }
+
+  /**
+   * The bits of the {@link Defaults default} of each static that has one, by its name. A static that
+   * holds its default may be published, whatever its level.
+   */
+  public Map<String, Long> defaultsOf(Class<?> holder) {
+    return provenance.mayTravel(holder, "<clinit>", "()V")
+        ? Defaults.of(provenance.loaded(holder))
+        : Map.of();
   }
 
   /** Shares this one's class files, and lets the classes travel that the operator has named. */

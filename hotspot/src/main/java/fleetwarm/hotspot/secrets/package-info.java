@@ -11,6 +11,8 @@
  * can reach the object; whether a caught exception was thrown; and all that depends on these, by
  * value or by control.
  *
+ * <p>A number that equals the default written beside it is public too: see {@code Defaults}.
+ *
  * <p><b>Classes.</b> One that equals its file in a jar, a folder or the JDK's image may travel. So
  * may the JDK's proxies of such interfaces, and its classes for method handles. In any other,
  * {@code Wording} must find each name and literal in the files that the class derives from.

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * compiles are recent. Time is the process's CPU time, so a seeder that is idle never matures.
  */
 final class Maturity {
-  /** Recent is the last third of the seeder's work, and at least this much of it. */
+  /** Recent is the last fifth of the seeder's work, and at least this much of it. */
   private static final long LEAST_RECENT_NS = 3_000_000_000L;
 
   /** With this weight, 95% is reached once one compile in fifty is recent. */
@@ -35,7 +35,7 @@ final class Maturity {
   /** From 0 to 1. */
   double share(boolean isBacklog) {
     long nowNs = cpuNs();
-    long sinceMs = (nowNs - Math.max(LEAST_RECENT_NS, nowNs / 3)) / 1_000_000;
+    long sinceMs = (nowNs - Math.max(LEAST_RECENT_NS, nowNs / 5)) / 1_000_000;
     while (firstRecent < compiles && compiledAt[firstRecent] < sinceMs) {
       firstRecent++;
     }

@@ -31,9 +31,10 @@ final class Reader implements Runnable {
 
   /**
    * An instance pays nothing for a compile, so a seeder asks for one sooner than plain java does. A
-   * service with a long tail would otherwise leave most of its methods to each instance's C1.
+   * service with a long tail would otherwise leave most of its methods to each instance's C1. That
+   * is half as much work again for C2, which a seeder with one core would take from its requests.
    */
-  private static final int EAGERNESS = Integer.getInteger("fw.eager", 5);
+  private static final int EAGERNESS = Runtime.getRuntime().availableProcessors() > 1 ? 5 : 1;
 
   private static final List<String> THRESHOLDS =
       List.of("Tier4InvocationThreshold", "Tier4MinInvocationThreshold", "Tier4CompileThreshold");

@@ -8,7 +8,7 @@ import java.util.Map;
 /** The compiles that gave no entry, for statistics and explanations. Any thread may call it. */
 final class Refusals {
   private static final int MAX_REMEMBERED = 2000;
-  private static final int MAX_LISTED = Integer.getInteger("fw.listed", 40);
+  private static final int MAX_LISTED = 40;
 
   private final long[] counts = new long[Refusal.Reason.values().length];
   private final Map<String, String> byMethod = new LinkedHashMap<>();

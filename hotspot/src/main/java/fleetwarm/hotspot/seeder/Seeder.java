@@ -128,7 +128,6 @@ public final class Seeder implements Role {
 
   @Override
   public void close() {
-    if (System.getProperty("fw.log") != null) System.err.println(explain(""));
     reader.finish(0);
   }
 }

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ public final class Vm {
 
   /** Counts the releases. A class that was pinned before the last one is so no longer. */
   int round = 1;
+
+  /** Claims come class by class, and a class of settings can have hundreds of fields. */
+  List<VmField> lastFields = List.of();
 
   public Vm(Loaders loaders) {
     this.loaders = loaders;
@@ -61,6 +65,7 @@ public final class Vm {
   /** Lets the classes be unloaded again. Call it before the thread waits or ends. */
   public void release() {
     round++;
+    lastFields = List.of();
     pins.release();
   }
 

@@ -17,6 +17,7 @@ public final class VmClass extends WeakReference<Class<?>> {
   static final long NAME = VmTables.offset("Klass::_name");
   public static final long STATE = VmTables.offset("InstanceKlass::_init_state");
   static final long MIRROR = VmTables.offset("Klass::_java_mirror");
+  private static final long SUPER = VmTables.offset("Klass::_super");
   private static final long INTERFACES = VmTables.offset("InstanceKlass::_local_interfaces");
   private static final long POINTERS = VmTables.offset("Array<Method*>::_data");
   private static final int FIRST_WITHOUT_JSR = 51;
@@ -65,7 +66,12 @@ public final class VmClass extends WeakReference<Class<?>> {
 
   /** Tells whether a class has the same name in every process that has it. */
   public static boolean hasStableName(Class<?> type) {
-    return !type.isHidden() && type.getSuperclass() != Proxy.class;
+    return !type.isHidden() && !isProxy(type);
+  }
+
+  /** Unlike {@link Class#getSuperclass}, this is no call into the VM from code that C2 has not made. */
+  public static boolean isProxy(Class<?> type) {
+    return !type.isPrimitive() && Raw.word(addressOf(type) + SUPER) == addressOf(Proxy.class);
   }
 
   public static boolean isLinked(Class<?> type) {
@@ -141,7 +147,10 @@ public final class VmClass extends WeakReference<Class<?>> {
   }
 
   public List<VmField> fields() {
-    return VmField.allOf(this);
+    if (vm.lastFields.isEmpty() || vm.lastFields.getFirst().holder != this) {
+      vm.lastFields = VmField.allOf(this);
+    }
+    return vm.lastFields;
   }
 
   /** Null if it declares none of that name, or more than one. */

@@ -33,6 +33,7 @@ public final class VmField {
   private final int access;
   private final int flags;
   private final long flagsAt;
+  private long nameDigest;
 
   private VmField(VmClass holder, int index, Unsigned5 in, long stream) {
     this.holder = holder;
@@ -63,7 +64,7 @@ public final class VmField {
 
   static @Nullable VmField named(VmClass type, long nameDigest) {
     VmField found = null;
-    List<VmField> fields = allOf(type);
+    List<VmField> fields = type.fields();
     for (int i = 0; i < fields.size(); i++) {
       if (fields.get(i).hasName(nameDigest)) {
         if (found != null) {
@@ -81,7 +82,10 @@ public final class VmField {
 
   /** By the {@link Digest} of a name. */
   public boolean hasName(long digest) {
-    return VmSymbol.digest(name) == digest;
+    if (nameDigest == 0) {
+      nameDigest = VmSymbol.digest(name);
+    }
+    return nameDigest == digest;
   }
 
   public String descriptor() {
@@ -125,6 +129,7 @@ public final class VmField {
 
   /** Has the compilers take it for a field that can change. Reflection sees no difference. */
   public void stopFolding() {
+    holder.vm.lastFields = List.of();
     if (isFinal()) {
       Raw.UNSAFE.getAndBitwiseOrByte(
           null, status(), (byte) Unpublished.FIELD_FINAL_IS_WRITTEN_LATER);

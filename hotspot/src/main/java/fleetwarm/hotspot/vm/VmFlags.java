@@ -41,6 +41,10 @@ public final class VmFlags {
     return get(name) != 0;
   }
 
+  public static long addressOf(String name) {
+    return Raw.word(rowOf(name) + ADDRESS);
+  }
+
   /** Only for flags that the VM reads anew each time. */
   public static void set(String name, long value) {
     long row = rowOf(name);

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import java.util.ArrayList;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -36,6 +37,11 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
 
   final long labelDigest;
   private final boolean builtIn;
+
+  /** Those of its first so many classes that are proxies. */
+  private final List<WeakReference<Class<?>>> proxies = new ArrayList<>(0);
+
+  private int searched;
 
   /** Whether {@link Loaders#discover} has given it. */
   boolean discovered;
@@ -94,15 +100,15 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   /** The dynamic proxy class for exactly these interfaces, if this loader has defined it. */
   public @Nullable Class<?> proxyOf(Class<?>[] interfaces) {
     ClassLoader loader = get();
-    List<Class<?>> classes = loader == null ? List.of() : classesOf(loader);
-    synchronized (classes) {
-      for (int i = 0; i < classes.size(); i++) {
-        Class<?> type = classes.get(i);
-        if (type.getSuperclass() == Proxy.class
-            && VmClass.isInitialized(type)
-            && Arrays.equals(type.getInterfaces(), interfaces)) {
-          return type;
-        }
+    for (Class<?> type; loader != null && (type = classAt(loader, searched)) != null; searched++) {
+      if (VmClass.isProxy(type)) {
+        proxies.add(new WeakReference<>(type));
+      }
+    }
+    for (int i = 0; i < proxies.size(); i++) {
+      Class<?> type = proxies.get(i).get();
+      if (type != null && VmClass.isInitialized(type) && Arrays.equals(type.getInterfaces(), interfaces)) {
+        return type;
       }
     }
     return null;

@@ -72,7 +72,11 @@ public final class VmMethod {
 
   /** Tells whether C2 may put code of its own in place of a call. */
   public boolean hasIntrinsic() {
-    return Raw.u2(address + INTRINSIC) != 0;
+    return intrinsic() != 0;
+  }
+
+  public int intrinsic() {
+    return Raw.u2(address + INTRINSIC);
   }
 
   public int vtableIndex() {

@@ -30,7 +30,7 @@ public final class VmSettings {
       "AOT ActiveProcessorCount AllowArchiving AlwaysActAsServer AlwaysPreTouch ArchiveClasses"
           + " ArchiveRelocation AutoCreateSharedArchive BackgroundCompilation CICompilerCount"
           + " ClassUnloading CodeCache Compil CompressedClassSpaceSize ConcGCThreads Crash CreateCoredump"
-          + " DisableAttach DisableExplicitGC DisplayVMOutput DumpLoaded EnableDynamicAgentLoading"
+          + " DisableAttach DisableExplicitGC DisplayVMOutput DumpLoaded DumpPerfMap EnableDynamicAgentLoading"
           + " Error ExitOnOutOf ExplicitGC ExtensiveErrorReports Flags FlightRecorder G1 GCHeapFree"
           + " GCPause GCTime Heap IgnoreUnrecognized Initia Log Management MaxDirectMemory"
           + " MaxFDLimit MaxGC MaxHeap MaxJavaStackTraceDepth MaxMetaspace MaxNew MaxRAM MaxTenuring"
@@ -51,7 +51,10 @@ public final class VmSettings {
     "UseInlineCaches", "AlwaysRecordEvolDependencies", "FoldStableValues"
   };
 
-  /** The VM's abilities for debuggers that C2's code must be compiled for. */
+  /**
+   * The VM's abilities for debuggers that C2's code must be compiled for. That to walk the heap is
+   * not one: any agent that transforms classes turns it on, and the VM keeps the code that it has.
+   */
   private static final String[] DEBUGGING = {
     "27_can_access_local_variables",
     "23_can_post_on_exceptions",

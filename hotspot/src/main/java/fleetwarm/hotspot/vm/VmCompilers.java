@@ -1,0 +1,31 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure.Word;
+/** Asks the JVM's own compilers for code. */
+public final class VmCompilers {
+  private static final long COMPILE = compileProcedure();
+
+  private VmCompilers() {}
+
+  /** Queues a method for one of HotSpot's levels, however cold it is. Its class must be linked. */
+  public static void compile(VmMethod method, int level) {
+    Native.run(COMPILE, null, null, method.address, level);
+  }
+
+  private static long compileProcedure() {
+    VmProcedure vm = new VmProcedure();
+    vm.code.call(
+        Libjvm.symbol(
+            "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread"),
+        vm.handleOf(vm.a),
+        Word.of(-1),
+        vm.b,
+        Word.ZERO,
+        Word.of(Unpublished.REASON_FOR_GOOD),
+        vm.thread);
+    vm.clearException();
+    return vm.finish();
+  }
+}
