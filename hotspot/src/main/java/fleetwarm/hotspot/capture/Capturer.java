@@ -1,16 +1,16 @@
 package fleetwarm.hotspot.capture;
 
-import fleetwarm.hotspot.record.Steering;
-import fleetwarm.hotspot.vm.LongMap;
-import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.claims.CpuFeatures;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.secrets.Publicity;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +64,15 @@ public final class Capturer {
       return capture(compilation, routine, naming);
     } catch (Refusal refusal) {
       boolean forgot = refusal.reason == Reason.GENERATED && forgetUnnamed(compilation, naming);
-      throw forgot ? new Refusal(refusal.reason, String.valueOf(refusal.getMessage()), true) : refusal;
+      throw forgot
+          ? new Refusal(refusal.reason, String.valueOf(refusal.getMessage()), true)
+          : refusal;
     }
   }
 
-  /** Such a class mostly comes from a profile. Our own threads leave theirs in the JDK's methods. */
+  /**
+   * Such a class mostly comes from a profile. Our own threads leave theirs in the JDK's methods.
+   */
   private static boolean forgetUnnamed(Compilation compilation, Naming naming) {
     LongMap<Class<?>> unnamed = new LongMap<>();
     for (Compilation.Seen seen : compilation.classes()) {

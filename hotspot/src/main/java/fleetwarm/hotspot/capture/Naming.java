@@ -1,7 +1,5 @@
 package fleetwarm.hotspot.capture;
 
-import fleetwarm.hotspot.names.Adapter;
-import fleetwarm.hotspot.vm.VmAdapters;
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.ClaimSet;
 import fleetwarm.claims.ClaimTree;
@@ -11,6 +9,7 @@ import fleetwarm.hotspot.claims.Identity;
 import fleetwarm.hotspot.claims.Initialized;
 import fleetwarm.hotspot.claims.Present;
 import fleetwarm.hotspot.claims.SameBytecode;
+import fleetwarm.hotspot.names.Adapter;
 import fleetwarm.hotspot.names.ArrayOf;
 import fleetwarm.hotspot.names.MethodName;
 import fleetwarm.hotspot.names.Name;
@@ -19,6 +18,7 @@ import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmAdapters;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;

@@ -71,9 +71,7 @@ final class Origins {
     return isLambdaForm(type)
         ? new Refusal(Reason.LAMBDA_FORM, "no constant leads to a lambda form", mended)
         : new Refusal(
-            Reason.GENERATED,
-            "it needs a class or method that was generated at run time",
-            mended);
+            Reason.GENERATED, "it needs a class or method that was generated at run time", mended);
   }
 
   static boolean isLambdaForm(Class<?> type) {

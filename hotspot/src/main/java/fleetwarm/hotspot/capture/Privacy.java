@@ -68,7 +68,7 @@ final class Privacy {
       Map<String, Long> defaults = publicity.defaultsOf(type);
       for (VmField other : field.holder.fields()) {
         Long bits = other.isStatic() && other.isFinal() ? defaults.get(other.name()) : null;
-        if (bits != null && other.read(type) instanceof VmField.Bits(long held) && held == bits) {
+        if (bits != null && other.read(type) instanceof VmField.Bits held && held.value() == bits) {
           offsets.set(other.offset);
         }
       }

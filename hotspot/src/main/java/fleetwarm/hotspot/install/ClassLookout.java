@@ -1,14 +1,8 @@
 package fleetwarm.hotspot.install;
 
-import fleetwarm.hotspot.vm.VmSymbol;
-import fleetwarm.hotspot.machine.Libjvm;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
-import fleetwarm.hotspot.machine.Procedure.Word;
-import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmLoader;
-import fleetwarm.hotspot.vm.VmProcedure;
-import java.nio.charset.StandardCharsets;
+import fleetwarm.hotspot.vm.VmSymbol;
 
 /** Waits for one loader to have classes of some names. */
 public final class ClassLookout extends Lookout {

@@ -7,6 +7,7 @@ import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.Objects;
+
 /**
  * Has C1 alone compile our own classes. C2 would spend most of a warm start on them, and a profile
  * that it never reads would only make C1's code slower.
@@ -28,7 +29,10 @@ public final class OwnCode {
 
   /** Marks the classes that have been loaded since the last call, and compiles what is busy. */
   public void leaveToC1(Vm vm) {
-    for (Class<?> type; (type = VmLoader.classAt(LOADER, marked)) != null && VmClass.stateOf(type) >= VmClass.LOADED; marked++) {
+    for (Class<?> type;
+        (type = VmLoader.classAt(LOADER, marked)) != null
+            && VmClass.stateOf(type) >= VmClass.LOADED;
+        marked++) {
       VmClass own = vm.classOf(type);
       for (int i = 0; i < own.methodCount(); i++) {
         VmMethod method = own.method(i);

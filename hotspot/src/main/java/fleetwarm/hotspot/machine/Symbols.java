@@ -98,7 +98,10 @@ public final class Symbols {
   private static long next(long after, String name, int length) {
     long text = Raw.allocate(name);
     try {
-      long link = after != 0 ? CHAINS + LINKS + (after - FIRST) / ROW * Integer.BYTES : CHAINS + Integer.BYTES * hashOf(Raw.word(text));
+      long link =
+          after != 0
+              ? CHAINS + LINKS + (after - FIRST) / ROW * Integer.BYTES
+              : CHAINS + Integer.BYTES * hashOf(Raw.word(text));
       return Native.call(SEARCH, Raw.i4(link), FIRST, NAMES, text, length, CHAINS + LINKS);
     } finally {
       Raw.UNSAFE.freeMemory(text);
@@ -145,7 +148,9 @@ public final class Symbols {
     return p.finish();
   }
 
-  /** {@code (number, first, names, text, length, links)}: the row in a chain that starts so, or 0. */
+  /**
+   * {@code (number, first, names, text, length, links)}: the row in a chain that starts so, or 0.
+   */
   private static long search() {
     Procedure p = new Procedure();
     Word number = p.argument(0);

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.names;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.vm.VmAdapters;
 import org.jspecify.annotations.Nullable;
+
 /** One of the methods that the VM makes for calling handles, such as {@code linkToStatic}. */
 public final class Adapter extends Name {
   private final int intrinsic;

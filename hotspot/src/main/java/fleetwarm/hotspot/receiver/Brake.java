@@ -2,6 +2,7 @@ package fleetwarm.hotspot.receiver;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmFlags;
+
 /**
  * Holds the JVM's own compilers back while code is coming in. During a boot they would compile what
  * is about to be installed, and what only the boot runs. See journal/down-to-the-floor.md.
@@ -17,7 +18,9 @@ final class Brake {
   private static final int FOR_C1 = 10;
 
   private static final int FOR_C2 = 100;
-  private static final String[] THRESHOLDS = {"InvocationThreshold", "MinInvocationThreshold", "CompileThreshold", "BackEdgeThreshold"};
+  private static final String[] THRESHOLDS = {
+    "InvocationThreshold", "MinInvocationThreshold", "CompileThreshold", "BackEdgeThreshold"
+  };
 
   /** Those of C1 and then of C2: where each is, and its usual value. */
   private final long[] addresses = new long[2 * THRESHOLDS.length];
@@ -29,7 +32,9 @@ final class Brake {
 
   Brake() {
     for (int i = 0; i < addresses.length; i++) {
-      addresses[i] = VmFlags.addressOf((i < THRESHOLDS.length ? "Tier3" : "Tier4") + THRESHOLDS[i % THRESHOLDS.length]);
+      addresses[i] =
+          VmFlags.addressOf(
+              (i < THRESHOLDS.length ? "Tier3" : "Tier4") + THRESHOLDS[i % THRESHOLDS.length]);
       usual[i] = Raw.word(addresses[i]);
     }
   }
@@ -61,8 +66,10 @@ final class Brake {
   void set(boolean wanted) {
     for (int i = 0; wanted != on && i < addresses.length; i++) {
       // A long loop is worth C1's time at once.
-      int factor = !wanted || i == THRESHOLDS.length - 1 ? 1 : i < THRESHOLDS.length ? FOR_C1 : FOR_C2;
-      Raw.UNSAFE.putLongVolatile(null, addresses[i], Math.min(usual[i] * factor, Integer.MAX_VALUE));
+      int factor =
+          !wanted || i == THRESHOLDS.length - 1 ? 1 : i < THRESHOLDS.length ? FOR_C1 : FOR_C2;
+      Raw.UNSAFE.putLongVolatile(
+          null, addresses[i], Math.min(usual[i] * factor, Integer.MAX_VALUE));
     }
     on = wanted;
   }

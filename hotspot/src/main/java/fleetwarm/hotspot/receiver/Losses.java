@@ -8,6 +8,7 @@ import fleetwarm.sharing.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+
 /**
  * Watches installed code, and decides what becomes of a routine once the VM has dropped it. Mostly
  * the code has met a path that it left out. A young process takes paths that an old one never does,
@@ -56,7 +57,9 @@ final class Losses {
     }
     compileIds[number] = compileId;
     // Shared code collects no profile, so the local C2 would inline its method badly and slowly.
-    if (method.codeSize() > SMALL_BYTES && !method.hasFlags(VmMethod.FORCE_INLINE) && method.addFlags(VmMethod.DONT_INLINE)) {
+    if (method.codeSize() > SMALL_BYTES
+        && !method.hasFlags(VmMethod.FORCE_INLINE)
+        && method.addFlags(VmMethod.DONT_INLINE)) {
       states[number] |= (byte) OPAQUE;
     }
     running.awaitLoss(id, number, compileId);
@@ -75,7 +78,10 @@ final class Losses {
     for (int i = 0, due = running.look(); i < due; i++) {
       int number = running.number(i);
       if (running.compileId(i) == compileIds[number]) {
-        long waitNs = (states[number] & HAS_LOST) == 0 ? 0 : Math.min((nowNs - startNs) / WAIT_DIVISOR, LONGEST_WAIT_NS);
+        long waitNs =
+            (states[number] & HAS_LOST) == 0
+                ? 0
+                : Math.min((nowNs - startNs) / WAIT_DIVISOR, LONGEST_WAIT_NS);
         boolean counts = !starting && (states[number] & USED_CHANCES) <= CHANCES;
         states[number] = (byte) ((states[number] | HAS_LOST) + (counts ? 1 : 0));
         waiting.add(new Lost(number, running.method(i), running.compileId(i), nowNs + waitNs));

@@ -1,20 +1,17 @@
 package fleetwarm.hotspot.record;
 
-import fleetwarm.hotspot.vm.VmCompilers;
-import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.machine.Libjvm;
-import fleetwarm.hotspot.machine.Native;
-import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
-import fleetwarm.hotspot.vm.VmProcedure;
 
 /** Keeps C2 from making code that could not be shared. Each change holds for later compiles. */
 public final class Steering {
@@ -60,7 +57,8 @@ public final class Steering {
    * again, C2 then calls their methods without naming them. Tells whether it had any.
    */
   public static boolean forget(LongMap<Class<?>> classes, VmMethod method) {
-    long profile = Raw.UNSAFE.getLongVolatile(null, method.address + VmTables.offset("Method::_method_data"));
+    long profile =
+        Raw.UNSAFE.getLongVolatile(null, method.address + VmTables.offset("Method::_method_data"));
     if (profile == 0) {
       return false;
     }

@@ -41,8 +41,8 @@ public final class Publicity {
   }
 
   /**
-   * The bits of the {@link Defaults default} of each static that has one, by its name. A static that
-   * holds its default may be published, whatever its level.
+   * The bits of the {@link Defaults default} of each static that has one, by its name. A static
+   * that holds its default may be published, whatever its level.
    */
   public Map<String, Long> defaultsOf(Class<?> holder) {
     return provenance.mayTravel(holder, "<clinit>", "()V")

@@ -5,6 +5,7 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
 import org.jspecify.annotations.Nullable;
+
 /** The methods that the VM makes for calling handles. It keeps one of each kind and descriptor. */
 public final class VmAdapters {
   private static final int FIRST = VmTables.constant("vmIntrinsics::_invokeBasic");
@@ -19,13 +20,22 @@ public final class VmAdapters {
 
   /** Makes it if need be, which runs no Java code. Null if there is no room for it. */
   public static @Nullable VmMethod of(int intrinsic, String descriptor, Vm vm) {
-    long method = isAdapter(intrinsic) ? Native.run(FIND, null, null, intrinsic, VmSymbol.intern(descriptor)) : 0;
+    long method =
+        isAdapter(intrinsic)
+            ? Native.run(FIND, null, null, intrinsic, VmSymbol.intern(descriptor))
+            : 0;
     return method == 0 ? null : vm.methodAt(method);
   }
 
   private static long find() {
     VmProcedure vm = new VmProcedure();
-    Word method = vm.code.call(Libjvm.symbol("_ZN16SystemDictionary28find_method_handle_intrinsicE13vmIntrinsicIDP6SymbolP10JavaThread"), vm.a, vm.b, vm.thread);
+    Word method =
+        vm.code.call(
+            Libjvm.symbol(
+                "_ZN16SystemDictionary28find_method_handle_intrinsicE13vmIntrinsicIDP6SymbolP10JavaThread"),
+            vm.a,
+            vm.b,
+            vm.thread);
     vm.clearException();
     vm.give(method);
     return vm.finish();

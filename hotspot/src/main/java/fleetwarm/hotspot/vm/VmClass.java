@@ -69,7 +69,9 @@ public final class VmClass extends WeakReference<Class<?>> {
     return !type.isHidden() && !isProxy(type);
   }
 
-  /** Unlike {@link Class#getSuperclass}, this is no call into the VM from code that C2 has not made. */
+  /**
+   * Unlike {@link Class#getSuperclass}, this is no call into the VM from code that C2 has not made.
+   */
   public static boolean isProxy(Class<?> type) {
     return !type.isPrimitive() && Raw.word(addressOf(type) + SUPER) == addressOf(Proxy.class);
   }

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.vm;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
+
 /** Asks the JVM's own compilers for code. */
 public final class VmCompilers {
   private static final long COMPILE = compileProcedure();

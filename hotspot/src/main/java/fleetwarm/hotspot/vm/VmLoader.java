@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.vm;
 
-import java.util.ArrayList;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -8,8 +7,8 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
-import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +106,9 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
     }
     for (int i = 0; i < proxies.size(); i++) {
       Class<?> type = proxies.get(i).get();
-      if (type != null && VmClass.isInitialized(type) && Arrays.equals(type.getInterfaces(), interfaces)) {
+      if (type != null
+          && VmClass.isInitialized(type)
+          && Arrays.equals(type.getInterfaces(), interfaces)) {
         return type;
       }
     }

@@ -52,5 +52,4 @@ public final class VmSymbol {
     vm.give(p.call(Libjvm.symbol("_ZN11SymbolTable10new_symbolEPKci"), copy, vm.a));
     return vm.finish();
   }
-
 }

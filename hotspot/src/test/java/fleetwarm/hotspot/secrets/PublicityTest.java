@@ -62,6 +62,51 @@ class PublicityTest {
     }
   }
 
+  @Test
+  void defaultsOf_settings_areOnlyThoseWithOneLiteral() {
+    assertThat(publicity.defaultsOf(Settings.class))
+        .isEqualTo(
+            Map.of(
+                "SMALL",
+                -1L,
+                "BOXED",
+                4_000L,
+                "WIDE",
+                1L << 40,
+                "FACTOR",
+                Double.doubleToRawLongBits(1)));
+  }
+
+  static final class Settings {
+    static final int SMALL = number("small", -1);
+    static final int BOXED = Integer.getInteger("boxed", 4_000);
+    static final long WIDE = Long.getLong("wide", 1L << 40);
+    static final double FACTOR = factor("factor", 1);
+    static final int CHOSEN = number("chosen", Boolean.getBoolean("flag") ? 7 : 8);
+    static final int JOINED = Boolean.getBoolean("flag") ? number("a", 7) : number("b", 8);
+    static final int OF_TWO = Math.clamp(Long.getLong("of.two", 0), 3, 9);
+    static final int DERIVED = number("derived", 5) * 3;
+    static final int TWICE;
+
+    static {
+      if (Boolean.getBoolean("flag")) {
+        TWICE = number("a", 7);
+      } else {
+        TWICE = number("b", 8);
+      }
+    }
+
+    private Settings() {}
+
+    private static int number(String name, int otherwise) {
+      return Integer.getInteger(name, otherwise);
+    }
+
+    private static double factor(String name, double otherwise) {
+      return Double.parseDouble(System.getProperty(name, Double.toString(otherwise)));
+    }
+  }
+
   private static Class<?> load(String name) throws ClassNotFoundException {
     return Class.forName(name, false, BY_CONCATENATION.get("inline"));
   }
