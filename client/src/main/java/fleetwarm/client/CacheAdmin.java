@@ -140,6 +140,7 @@ public final class CacheAdmin implements AutoCloseable {
   private Answer.Found find(Hash fingerprint, Request request)
       throws IOException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
+    String problem = "";
     for (Backoff backoff = new Backoff(); ; ) {
       try {
         Answer.Found found = fetcher.fetch(request, Answer.Found.class, deadlineNs);
@@ -149,9 +150,13 @@ public final class CacheAdmin implements AutoCloseable {
         if (e instanceof MalformedException) {
           fetcher.moveOn();
         }
+        // The last try may have had too little time to learn the cause again.
+        String latest = String.valueOf(e.getMessage());
+        boolean wasCutShort = Clock.msUntil(deadlineNs) == 0 && !problem.isEmpty();
+        problem = wasCutShort && !problem.equals(latest) ? problem + "; then " + latest : latest;
         int pauseMs = Math.min(backoff.nextMs(), 200);
         if (pauseMs >= Clock.msUntil(deadlineNs)) {
-          throw new IOException("no node could answer (" + e.getMessage() + ")", e);
+          throw new IOException("no node could answer (" + problem + ")", e);
         }
         Thread.sleep(pauseMs);
       }

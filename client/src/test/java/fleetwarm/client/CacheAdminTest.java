@@ -31,6 +31,17 @@ class CacheAdminTest extends Fixture {
   }
 
   @Test
+  void fetch_timeRunsOutInALaterTry_stillNamesTheEarlierCause() throws Exception {
+    List<FakeNode> nodes = cluster(1, "a");
+    FakeNode node = nodes.get(0);
+    node.fault = Fault.NOT_READY;
+    node.onRequest = request -> node.delayMs = node.requests.size() > 1 ? PATIENCE_MS : 0;
+
+    assertThatThrownBy(() -> admin(nodes, 3_000).fetch(BUILD, "a", ""))
+        .hasMessageContainingAll("catching up", "no answer in time");
+  }
+
+  @Test
   void status_oneNodeSilent_namesItsProblem() throws Exception {
     List<FakeNode> nodes = cluster(2);
     nodes.get(0).fault = Fault.SILENT;
