@@ -149,6 +149,9 @@ final class Instance extends Thread {
       Tiering tiers = tiering;
       seedFailed = options.seed && tiers != null && !seed(tiers);
       if (tiers != null) {
+        if (options.cache.lacksKey()) {
+          awaitComplaint(tiers);
+        }
         tiers.close();
       }
       File file = options.statsFile;
@@ -162,6 +165,15 @@ final class Instance extends Thread {
         System.err.println("fleetwarm: cannot write the statistics: " + e.getMessage());
         return false;
       }
+    }
+  }
+
+  /** A short run can end before the client's thread has tried the key, and said what is wrong. */
+  private static void awaitComplaint(Tiering tiers) {
+    try {
+      var unused = tiers.save(OUTPUT_LIMIT_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

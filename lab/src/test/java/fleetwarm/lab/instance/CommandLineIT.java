@@ -160,6 +160,20 @@ class CommandLineIT {
     assertThat(result.err()).contains("fleet.key").hasLineCount(1);
   }
 
+  @Test
+  void run_noKeyAndEndsBeforeItsBuildIsHashed_stillSaysSo() throws Exception {
+    Files.createDirectories(box.path("padding"));
+    Files.write(box.path("padding/Padding.class"), new byte[8 << 20]);
+    var command = List.of(Sandbox.LAUNCHER, "run", "-cp", "classes:padding", "Echo", "a");
+    var slowHash =
+        Map.of(
+            "FLEETWARM_CACHE", "127.0.0.1:" + Sandbox.freePort(), "FLEETWARM_JAVA_OPTS", "-Xint");
+    Result result = box.start(slowHash, command).endInput();
+    assertThat(result.status()).isZero();
+    assertThat(result.out()).isEqualTo("[a]\n");
+    assertThat(result.err()).contains("fleet.key").hasLineCount(1);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

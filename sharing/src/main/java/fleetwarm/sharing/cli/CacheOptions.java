@@ -28,6 +28,7 @@ public final class CacheOptions {
   private List<Address> addresses = List.of();
   private String cohort = "";
   private String name = "";
+  private volatile boolean hasReadKey;
 
   public CacheOptions() {
     this(new Variables());
@@ -88,10 +89,24 @@ public final class CacheOptions {
 
   public FleetKey key() throws IOException {
     try {
-      return FleetKey.read(FleetKey.locate(keyFile, environment));
+      FleetKey key = FleetKey.read(FleetKey.locate(keyFile, environment));
+      hasReadKey = true;
+      return key;
     } catch (IOException e) {
       String advice = ". Name it with --key-file or FLEETWARM_KEY_FILE.";
       throw new IOException("cannot read the fleet key: " + e.getMessage() + advice, e);
+    }
+  }
+
+  /** Whether a cache is named and its key cannot be read. Any thread may call it. */
+  public boolean lacksKey() {
+    try {
+      if (namesACache() && !hasReadKey) {
+        key();
+      }
+      return false;
+    } catch (IOException e) {
+      return true;
     }
   }
 
@@ -103,7 +118,8 @@ public final class CacheOptions {
     return new Callable<>() {
       @Override
       public CacheClient.Config call() throws IOException {
-        return config(fingerprint.get(), Traits.NONE);
+        FleetKey key = key(); // Before the hash, which may outlast a short run.
+        return new CacheClient.Config(addresses, key, fingerprint.get(), cohort, name);
       }
     };
   }
