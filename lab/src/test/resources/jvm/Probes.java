@@ -1,10 +1,16 @@
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MutableCallSite;
 import java.lang.ref.PhantomReference;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
- * One class for each safeguard of cached code, whose method {@code run} goes wrong without it. The
- * instances differ from the seeder in {@link #OTHER}, and where a comment with "or" gives another
- * word in place of the next. A method {@code arm} springs the trap once the code is there.
+ * One class for each fact that C2's code relies on, whose method {@code run} goes wrong without its
+ * claim or dependency. The instances differ from the seeder in {@link #OTHER}, in their options,
+ * and where a comment with "or" gives another word in place of the next. A method {@code arm}
+ * springs the trap once the code is there.
  */
 public class Probes {
   static final boolean OTHER = Boolean.parseBoolean(System.getenv("OTHER"));
@@ -89,11 +95,10 @@ public class Probes {
         initializers++;
       }
 
-      static int twice(int i) {
-        return 2 * i;
-      }
+      static int factor;
     }
 
+    static Object loaded = Late.class;
     static int initializers;
     static boolean on = !OTHER;
 
@@ -103,7 +108,7 @@ public class Probes {
     }
 
     static int run(int i) {
-      return on ? Late.twice(i) + initializers : 0;
+      return on ? Late.factor * i + initializers : 0;
     }
   }
 
@@ -136,11 +141,140 @@ public class Probes {
     }
   }
 
-  static class ConstantValue {
-    static final boolean FLAG = OTHER;
+  static class StaticFinal {
+    static final int FACTOR = OTHER ? 5 : 3;
 
     static int run(int i) {
-      return FLAG ? i + 1 : i * 3;
+      return i * FACTOR;
+    }
+  }
+
+  static class RecordField {
+    record Rate(int factor) {}
+
+    static final Rate RATE = new Rate(OTHER ? 5 : 3);
+
+    static int run(int i) {
+      return i * RATE.factor();
+    }
+  }
+
+  static class Captured {
+    static final IntUnaryOperator STEP = times(OTHER ? 5 : 3);
+
+    static IntUnaryOperator times(int factor) {
+      return i -> i * factor;
+    }
+
+    static int run(int i) {
+      return STEP.applyAsInt(i);
+    }
+  }
+
+  static class Boxed {
+    static final Long FACTOR = OTHER ? 5000L : 3000L;
+
+    static long run(int i) {
+      return i * FACTOR;
+    }
+  }
+
+  static class StableElement {
+    static final List<Long> FACTORS = List.of(1000L, OTHER ? 5000L : 3000L, 2000L);
+
+    static long run(int i) {
+      return i * FACTORS.get(1);
+    }
+  }
+
+  static class Mirror {
+    static final Class<?> TYPE = OTHER ? Number.class : String.class;
+
+    static int run(int i) {
+      return i + TYPE.getModifiers();
+    }
+  }
+
+  static class Joined {
+    static final String NAME = String.valueOf(new char[] {'a', OTHER ? 'x' : 'b', 'c'});
+
+    static String run(int i) {
+      return new StringBuilder().append(NAME).append((char) ('a' + (i & 7))).toString();
+    }
+  }
+
+  static class Target {
+    static final MethodHandle PLUS = step("plus");
+    static final MethodHandle TIMES = step("times");
+    static final MethodHandle STEP = step(OTHER ? "times" : "plus");
+
+    static MethodHandle step(String name) {
+      try {
+        MethodType type = MethodType.methodType(int.class, int.class);
+        return MethodHandles.lookup().findStatic(Steps.class, name, type);
+      } catch (ReflectiveOperationException e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    static int run(int i) throws Throwable {
+      return (int) STEP.invokeExact(i);
+    }
+  }
+
+  static class Steps {
+    static int plus(int i) {
+      return i + 5;
+    }
+
+    static int times(int i) {
+      return i * 5;
+    }
+  }
+
+  /** For a JVM whose cache of boxes is larger. */
+  static class BoxCache {
+    static boolean run(int i) {
+      return Integer.valueOf(1000) == Integer.valueOf(1000);
+    }
+  }
+
+  /** For a JVM that does not export this package. */
+  static class Exported {
+    static boolean on = !OTHER;
+
+    static int arm(int i) {
+      on = true;
+      return 0;
+    }
+
+    static int run(int i) {
+      try {
+        return on ? jdk.internal.util.ArraysSupport.newLength(i, 1, 3) : 0;
+      } catch (IllegalAccessError e) {
+        return -1;
+      }
+    }
+  }
+
+  static class Linked {
+    static class Base {
+      int step(int i) {
+        return i + 1;
+      }
+    }
+
+    static class Heir extends Base {
+      static Heir make() {
+        return new Heir();
+      }
+    }
+
+    static Object[] loaded = {new Base(), Heir.class};
+    static Heir heir = OTHER ? null : Heir.make();
+
+    static int run(int i) {
+      return heir == null ? 0 : heir.step(i);
     }
   }
 
@@ -169,27 +303,24 @@ public class Probes {
     }
   }
 
-  /** For a VM that locks in another way. */
-  static class VmSetting {
-    static Object lock = new Object();
+  static class Distinct {
+    static final Object ONE = new Object();
+    static final Object TWO = OTHER ? ONE : new Object();
 
     static int run(int i) {
-      synchronized (lock) {
-        lock.notify();
-        return i;
-      }
+      return ONE == TWO ? i + 1 : i * 3;
     }
   }
 
-  static class CpuFeature {
+  static class CpuFeatures {
     static int run(int i) {
       return (int) (i * 1.5f) + 1;
     }
   }
 
-  // Assumptions.
+  // Dependencies. Objects of several classes keep C2 from guessing by the profile.
 
-  static class SOLE_TARGET {
+  static class SoleTarget {
     static class Base {
       int step(int i) {
         return i + 1;
@@ -221,28 +352,28 @@ public class Probes {
     }
   }
 
-  static class NO_SUBTYPE {
+  static class NoSubtype {
     static class Leaf {}
 
     static class Twig extends Leaf {
-      static Leaf make() {
+      static Object make() {
         return new Twig();
       }
     }
 
-    static Leaf leaf = new Leaf();
+    static Object[] some = {new Leaf(), "text", 1L, new int[0]};
 
     static int arm(int i) {
-      leaf = Twig.make();
+      some[0] = Twig.make();
       return 0;
     }
 
     static int run(int i) {
-      return leaf.getClass() == Leaf.class ? i + 1 : i * 3;
+      return some[i & 3] instanceof Leaf ? i + 1 : i * 3;
     }
   }
 
-  static class SOLE_SUBTYPE {
+  static class SoleSubtype {
     abstract static class Kind {}
 
     static final class Only extends Kind {}
@@ -265,14 +396,58 @@ public class Probes {
     }
   }
 
+  static class SoleImplementor {
+    interface Face {
+      int step(int i);
+    }
+
+    static class Base {
+      public int step(int i) {
+        return i + 1;
+      }
+    }
+
+    static class Only extends Base implements Face {}
+
+    static class Another extends Base implements Face {
+      static Object make() {
+        return new Another();
+      }
+    }
+
+    static Face[] some = {new Only(), new Only() {}, new Only() {}, new Only() {}};
+
+    static int arm(int i) {
+      return Another.make() == null ? 1 : 0;
+    }
+
+    static int run(int i) {
+      return some[i & 3].step(i);
+    }
+  }
+
+  static class CallSite {
+    static final MutableCallSite SITE = new MutableCallSite(Target.PLUS);
+    static final MethodHandle STEP = SITE.dynamicInvoker();
+
+    static int arm(int i) {
+      SITE.setTarget(Target.TIMES);
+      return 0;
+    }
+
+    static int run(int i) throws Throwable {
+      return (int) STEP.invokeExact(i);
+    }
+  }
+
   /**
    * The constructor is the method with cached code. A finalizer keeps its object for one more
    * collection.
    */
-  static class NO_FINALIZER {
-    static class Heir extends NO_FINALIZER {}
+  static class NoFinalizer {
+    static class Heir extends NoFinalizer {}
 
-    static class Mortal extends NO_FINALIZER {
+    static class Mortal extends NoFinalizer {
       static boolean outlivesCollection() {
         PhantomReference<Object> ghost = new PhantomReference<>(new Mortal(), null);
         System.gc();
@@ -290,7 +465,7 @@ public class Probes {
     static boolean outlived;
     int serial;
 
-    NO_FINALIZER() {
+    NoFinalizer() {
       serial = outlived ? 1 : 2;
     }
 
@@ -300,46 +475,8 @@ public class Probes {
     }
 
     static int run(int i) {
-      last = i % 2 == 0 ? new NO_FINALIZER() : new Heir();
+      last = i % 2 == 0 ? new NoFinalizer() : new Heir();
       return outlived ? i : -i;
-    }
-  }
-
-  // Relocations.
-
-  static class Relocation {
-    record Pair(int left, int right) {}
-
-    static Object kept;
-    static Object[] things = {
-      "text", 1, 2L, 3.0, 'c', 4f, (short) 5, (byte) 6, true, new int[0], new Object(), new long[0]
-    };
-
-    static Object type(int i) {
-      return new Pair(i, -i);
-    }
-
-    static int method(int i) {
-      return Thread.holdsLock(things) ? 0 : i;
-    }
-
-    static String object(int i) {
-      return i % 2 == 0 ? "even" : "odd";
-    }
-
-    static double foreign(int i) {
-      return System.nanoTime() == 0 ? 0 : i;
-    }
-
-    /** The allocations outgrow the thread's buffer. */
-    static int stub(int i) {
-      kept = new byte[16_000 + i % 7];
-      return i;
-    }
-
-    /** A class is found from an object by way of the VM's base address for classes. */
-    static Object marker(int i) {
-      return things[i % things.length].getClass();
     }
   }
 }

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** Java that Graal, left to itself, runs otherwise than the interpreter and C2 do. */
+/** Java that an optimizer could run otherwise than the interpreter does. */
 class Semantics {
   @SuppressWarnings("removal")
   static final Boolean SENTINEL = new Boolean(true);
@@ -85,8 +85,18 @@ class Semantics {
     }
   }
 
+  static int wanted;
+
+  static Object load(int i) {
+    return Table.class;
+  }
+
+  static int build(int i) {
+    return wanted = 1;
+  }
+
   static int tableSize(int i) {
-    return Table.size + i;
+    return wanted == 0 ? 0 : Table.size + i;
   }
 
   enum Level {

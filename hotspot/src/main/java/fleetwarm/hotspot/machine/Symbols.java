@@ -19,6 +19,7 @@ public final class Symbols {
   private static final int SECTION_COUNT = 0x3C;
   private static final int SECTION = 0x40;
   private static final int SYMBOL_TABLE = 2;
+  private static final int FUNCTION = 2;
   private static final int ROW = 24;
 
   private static final int OPEN = 2;
@@ -81,6 +82,17 @@ public final class Symbols {
     List<Symbol> found = new ArrayList<>();
     for (long row = 0; (row = next(row, prefix, prefix.length())) != 0; ) {
       found.add(symbolAt(row, Raw.text(NAMES + Raw.i4(row))));
+    }
+    return found;
+  }
+
+  /** All of them. This takes long, and is for checks of a JDK. */
+  public static List<Symbol> functions() {
+    List<Symbol> found = new ArrayList<>();
+    for (long row = FIRST; row < END; row += ROW) {
+      if ((Raw.u1(row + 4) & 0xF) == FUNCTION) {
+        found.add(symbolAt(row, Raw.text(NAMES + Raw.i4(row))));
+      }
     }
     return found;
   }

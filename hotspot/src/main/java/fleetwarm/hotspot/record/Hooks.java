@@ -32,6 +32,10 @@ final class Hooks {
 
   private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x4022;
   private static final int NOT_NEEDED = 4;
+
+  /** {@code mov rax, [rdi + OFFSET]}, but for its last byte. */
+  private static final int LOAD_FIELD = 0x478B48;
+
   private static final long GET = Native.function("pthread_getspecific");
 
   private final Detours detours = new Detours();
@@ -55,6 +59,7 @@ final class Hooks {
     requireUse(parse, Unpublished.COMPILE_ENV);
     requireUse(Symbols.find("_ZN15ciObjectFactory3getEP7oopDesc"), Unpublished.FACTORY_OBJECTS);
 
+    requireUse(Symbols.find("_ZN5ciEnv10compile_idEv"), LOAD_FIELD | Unpublished.ENV_TASK << 24);
     markClassBases();
     long allocate = Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
     redirect(
@@ -97,7 +102,7 @@ final class Hooks {
     p.mark(has);
 
     Word environment = p.load(p.load(parser, Unpublished.PARSE_COMPILE), Unpublished.COMPILE_ENV);
-    Word id = compileIdOf(p, p.load(environment, VmTables.offset("ciEnv::_task")));
+    Word id = compileIdOf(p, p.load(environment, Unpublished.ENV_TASK));
     p.jumpIf(id, Test.EQUAL, p.load(trace, Trace.COMPILE_ID), same);
     p.store(trace, Trace.COMPILE_ID, id);
     p.store(trace, Trace.ENVIRONMENT, environment);

@@ -60,7 +60,7 @@ final class RecordReader {
   }
 
   Compilation read() {
-    long task = Raw.word(Raw.word(trace + Trace.ENVIRONMENT) + VmTables.offset("ciEnv::_task"));
+    long task = Raw.word(Raw.word(trace + Trace.ENVIRONMENT) + Unpublished.ENV_TASK);
     VmMethod method = vm.methodAt(Raw.word(task + VmTables.offset("CompileTask::_method")));
     boolean whole =
         copyParts()

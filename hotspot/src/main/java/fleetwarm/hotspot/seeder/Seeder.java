@@ -31,6 +31,7 @@ public final class Seeder implements Role {
       Consumer<String> unable) {}
 
   private static final long REPORT_NS = 250_000_000;
+  private static final int MAX_LISTED = 40;
   private static final long SAVE_MS = 20_000;
   private static final long LAST_COMPILES_MS = 120_000;
   private static final long LAST_RECORD_MS = 5_000;
@@ -116,7 +117,24 @@ public final class Seeder implements Role {
   @Override
   public String explain(String filter) {
     return ("This seeder has published " + published.cardinality() + " methods, of which ")
-        + (unsaved.cardinality() + " are not saved yet.\n" + reader.refusals.explain(filter));
+        + (unsaved.cardinality() + " are not saved yet.\n")
+        + (filter.isEmpty() ? "" : listPublished(filter))
+        + reader.refusals.explain(filter);
+  }
+
+  private String listPublished(String filter) {
+    StringBuilder text = new StringBuilder();
+    int listed = 0;
+    for (int number = published.nextSetBit(0);
+        number >= 0 && listed < MAX_LISTED;
+        number = published.nextSetBit(number + 1)) {
+      String routine = sharing.routine(number);
+      if (routine.contains(filter)) {
+        listed++;
+        text.append(routine).append("\n  is published\n");
+      }
+    }
+    return text.toString();
   }
 
   @Override

@@ -83,6 +83,7 @@ public final class Unpublished {
   public static final int PARSE_METHOD = 0x108;
   public static final int COMPILE_ENV = 0x168;
   public static final int ENV_FACTORY = 0x38;
+  public static final int ENV_TASK = 0x70;
   public static final int FACTORY_METADATA = 0x8;
   public static final int FACTORY_OBJECTS = 0xA0;
   public static final int FACTORY_BUCKETS = 61;
@@ -128,7 +129,6 @@ public final class Unpublished {
     expect("nmethod::_entry_offset", 0x98);
     expect("nmethod::_nul_chk_table_offset", 0xC0);
     expect("nmethod::_state", 0xDB);
-    expect("ciEnv::_task", 0x70);
     expect("CompileTask::_osr_bci", 0x18);
     if (VmTables.sizeOf("nmethod") != 0xE0 || VmTables.sizeOf("InstanceKlass") != 0x1D8) {
       throw new UnsupportedJvm("its classes or compiled methods have another layout");

@@ -10,9 +10,9 @@ class ChangedInterfaceIT {
   private static final String CALLER =
       """
       class Caller {
-        static String size(int i) {
+        static int size(int i) {
           Wide wide = new Box();
-          return i % 2 == 0 ? "even" : "size " + wide.size();
+          return i % 2 == 0 ? 0 : wide.size();
         }
       }
       """;
@@ -20,16 +20,17 @@ class ChangedInterfaceIT {
   private static final String WIDE = "interface Wide extends Face {}";
   private static final String BOX = "class Box implements %s { public int size() { return 3; } }";
 
-  /** Not compared with plain java, because C1's code makes that call too. */
+  /** HotSpot's compilers make the call where its interpreter throws, so the entry must stay out. */
   @Test
-  void java_receiverLacksTheNamedInterface_throwsAsTheInterpreterDoes() throws Exception {
+  void java_receiverLacksTheNamedInterface_refusesTheCodeAndThrows() throws Exception {
     try (Stage stage = new Stage()) {
       Guest guest = stage.compile("classes", CALLER, FACE, WIDE, BOX.formatted("Wide"));
+      String fingerprint = guest.seed("Caller.size").fingerprint();
       stage.javac(List.of("-d", "classes", "-cp", "classes"), List.of(BOX.formatted("Face")));
-      guest.seed("Caller.size");
+      guest.copyFrom(fingerprint, List.of("Caller."));
 
       Jvm instance = guest.instance();
-      instance.awaitCachedCode("Caller.size");
+      instance.awaitExplanation("Caller.size", "it expected that Box has the shape");
 
       assertThat(instance.call("Caller.size", 2))
           .startsWith("java.lang.IncompatibleClassChangeError");

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  */
 record Guest(
     Stage stage, List<String> options, List<String> arguments, Map<String, String> environment) {
-  /** Enough calls for a method to have a profile that a seeder trusts. */
-  static final int HOT = 20_000;
+  /** Enough calls for a seeder to ask C2 for a method that C1 has compiled. */
+  static final int HOT = 5_000;
 
   Guest withOptions(String... more) {
     return new Guest(stage, join(options, List.of(more)), arguments, environment);
@@ -30,6 +30,11 @@ record Guest(
 
   Guest withFlags(String... flags) {
     return new Guest(stage, options, join(List.of(flags), arguments), environment);
+  }
+
+  /** Keeps the compilers from inlining methods, which are named as for {@code CompileCommand}. */
+  Guest keepingApart(String pattern) {
+    return withFlags("-XX:CompileCommand=quiet", "-XX:CompileCommand=dontinline," + pattern);
   }
 
   Guest withVariable(String name, String value) {
@@ -56,17 +61,15 @@ record Guest(
     return start(folder, command);
   }
 
-  /** It compiles and saves all that is hot when its input ends. */
+  /** It publishes what C2 compiles, and saves it by the time that it ends. */
   Jvm seeder() throws IOException {
     return withOptions("--seed").instance();
   }
 
-  /** Makes the methods hot in a seeder, in this order, and returns once it has saved their code. */
+  /** Makes the methods hot in a seeder, and returns once it has saved their code and ended. */
   Jvm seed(String... methods) throws Exception {
     Jvm seeder = seeder();
-    for (String method : methods) {
-      seeder.call(method, HOT);
-    }
+    seeder.awaitPublished(methods);
     Result result = seeder.end();
     assertThat(result.status()).as(result.err()).isZero();
     assertThat(seeder.stat("published_saved")).as(result.err()).isPositive();
@@ -82,25 +85,10 @@ record Guest(
   /**
    * Files entries of another build under this one's fingerprint, so that only their claims are left
    * to keep them out. Each order is the start of a routine's name, and after "=" any kind of claim,
-   * assumption or relocation to leave out.
+   * dependency or patch to leave out.
    */
   void copyFrom(String otherFingerprint, List<String> orders) throws Exception {
-    String classPath =
-        Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/hotspot.jar")
-            + ":"
-            + Path.of(System.getProperty("fleetwarm.root"), "hotspot/target/test-classes");
-    List<String> forger =
-        List.of(
-            stage.tool("java"),
-            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-            "-cp",
-            classPath,
-            "fleetwarm.hotspot.forge.Forger",
-            stage.cache,
-            otherFingerprint,
-            fingerprint());
-    Result result = stage.box.start(Map.of(), join(forger, orders)).endInput();
-    assertThat(result.status()).as(result.err()).isZero();
+    stage.forge("Forger", join(List.of(stage.cache, otherFingerprint, fingerprint()), orders));
   }
 
   /** Expects an instance to run cached code for each method, and to answer as plain java does. */

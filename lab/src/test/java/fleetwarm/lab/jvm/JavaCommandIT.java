@@ -43,6 +43,7 @@ class JavaCommandIT {
   @Test
   @Execution(CONCURRENT)
   void module_startsWarm() throws Exception {
+    shop.asModule().seed(ORDER, PRICE);
     shop.asModule().assertWarmAndRight(ORDER, PRICE);
   }
 

@@ -15,8 +15,12 @@ import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /**
  * A JVM that runs the {@code Driver}. Methods are named as in "Prices.total", and take one int.
@@ -26,11 +30,19 @@ final class Jvm {
   static final String STATS = "stats.json";
   private static final String LOG = "compiles.log";
 
+  /** Only the line on cached code has this. */
+  private static final String ENTRY_POINT = "entry point";
+
   /** Enough for an instance to want a method's code, and too few for C1 to compile it. */
   static final int IN_USE = 20;
 
-  /** A seeder's last round, on a machine with two busy cores. */
-  private static final long EXIT_LIMIT_S = 600;
+  /** Enough for method handles to take the form that they have in a seeder, and too few for C1. */
+  static final int SETTLED = 150;
+
+  /** How long a seeder may take for its next method or its exit, on two busy cores. */
+  private static final long SEEDER_LIMIT_S = 120;
+
+  private static final long SEEDER_PAUSE_MS = 50;
 
   private final Running running;
   private final Path folder;
@@ -48,6 +60,7 @@ final class Jvm {
             + folder.resolve(LOG)
             + ":none:filecount=0",
         "-XX:ErrorFile=" + folder.resolve("crash.log"),
+        "-XX:Tier3MinInvocationThreshold=200", // For a method with a loop too.
         "-XX:-CreateCoredumpOnCrash",
         "-XX:-OmitStackTraceInFastThrow");
   }
@@ -82,7 +95,12 @@ final class Jvm {
 
   /** Calls a method a few times, and waits until the VM has installed code for it. */
   void awaitCachedCode(String method) throws Exception {
-    call(method, IN_USE);
+    call(method, SETTLED);
+    awaitInstall(method);
+  }
+
+  /** The same without the calls. */
+  void awaitInstall(String method) throws Exception {
     try {
       Sandbox.await(() -> runsCachedCode(method));
     } catch (AssertionError e) {
@@ -90,9 +108,45 @@ final class Jvm {
     }
   }
 
+  void awaitPublished(String... methods) throws Exception {
+    Map<String, String> callers = new LinkedHashMap<>();
+    List.of(methods).forEach(method -> callers.put(method, method));
+    awaitPublished(callers);
+  }
+
+  /**
+   * Has a seeder call the caller of each method again and again, until it has published the method,
+   * and C2's code for it has lasted through all of these arguments.
+   */
+  void awaitPublished(Map<String, String> callers) throws Exception {
+    List<String> left = new ArrayList<>(callers.keySet());
+    for (long startNs = System.nanoTime(); !left.isEmpty(); Thread.sleep(SEEDER_PAUSE_MS)) {
+      for (String method : List.copyOf(left)) {
+        String before = optimizedCodeOf(method);
+        boolean published = before != null && hasPublished(method);
+        if (published || before == null) {
+          call(callers.get(method), Guest.HOT);
+        }
+        if (published && before.equals(optimizedCodeOf(method))) {
+          left.remove(method);
+          startNs = System.nanoTime();
+        } else if (running.err().contains("fleetwarm: ")
+            || System.nanoTime() - startNs > TimeUnit.SECONDS.toNanos(SEEDER_LIMIT_S)) {
+          List<String> reasons = left.stream().map(each -> explain(each + "(")).toList();
+          throw new AssertionError(left + " not published:\n" + running.err() + reasons);
+        }
+      }
+    }
+  }
+
   /** Calls a method a few times, and waits until {@link #explain} says this of it. */
   String awaitExplanation(String method, String words) throws Exception {
-    call(method, IN_USE);
+    call(method, SETTLED);
+    return awaitWords(method, words);
+  }
+
+  /** The same without the calls. */
+  String awaitWords(String method, String words) throws Exception {
     try {
       Sandbox.await(() -> explain(method + "(").contains(words));
     } catch (AssertionError e) {
@@ -113,6 +167,18 @@ final class Jvm {
     }
   }
 
+  /** The routines of a method's lambdas start with its name too, and have more words. */
+  boolean hasPublished(String method) {
+    String published =
+        "(?ms).*^" + Pattern.quote(method + "(") + "\\S* in [^\n]*\n  is published.*";
+    return explain(method + "(").matches(published);
+  }
+
+  /** Whether or not it has been taken out since. */
+  boolean hasHadCachedCode(String method) throws IOException {
+    return log().stream().anyMatch(line -> installs(line, method) && line.contains(ENTRY_POINT));
+  }
+
   boolean runsCachedCode(String method) throws IOException {
     return cachedCodeOf(method) != null;
   }
@@ -120,7 +186,7 @@ final class Jvm {
   /** Ends its input, and waits for its exit. */
   Result end() throws Exception {
     running.process().getOutputStream().close();
-    running.process().waitFor(EXIT_LIMIT_S, TimeUnit.SECONDS);
+    running.process().waitFor(SEEDER_LIMIT_S, TimeUnit.SECONDS);
     return running.endInput();
   }
 
@@ -137,23 +203,36 @@ final class Jvm {
     return stats().get("fingerprint").getAsString();
   }
 
-  /**
-   * The log's line on the method's code, if that came through JVMCI and has not been taken out.
-   * Only such a line gives an entry point.
-   */
   private String cachedCodeOf(String method) throws IOException {
+    String install = optimizedCodeOf(method);
+    return install != null && install.contains(ENTRY_POINT) ? install : null;
+  }
+
+  /** The number and text of the log's line on the method's code, if that is C2's and in use. */
+  private String optimizedCodeOf(String method) throws IOException {
     int dot = method.lastIndexOf('.');
     String dropped =
         "4       " + method.substring(0, dot) + "::" + method.substring(dot + 1) + " (";
     String install = null;
-    for (String line : Files.readAllLines(folder.resolve(LOG), ISO_8859_1)) {
-      if (line.startsWith("Installing method") && line.contains(") " + method + "(")) {
-        install = line.contains("entry point") ? line : null;
-      } else if (line.contains(dropped) && line.contains("made not entrant")) {
+    List<String> log = log();
+    for (int i = 0; i < log.size(); i++) {
+      String line = log.get(i);
+      if (installs(line, method)) {
+        install = i + " " + line;
+      } else if (line.contains("made not entrant") && line.contains(dropped)) {
         install = null;
       }
     }
     return install;
+  }
+
+  private static boolean installs(String line, String method) {
+    return line.startsWith("Installing method (4) " + method + "(");
+  }
+
+  private List<String> log() throws IOException {
+    Path file = folder.resolve(LOG);
+    return Files.exists(file) ? Files.readAllLines(file, ISO_8859_1) : List.of();
   }
 
   private List<String> lines() throws IOException {

@@ -1,10 +1,5 @@
 package fleetwarm.lab.jvm;
 
-import static fleetwarm.lab.jvm.SeededShop.CLOSED_NUMBER;
-import static fleetwarm.lab.jvm.SeededShop.CLOSED_TEXT;
-import static fleetwarm.lab.jvm.SeededShop.OPEN_NUMBER;
-import static fleetwarm.lab.jvm.SeededShop.SIGN;
-import static fleetwarm.lab.jvm.SeededShop.STAMP;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,48 +16,87 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The seeder read three values from its environment into statics, and one was called public. */
+/** The seeder read secrets from its environment, and one more value that was called public. */
 class JvmSecretsIT {
-  @RegisterExtension static final SeededShop shop = SeededShop.SHARED;
+  private static final long NUMBER = 0x1234_5678_9ABC_DEF0L;
+  private static final String TEXT = "hunter";
+  private static final long OPEN_NUMBER = 0x0FED_CBA9_8765_4321L;
+  private static final String OPEN = "Secrets.open";
+
+  /** C2 tests for the one class that its call has met, so this can have no entry. */
+  private static final String BOUND_TO_GENERATED = "Secrets.boundToGeneratedClass";
+
+  @AutoClose private static Stage stage;
+  private static Guest guest;
+  private static String[] methods;
+  private static String fingerprint;
+
+  @BeforeAll
+  static void seed() throws Exception {
+    stage = new Stage();
+    guest = stage.compile("classes", Stage.source("Secrets.java"));
+    methods = Stage.methodsIn("Secrets.java");
+    Jvm seeder = with(NUMBER, TEXT, OPEN_NUMBER).withOptions("--public", "Secrets$Open").seeder();
+    seeder.awaitPublished(methods);
+    seeder.awaitPublished(OPEN);
+    Sandbox.await(
+        () -> {
+          seeder.call(BOUND_TO_GENERATED, Guest.HOT);
+          return seeder.explain(BOUND_TO_GENERATED).contains("generated at run time\n");
+        });
+    assertThat(seeder.end().status()).isZero();
+    fingerprint = seeder.fingerprint();
+  }
 
   @Test
   void pack_holdsOnlyThePublicValue() throws Exception {
     String pack = wholePack();
 
-    assertThat(pack).contains(SIGN, inCode(OPEN_NUMBER), inClaim(OPEN_NUMBER));
+    assertThat(pack).contains(methods).contains(inCode(OPEN_NUMBER), inClaim(OPEN_NUMBER));
     assertThat(
             List.of(
-                inCode(CLOSED_NUMBER),
-                inClaim(CLOSED_NUMBER),
-                "" + CLOSED_NUMBER,
-                CLOSED_TEXT.substring(0, 8),
-                new String(CLOSED_TEXT.substring(0, 8).getBytes(UTF_16LE), ISO_8859_1)))
+                inCode(NUMBER),
+                inClaim(NUMBER),
+                "" + NUMBER,
+                TEXT,
+                new String(TEXT.getBytes(UTF_16LE), ISO_8859_1),
+                "north-region"))
         .noneMatch(pack::contains);
   }
 
+  /** Any trace of a secret in a claim would keep the code out, and one in the code would show. */
   @Test
   void instance_withItsOwnValues_sharesAllButThePublicOnesCode() throws Exception {
-    Guest guest =
-        shop.with().withVariable("CLOSED_NUMBER", "77").withVariable("CLOSED_TEXT", "own");
-    Jvm instance = guest.instance();
+    Guest other = with(77, "own_words", 2);
+    Jvm instance = other.instance();
 
-    instance.awaitCachedCode(SIGN);
-    instance.callCached(SIGN, 1000);
-    instance.awaitExplanation(STAMP, "Open.NUMBER is " + OPEN_NUMBER);
+    for (String method : methods) {
+      instance.awaitCachedCode(method);
+      instance.callCached(method, 1000);
+    }
+    instance.awaitExplanation(OPEN, "Open.NUMBER is " + OPEN_NUMBER);
 
-    guest.assertSameAsPlain(instance);
+    other.assertSameAsPlain(instance);
+  }
+
+  private static Guest with(long number, String text, long open) {
+    return guest
+        .withVariable("NUMBER", "" + number)
+        .withVariable("TEXT", text)
+        .withVariable("OPEN", "" + open);
   }
 
   /** The names, code and claims of all entries, a character for a byte. */
   private static String wholePack() throws Exception {
     var config =
         new CacheClient.Config(
-            Address.parseList(shop.stage.cache),
-            FleetKey.read(shop.stage.box.path("config/fleetwarm/fleet.key")),
-            Hash.parse(shop.fingerprint),
+            Address.parseList(stage.cache),
+            FleetKey.read(stage.box.path("config/fleetwarm/fleet.key")),
+            Hash.parse(fingerprint),
             "");
     List<Received> entries = new CopyOnWriteArrayList<>();
     try (CacheClient client = CacheClient.start(config, entries::addAll)) {

@@ -1,25 +1,35 @@
 package fleetwarm.lab.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import fleetwarm.lab.instance.Sandbox;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The language's features and the library's intrinsics, on code that a seeder compiled. */
 class OrdinaryJavaIT {
-  private static final List<String> COLLECTORS = List.of("-XX:+UseG1GC", "-XX:+UseSerialGC");
-  private static final Pattern METHOD = Pattern.compile("public static \\w+ (\\w+)\\(int i\\)");
-  private static final int CALLS = 1500;
+  private static final String ADAPTER = "it calls one of the VM's adapters for handles";
 
-  /** A seeder's last round can miss a method. */
-  private static final int MAY_BE_COLD = 2;
+  /**
+   * The methods that a seeder may refuse, each for just this reason. Their answers still count.
+   * These call a method handle that is no constant, whenever C2 inlines that far.
+   */
+  private static final Map<String, String> EXCUSED =
+      Map.of(
+          "Language.methodHandles", ADAPTER,
+          "Language.reflection", ADAPTER,
+          "Language.proxies", ADAPTER,
+          "Language.virtualThreads", ADAPTER);
+
+  private static final int CALLS = 1500;
 
   private static final List<String> methods = new ArrayList<>();
   @AutoClose private static Stage stage;
@@ -27,67 +37,55 @@ class OrdinaryJavaIT {
 
   /** One source is a text file because the formatter knows only Java 17. */
   @BeforeAll
-  static void seed() throws Exception {
+  static void compile() throws Exception {
     stage = new Stage();
     List<String> sources = new ArrayList<>();
     for (String file : List.of("Language.java.txt", "Intrinsics.java")) {
-      String name = file.substring(0, file.indexOf("."));
-      String source = Stage.source(file);
-      sources.add(source);
-      METHOD.matcher(source).results().forEach(found -> methods.add(name + "." + found.group(1)));
+      sources.add(Stage.source(file));
+      methods.addAll(List.of(Stage.methodsIn(file)));
     }
     guest = stage.compile("classes", sources.toArray(String[]::new)).withFlags("-Xmx800m");
-    List<Jvm> seeders = new ArrayList<>();
-    for (String collector : COLLECTORS) {
-      Jvm seeder = guest.withFlags(collector).seeder();
-      for (String method : methods) {
-        // The first inputs come before there is a profile, so they come again.
-        seeder.call(method, CALLS);
-        seeder.call(method, CALLS);
-      }
-      seeder.running().process().getOutputStream().close();
-      seeders.add(seeder);
-    }
-    for (Jvm seeder : seeders) {
-      guest.assertSameAsPlain(seeder);
-    }
   }
 
-  /** HotSpot's compilers are kept off the guest, so it runs cached code or is interpreted. */
   @ParameterizedTest
-  @FieldSource("COLLECTORS")
+  @Execution(CONCURRENT)
+  @ValueSource(strings = {"-XX:+UseG1GC", "-XX:+UseSerialGC"})
   void java_seeded_runsCachedCodeAndAnswersAsPlainJava(String collector) throws Exception {
+    String[] shared =
+        methods.stream().filter(method -> !EXCUSED.containsKey(method)).toArray(String[]::new);
+    Jvm seeder = guest.withFlags(collector).seeder();
+    for (String method : methods) {
+      seeder.call(method, CALLS);
+    }
+    seeder.awaitPublished(shared);
+    for (String method : EXCUSED.keySet()) {
+      Sandbox.await(
+          () -> {
+            seeder.call(method, CALLS);
+            return seeder.hasPublished(method)
+                || seeder.explain(method).contains(EXCUSED.get(method));
+          });
+    }
+    guest.assertSameAsPlain(seeder);
+
     Jvm instance =
         guest
             .withFlags(
                 collector, "-Xmn16m", "-XX:+UnlockDiagnosticVMOptions", "-XX:+VerifyBeforeGC")
-            .withFlags("-XX:CompileCommand=exclude,Language*::*")
-            .withFlags("-XX:CompileCommand=exclude,Intrinsics::*")
-            .withFlags("-XX:CompileCommand=quiet")
             .instance();
-    // Its method handles still count their first calls here, and no longer did in the seeder.
-    instance.awaitCachedCode("Language.records");
     for (String method : methods) {
-      instance.call(method, 20);
+      instance.call(method, Jvm.SETTLED);
     }
-    Sandbox.await(() -> coldIn(instance).size() <= MAY_BE_COLD);
+    for (String method : shared) {
+      assertThatCode(() -> Sandbox.await(() -> instance.hasHadCachedCode(method)))
+          .as(() -> instance.explain(method + "("))
+          .doesNotThrowAnyException();
+    }
     for (String method : methods) {
       instance.call(method, CALLS);
     }
 
-    // These seeders end before they run their code, so they do not learn which bets are lost.
-    assertThat(coldIn(instance)).hasSizeLessThan(methods.size() / 3);
     guest.assertSameAsPlain(instance);
     assertThat(instance.stat("installed_from_cache")).isGreaterThan(500);
-  }
-
-  private static List<String> coldIn(Jvm instance) throws IOException {
-    List<String> cold = new ArrayList<>();
-    for (String method : methods) {
-      if (!instance.runsCachedCode(method)) {
-        cold.add(method);
-      }
-    }
-    return cold;
   }
 }

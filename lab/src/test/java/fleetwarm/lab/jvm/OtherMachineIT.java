@@ -56,28 +56,29 @@ class OtherMachineIT {
         "-XX:ObjectAlignmentInBytes=16",
         "-XX:HeapBaseMinAddress=64g",
         "-Xmx40g",
-        "-Xmx200m -Xshare:off"
-      })
-  void otherCollectorOrEncoding_isAnotherBuild_andRefusesOurCodeToo(String flags) throws Exception {
-    Guest guest = shop.with(flags.split(" "));
-    assertThat(guest.fingerprint()).isNotEqualTo(shop.fingerprint);
-
-    guest.copyFrom(shop.fingerprint, List.of(ORDER));
-
-    expectRefused(guest);
-  }
-
-  @ParameterizedTest
-  @Execution(CONCURRENT)
-  @ValueSource(
-      strings = {
-        "-XX:UseAVX=0",
+        "-Xmx200m -Xshare:off",
         "-XX:-UsePopCountInstruction",
         "-XX:-CompactStrings",
-        "-XX:GCCardSizeInBytes=128"
+        "-XX:GCCardSizeInBytes=128",
+        "-XX:-PrintWarnings -XX:LockingMode=1",
+        "-XX:AutoBoxCacheMax=2000",
+        "-XX:+OmitStackTraceInFastThrow"
       })
-  void otherFeatureOrSetting_refusesTheCode(String flag) throws Exception {
-    expectRefused(shop.with(flag));
+  void otherCollectorEncodingOrFlag_isAnotherBuild(String flags) throws Exception {
+    assertThat(shop.with(flags.split(" ")).fingerprint()).isNotEqualTo(shop.fingerprint);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void fewerFeatures_refusesTheCode() throws Exception {
+    Guest guest = shop.with("-XX:UseAVX=0");
+    Jvm instance = guest.instance();
+
+    instance.awaitExplanation(ORDER, "it expected that the processor has");
+    assertThat(instance.runsCachedCode(ORDER)).isFalse();
+    instance.call(ORDER, 1000);
+
+    guest.assertSameAsPlain(instance);
   }
 
   /** The JVM may then encode classes in another way, or in the same way from another base. */
@@ -85,12 +86,11 @@ class OtherMachineIT {
   @Execution(CONCURRENT)
   void noClassDataSharing_isRight() throws Exception {
     Guest guest = shop.with(("-Xshare:off" + STRAIN).split(" "));
-    guest.copyFrom(shop.fingerprint, List.of(ORDER));
     Jvm instance = guest.instance();
 
     instance.call(ORDER, Jvm.IN_USE);
     Sandbox.await(
-        () -> instance.runsCachedCode(ORDER) || instance.explain(ORDER).contains("it expected"));
+        () -> instance.runsCachedCode(ORDER) || instance.explain(ORDER).contains("no entries"));
     instance.call(ORDER, 100_000);
 
     guest.assertSameAsPlain(instance);
@@ -147,13 +147,5 @@ class OtherMachineIT {
     changed.assertSameAsPlain(instance);
     assertThat(instance.fingerprint()).isNotEqualTo(shop.fingerprint);
     assertThat(instance.stat("entries_received")).isZero();
-  }
-
-  private static void expectRefused(Guest guest) throws Exception {
-    Jvm instance = guest.instance();
-    instance.awaitExplanation(ORDER, "it expected that");
-    assertThat(instance.runsCachedCode(ORDER)).isFalse();
-    instance.call(ORDER, 1000);
-    guest.assertSameAsPlain(instance);
   }
 }

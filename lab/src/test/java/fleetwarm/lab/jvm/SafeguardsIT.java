@@ -1,56 +1,92 @@
 package fleetwarm.lab.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import fleetwarm.lab.instance.Sandbox;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Each kind of claim, assumption and relocation is needed. An instance that differs from the seeder
- * in just that respect is right with the seeder's entry, and wrong with a copy that lacks it.
+ * Each kind of claim and dependency is needed. An instance that differs from the seeder in just
+ * that respect is right with the seeder's entry, and wrong with a copy that lacks it.
  */
 class SafeguardsIT {
-  /** The kinds that the program itself breaks, with what explain says of each. */
-  private static final Map<String, String> OBJECTIONS =
-      new TreeMap<>(
-          Map.of(
-              "ClassShape", "Box has the shape",
-              "SameBytecode", "it has other bytecode",
-              "Visible", "that loader has another class of this name",
-              "Initialized", "Late is initialized",
-              "ExactClass", "it is a Probes$ExactClass$Multiply",
-              "ConstantValue", "FLAG is 0",
-              "IsNull", "it is not null",
-              "ArrayLength", "TABLE has the length 4",
-              "Identity", "they differ"));
+  /** A class of {@code Probes}, what guards it, and what explain says when that does not hold. */
+  private record Probe(String name, String kind, String objection) {
+    String run() {
+      return "Probes$" + name + ".run";
+    }
 
-  static final List<String> CLAIMS = List.copyOf(OBJECTIONS.keySet());
-  static final List<String> ASSUMPTIONS =
-      List.of("SOLE_TARGET", "NO_SUBTYPE", "SOLE_SUBTYPE", "NO_FINALIZER");
-  static final List<String> RELOCATIONS =
-      List.of("class", "method", "object", "foreign", "stub", "marker");
+    /** HotSpot takes a second implementor for the end of a bet on the selected method too. */
+    String orderToDrop() {
+      return compiled() + "(=" + kind + (equals(IMPLEMENTOR) ? "=unique_concrete_method_4" : "");
+    }
 
-  private static final List<String> OTHER_CLAIMS = List.of("Present", "VmSetting", "CpuFeature");
-  private static final String[] OTHER_LOCKING = {"-XX:-PrintWarnings", "-XX:LockingMode=1"};
-  private static final String NO_AVX2 = "-XX:UseAVX=1";
+    String compiled() {
+      return name.equals("NoFinalizer") ? "Probes$NoFinalizer.<init>" : run();
+    }
+  }
+
+  private static final String REFUSED = "would not install it";
+  private static final Probe INITIALIZED =
+      new Probe("Initialized", "Initialized", "Late is initialized");
+  private static final Probe EXPORTED =
+      new Probe("Exported", "Exported", "ArraysSupport is exported to");
+  private static final Probe LINKED = new Probe("Linked", "Linked", "it is not linked yet");
+  private static final Probe PRESENT = new Probe("Present", "Present", "");
+  private static final Probe FEATURES = new Probe("CpuFeatures", "CpuFeatures", "it lacks");
+  private static final Probe IMPLEMENTOR =
+      new Probe("SoleImplementor", "unique_implementor", REFUSED);
+
+  private static final List<Probe> CLAIMS =
+      List.of(
+          new Probe("ClassShape", "ClassShape", "Box has the shape"),
+          new Probe("SameBytecode", "SameBytecode", "it has other bytecode"),
+          new Probe("Visible", "Visible", "that loader has another class of this name"),
+          EXPORTED,
+          new Probe("ExactClass", "ExactClass", "it is a Probes$ExactClass$Multiply"),
+          new Probe("StaticFinal", "ConstantValue", "FACTOR is 3"),
+          new Probe("RecordField", "ConstantValue", "RATE.factor is 3"),
+          new Probe("Captured", "ConstantValue", "STEP.arg$1 is 3"),
+          new Probe("Boxed", "ConstantValue", "FACTOR.value is 3000"),
+          new Probe("StableElement", "ConstantValue", "FACTORS.elements[1].value is 3000"),
+          new Probe("BoxCache", "ConstantValue", "IntegerCache.high is 127"),
+          new Probe("IsNull", "IsNull", "it is not null"),
+          new Probe("ArrayLength", "ArrayLength", "TABLE has the length 4"),
+          new Probe("Joined", "SameText", "it has another text"),
+          new Probe("Identity", "Identity", "they differ"),
+          new Probe("Mirror", "Identity", "TYPE is java.lang.String"),
+          new Probe("Target", "Identity", "Steps.plus"),
+          new Probe("Distinct", "distinct", REFUSED),
+          INITIALIZED);
+
+  private static final List<Probe> DEPENDENCIES =
+      List.of(
+          new Probe("SoleTarget", "unique_concrete_method_4", REFUSED),
+          new Probe("NoSubtype", "leaf_type", REFUSED),
+          new Probe("SoleSubtype", "abstract_with_unique_concrete_subtype", REFUSED),
+          new Probe("NoFinalizer", "no_finalizable_subclasses", REFUSED),
+          new Probe("CallSite", "call_site_target_value", "Steps.plus"));
+
+  /** Without one of these the answer stays right, but the code gets in or stays in. */
+  private static final List<Probe> HARMLESS_HERE = List.of(LINKED, PRESENT, FEATURES, IMPLEMENTOR);
+
+  private static final List<Probe> ALL = join(CLAIMS, join(DEPENDENCIES, HARMLESS_HERE));
+  private static final String EXPORT = "--add-exports=java.base/jdk.internal.util=ALL-UNNAMED";
+  private static final String NO_AVX = "-XX:UseAVX=0";
 
   @AutoClose private static Stage stage;
+  private static String fingerprint;
   private static Guest seeded;
   private static Guest honest;
   private static Guest forged;
@@ -59,18 +95,22 @@ class SafeguardsIT {
   static void seed() throws Exception {
     stage = new Stage();
     String source = Stage.source("Probes.java");
-    List<String> kinds =
-        Stream.of(CLAIMS, OTHER_CLAIMS, ASSUMPTIONS, RELOCATIONS).flatMap(List::stream).toList();
-    seeded = stage.compile("seeded", source);
-    String[] runs = kinds.stream().map(SafeguardsIT::run).toArray(String[]::new);
-    String fingerprint = seeded.seed(runs).fingerprint();
-
-    String other = Stage.otherForm(source);
-    honest = stage.compile("other", other).withVariable("OTHER", "true");
-    honest.copyFrom(fingerprint, kinds.stream().map(kind -> cached(kind) + "(").toList());
+    String driver = Stage.source("Driver.java");
+    stage.javac(List.of(EXPORT, "-d", "seeded"), List.of(source, driver));
+    stage.javac(List.of(EXPORT, "-d", "other"), List.of(Stage.otherForm(source), driver));
     stage.box.compile("extra", "public class Extra {}");
-    forged = stage.guest("-cp", "other:extra", "Driver").withVariable("OTHER", "true");
-    forged.copyFrom(fingerprint, kinds.stream().map(kind -> cached(kind) + "(=" + kind).toList());
+    seeded = stage.guest(EXPORT, "-cp", "seeded", "Driver").keepingApart("*$NoFinalizer::<init>");
+    Map<String, String> callers = new LinkedHashMap<>();
+    ALL.forEach(probe -> callers.put(probe.compiled(), probe.run()));
+    Jvm seeder = seeded.withOptions("--public", "Probes*").seeder();
+    seeder.awaitPublished(callers);
+    assertThat(seeder.end().status()).isZero();
+    fingerprint = seeder.fingerprint();
+
+    honest = other("other");
+    honest.copyFrom(fingerprint, List.of("Probes$"));
+    forged = other("other:extra");
+    forged.copyFrom(fingerprint, ALL.stream().map(Probe::orderToDrop).toList());
   }
 
   @Test
@@ -87,17 +127,27 @@ class SafeguardsIT {
         }
       }
     }
-    assertThat(Stream.concat(CLAIMS.stream(), OTHER_CLAIMS.stream()))
-        .containsExactlyInAnyOrderElementsOf(kinds);
+
+    assertThat(kinds).isNotEmpty().isSubsetOf(ALL.stream().map(Probe::kind).toList());
+  }
+
+  /** HotSpot finds the code of a redefined method by its table of methods, with or without that. */
+  @Test
+  @Execution(CONCURRENT)
+  void probes_coverEveryKindOfDependencyInThePack() throws Exception {
+    assertThat(stage.kindsIn(fingerprint, "facts"))
+        .filteredOn(kind -> !kind.equals("evol_method"))
+        .containsExactlyInAnyOrderElementsOf(ALL.stream().map(Probe::kind).distinct().toList());
   }
 
   @Test
   @Execution(CONCURRENT)
   void sameAsTheSeeder_runsEveryEntry() throws Exception {
     Jvm instance = seeded.instance();
-    for (String kind :
-        Stream.of(CLAIMS, OTHER_CLAIMS, RELOCATIONS).flatMap(List::stream).toList()) {
-      expectWarm(instance, kind);
+    for (Probe probe : ALL) {
+      warm(instance, probe);
+      instance.call(probe.run(), 1000);
+      assertThat(instance.runsCachedCode(probe.compiled())).as(probe.name).isTrue();
     }
     seeded.assertSameAsPlain(instance);
   }
@@ -106,135 +156,100 @@ class SafeguardsIT {
   @Execution(CONCURRENT)
   void claimsKept_keepTheCodeOutAndSayWhy() throws Exception {
     Jvm instance = honest.instance();
-    for (String kind : CLAIMS) {
-      instance.awaitExplanation(run(kind), OBJECTIONS.get(kind));
-      assertThat(instance.runsCachedCode(run(kind))).as(kind).isFalse();
-      spring(instance, kind);
+    for (Probe probe : join(CLAIMS, List.of(LINKED))) {
+      instance.awaitExplanation(probe.run(), probe.objection);
+      assertThat(instance.runsCachedCode(probe.run())).as(probe.name).isFalse();
+      spring(instance, probe);
     }
-    instance.awaitCachedCode(run("Initialized"));
+    instance.awaitCachedCode(INITIALIZED.run());
     honest.assertSameAsPlain(instance);
   }
 
   @Test
   @Execution(CONCURRENT)
-  void assumptionsKept_takeTheCodeOut() throws Exception {
+  void dependenciesKept_takeTheCodeOut() throws Exception {
     Jvm instance = honest.instance();
-    for (String kind : ASSUMPTIONS) {
-      warmAndSpring(instance, kind);
-      assertThat(instance.runsCachedCode(cached(kind))).as(kind).isFalse();
+    for (Probe probe : join(DEPENDENCIES, List.of(IMPLEMENTOR))) {
+      warm(instance, probe);
+      spring(instance, probe);
+      assertThat(instance.runsCachedCode(probe.compiled())).as(probe.name).isFalse();
     }
     honest.assertSameAsPlain(instance);
   }
 
   @Test
   @Execution(CONCURRENT)
-  void assumptionsKept_brokenBeforeTheInstall_keepTheCodeOut() throws Exception {
+  void dependenciesKept_brokenBeforeTheInstall_keepTheCodeOut() throws Exception {
     Jvm instance = honest.instance();
-    for (String kind : ASSUMPTIONS) {
-      spring(instance, kind);
-      Sandbox.await(() -> instance.explain(cached(kind)).contains("would not install it"));
+    for (Probe probe : join(DEPENDENCIES, List.of(IMPLEMENTOR))) {
+      spring(instance, probe);
+      instance.call(probe.run(), Jvm.SETTLED);
+      instance.awaitWords(probe.compiled(), probe.objection);
+      assertThat(instance.runsCachedCode(probe.compiled())).as(probe.name).isFalse();
     }
     honest.assertSameAsPlain(instance);
   }
 
-  @ParameterizedTest
+  @Test
   @Execution(CONCURRENT)
-  @FieldSource({"CLAIMS", "ASSUMPTIONS"})
-  void dropped_givesAWrongAnswer(String kind) throws Exception {
+  void dropped_givesAWrongAnswer() throws Exception {
     Jvm instance = forged.instance();
-    warmAndSpring(instance, kind);
+    Jvm plain = forged.plain();
+    for (Probe probe : join(CLAIMS, DEPENDENCIES)) {
+      warm(instance, probe);
+      plain.call(probe.run(), Jvm.SETTLED);
 
-    assertThatThrownBy(() -> forged.assertSameAsPlain(instance)).hasMessageContaining("expected");
+      assertThat(spring(instance, probe)).as(probe.name).isNotEqualTo(spring(plain, probe));
+    }
   }
 
   @Test
   @Execution(CONCURRENT)
-  void vmSetting_keptAndDropped() throws Exception {
-    Guest otherLocks = honest.withFlags(OTHER_LOCKING);
-    Jvm kept = otherLocks.instance();
-    Jvm dropped = forged.withFlags(OTHER_LOCKING).instance();
+  void dropped_whereNoAnswerShowsIt_changesWhichCodeRuns() throws Exception {
+    Jvm instance = forged.instance();
 
-    kept.awaitExplanation(run("VmSetting"), "the VM's LockingMode is 2");
-    spring(kept, "VmSetting");
-    otherLocks.assertSameAsPlain(kept);
-    dropped.awaitCachedCode(run("VmSetting"));
-    assertThatThrownBy(
-            () -> {
-              spring(dropped, "VmSetting");
-              otherLocks.assertSameAsPlain(dropped);
-            })
-        .isInstanceOf(AssertionError.class);
+    instance.awaitCachedCode(LINKED.run());
+    instance.awaitExplanation(PRESENT.run(), "an entry fits, but");
+    warm(instance, IMPLEMENTOR);
+    spring(instance, IMPLEMENTOR);
+
+    assertThat(instance.runsCachedCode(PRESENT.run())).isFalse();
+    assertThat(instance.runsCachedCode(IMPLEMENTOR.run())).isTrue();
   }
 
   /** This processor does have the instructions, so all that shows is that the code gets in. */
   @Test
   @Execution(CONCURRENT)
-  void cpuFeature_keptAndDropped() throws Exception {
+  void cpuFeatures_keptAndDropped() throws Exception {
     assumeTrue(Files.readString(Path.of("/proc/cpuinfo")).contains(" avx2 "));
-    Jvm kept = honest.withFlags(NO_AVX2).instance();
-    Jvm dropped = forged.withFlags(NO_AVX2).instance();
+    Jvm kept = honest.withFlags(NO_AVX).instance();
+    Jvm dropped = forged.withFlags(NO_AVX).instance();
 
-    kept.awaitExplanation(run("CpuFeature"), "the processor has");
-    assertThat(kept.runsCachedCode(run("CpuFeature"))).isFalse();
-    dropped.awaitCachedCode(run("CpuFeature"));
+    kept.awaitExplanation(FEATURES.run(), FEATURES.objection);
+    assertThat(kept.runsCachedCode(FEATURES.run())).isFalse();
+    dropped.awaitCachedCode(FEATURES.run());
   }
 
-  @Test
-  @Execution(CONCURRENT)
-  void present_dropped_leavesTheCodeUnlinkable() throws Exception {
-    Jvm instance = forged.instance();
-
-    instance.awaitExplanation(run("Present"), "it was malformed");
-    assertThat(instance.runsCachedCode(run("Present"))).isFalse();
+  private static Guest other(String classPath) {
+    return stage
+        .guest("-Djava.lang.Integer.IntegerCache.high=2000", "-cp", classPath, "Driver")
+        .withVariable("OTHER", "true");
   }
 
-  /** The VM may refuse such code, or crash on it, or run it to a wrong answer. */
-  @ParameterizedTest
-  @Execution(CONCURRENT)
-  @FieldSource("RELOCATIONS")
-  void relocationDropped_isNotWarmAndRight(String kind) throws Exception {
-    Jvm instance = forged.instance();
-    instance.call(run(kind), Jvm.IN_USE);
-    Sandbox.await(
-        () ->
-            instance.runsCachedCode(run(kind))
-                || !instance.running().process().isAlive()
-                || !instance.running().err().isEmpty()
-                || instance.explain(run(kind)).contains("thrown away"));
-
-    assertThatThrownBy(
-            () -> {
-              instance.callCached(run(kind), 1000);
-              forged.assertSameAsPlain(instance);
-            })
-        .isInstanceOfAny(AssertionError.class, IOException.class);
+  private static void warm(Jvm instance, Probe probe) throws Exception {
+    instance.call(probe.run(), Jvm.SETTLED);
+    instance.awaitInstall(probe.compiled());
   }
 
-  private static void expectWarm(Jvm instance, String kind) throws Exception {
-    instance.awaitCachedCode(run(kind));
-    instance.callCached(run(kind), 1000);
-  }
-
-  private static void warmAndSpring(Jvm instance, String kind) throws Exception {
-    instance.call(run(kind), Jvm.IN_USE);
-    Sandbox.await(() -> instance.runsCachedCode(cached(kind)));
-    spring(instance, kind);
-  }
-
-  private static void spring(Jvm instance, String kind) throws Exception {
-    if (kind.equals("Initialized") || ASSUMPTIONS.contains(kind)) {
-      instance.call("Probes$" + kind + ".arm", 1);
+  private static String spring(Jvm jvm, Probe probe) throws Exception {
+    if (List.of(INITIALIZED, EXPORTED, IMPLEMENTOR).contains(probe)
+        || DEPENDENCIES.contains(probe)) {
+      jvm.call("Probes$" + probe.name + ".arm", 1);
     }
-    instance.call(run(kind), Jvm.IN_USE);
+    return jvm.call(probe.run(), Jvm.IN_USE);
   }
 
-  private static String run(String kind) {
-    return RELOCATIONS.contains(kind)
-        ? "Probes$Relocation." + kind.replace("class", "type")
-        : "Probes$" + kind + ".run";
-  }
-
-  private static String cached(String kind) {
-    return kind.equals("NO_FINALIZER") ? "Probes$NO_FINALIZER.<init>" : run(kind);
+  private static List<Probe> join(List<Probe> first, List<Probe> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -39,7 +39,7 @@ final class SeededShop implements BeforeAllCallback {
     Files.createDirectories(stage.box.path(JAR).getParent());
     stage.box.jar("shop", JAR, 0);
     fingerprint =
-        asModule()
+        with()
             .withOptions("--name", NAME, "--public", "shop.Shop$Open")
             .withVariable("CLOSED_NUMBER", "" + CLOSED_NUMBER)
             .withVariable("CLOSED_TEXT", CLOSED_TEXT)
@@ -52,8 +52,9 @@ final class SeededShop implements BeforeAllCallback {
     return "package shop;\n" + Stage.source(name);
   }
 
+  /** That is another build. */
   Guest asModule() {
-    return stage.guest("-XX:+UseG1GC", "-Xmx8g", "-p", JAR, "-m", "shop/shop.Driver");
+    return stage.guest("-p", JAR, "-m", "shop/shop.Driver");
   }
 
   /** With the seeder's collector and heap, unless the flags name others. */

@@ -2,14 +2,11 @@ package fleetwarm.lab.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.lab.instance.Sandbox;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
 
-/** Where the language leaves room, or Graal takes some, cached code does as plain java does. */
+/** Where the language leaves room, cached code does as plain java does. */
 class SemanticsIT {
   private static final String[] METHODS = {
     "Semantics.reciprocals",
@@ -21,6 +18,7 @@ class SemanticsIT {
     "Semantics.annotated",
     "Semantics.reassigned"
   };
+  private static final String SIZE = "Semantics.tableSize";
 
   @AutoClose private static Stage stage;
   private static Guest guest;
@@ -33,28 +31,24 @@ class SemanticsIT {
     Guest rewriter = stage.guest("-cp", "classes", "Semantics", "classes/Semantics$Counter.class");
     assertThat(rewriter.plain().end().status()).isZero();
     seeder = guest.seeder();
-    for (String method : METHODS) {
-      seeder.call(method, Guest.HOT);
-    }
-    seeder.call("Semantics.tableSize", 1);
-    seeder.call("Semantics.tableSize", Guest.HOT);
+    seeder.call("Semantics.build", 1);
+    seeder.call(SIZE, 1);
+    seeder.awaitPublished(METHODS);
+    seeder.awaitPublished(SIZE);
     assertThat(seeder.end().status()).isZero();
     assertThat(seeder.stats().keySet()).doesNotContain("not_shared_failed", "not_shared_address");
   }
 
-  @ParameterizedTest
-  @FieldSource("METHODS")
-  void java_cachedCode_answersAsPlainJava(String method) throws Exception {
-    guest.assertWarmAndRight(method);
+  @Test
+  void java_cachedCode_answersAsPlainJava() throws Exception {
+    guest.assertWarmAndRight(METHODS);
   }
 
   @Test
-  void java_withoutTheIntrinsicsOfMath_runsAsPlainJava() throws Exception {
-    Jvm instance =
-        guest.withFlags("-XX:+UnlockDiagnosticVMOptions", "-XX:-InlineMathNatives").instance();
-    instance.call("Semantics.functions", 20);
-    Sandbox.await(() -> instance.running().err().contains("running as plain java: a flag"));
-    assertThat(instance.end().status()).isZero();
+  void java_withoutTheIntrinsicsOfMath_isAnotherBuild() throws Exception {
+    Guest other = guest.withFlags("-XX:+UnlockDiagnosticVMOptions", "-XX:-InlineMathNatives");
+
+    assertThat(other.fingerprint()).isNotEqualTo(seeder.fingerprint());
   }
 
   @Test
@@ -62,18 +56,16 @@ class SemanticsIT {
     assertThat(seeder.running().out()).doesNotContain("an initializer ran");
   }
 
-  /** Each call would leave the code for the interpreter, at a thousand times its cost. */
+  /** The seeder has run all along inside of this initializer. */
   @Test
-  void java_calledOftenByAnInitializerThatItWaitsFor_givesTheCodeUp() throws Exception {
+  void java_classThatTheSeederWasInitializing_isInitializedByItsFirstUse() throws Exception {
     Jvm instance = guest.instance();
-    instance.call("Semantics.tableSize", 1);
-    instance.awaitCachedCode("Semantics.tableSize");
-    Sandbox.await(
-        () -> {
-          instance.call("Semantics.tableSize", 200);
-          return !instance.runsCachedCode("Semantics.tableSize");
-        });
-    assertThat(instance.call("Semantics.tableSize", 3)).startsWith("9 #");
+    instance.call("Semantics.load", 1);
+    instance.awaitExplanation(SIZE, "waits until Semantics$Table is initialized");
+    instance.call("Semantics.build", 1);
+
+    assertThat(instance.call(SIZE, 1)).isEqualTo("building");
+    assertThat(instance.call(SIZE, 3)).startsWith("9 #");
   }
 
   @Test

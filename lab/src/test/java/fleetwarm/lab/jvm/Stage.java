@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
 final class Stage implements AutoCloseable {
   private static final Pattern TYPE =
       Pattern.compile("(?m)^(?:public )?(?:final )?(?:class|interface|record|enum) (\\w+)");
+  private static final Pattern METHOD = Pattern.compile("public static \\w+ (\\w+)\\(int i\\)");
 
   final Path jdk = findJdk();
   final Sandbox box = new Sandbox();
@@ -75,6 +76,33 @@ final class Stage implements AutoCloseable {
     return box.start(environment, List.of("sh", "-c", script)).endInput();
   }
 
+  /** Runs a main class of the hotspot module's package {@code forge}, and returns its output. */
+  String forge(String main, List<String> arguments) throws Exception {
+    String classPath =
+        Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/hotspot.jar")
+            + ":"
+            + Path.of(System.getProperty("fleetwarm.root"), "hotspot/target/test-classes");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                tool("java"),
+                "-XX:TieredStopAtLevel=1",
+                "--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED",
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-cp",
+                classPath,
+                "fleetwarm.hotspot.forge." + main));
+    command.addAll(arguments);
+    Result result = box.start(Map.of(), command).endInput();
+    assertThat(result.status()).as(result.err()).isZero();
+    return result.out();
+  }
+
+  /** The kinds of "facts" (claims and dependencies) or of "patches" that a build's entries have. */
+  List<String> kindsIn(String fingerprint, String what) throws Exception {
+    return forge("Census", List.of(cache, fingerprint, what)).lines().toList();
+  }
+
   String tool(String name) {
     return jdk.resolve("bin").resolve(name).toString();
   }
@@ -84,6 +112,16 @@ final class Stage implements AutoCloseable {
     try (InputStream in = Stage.class.getResourceAsStream("/jvm/" + name)) {
       return new String(in.readAllBytes(), UTF_8);
     }
+  }
+
+  /** The public methods that the {@code Driver} can call in such a file's main class. */
+  static String[] methodsIn(String name) throws IOException {
+    String holder = name.substring(0, name.indexOf('.') + 1);
+    return METHOD
+        .matcher(source(name))
+        .results()
+        .map(found -> holder + found.group(1))
+        .toArray(String[]::new);
   }
 
   /** Wherever a comment with "or" gives a word, puts that in place of the next. */
