@@ -1,6 +1,6 @@
 # The first working version against later ones
 
-The tag `baseline` (0a3b763) is the first version that ran Lanternpay warm. Current figures are in [the docs](../docs/performance.md).
+The tag `baseline` (0a3b763) is the first version that ran Lanternpay warm. Later figures are in [their own file](figures-of-one-start.md).
 
 ## The problem
 

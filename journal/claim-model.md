@@ -36,7 +36,7 @@ fifth or more.
 claims) spent 78, 82, 83, 88, 104, 110 and 112 ms of the guest thread's CPU in the ledger. The canary took 16.3 s to
 compile its 6,109 entries, 185 times the median. Neither figure has the host JVM's compiler threads in it.
 
-**Made-up claims**, as wall time, which does include them. The current table is in `docs/embedding.md`. It misses
+**Made-up claims**, as wall time, which does include them. The table is among [the earlier figures](figures-of-one-start.md#validation-by-size). It misses
 150 ms: narrowly when all claims hold (83 to 114 ms while the machine was quiet, but 153 to 201 under load), and clearly
 when all must wait (263 to 286 ms even when quiet).
 

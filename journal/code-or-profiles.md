@@ -62,7 +62,7 @@ none of the time.
 
 ## The floor
 
-The same lab program gives the floor (`--floor`; `docs/lab.md` says which claims it keeps). Lost capacity, in seconds:
+The same lab program gives the floor (`--floor`, which d6c36f9 still has). Lost capacity, in seconds:
 
 | Service, commit | Warm | Floor | Floor, with all waits for initializers |
 | --- | --- | --- | --- |

@@ -63,3 +63,45 @@ kept alive by a frame state taken one instruction too late.
 ## Result
 
 The pack of full Lanternpay is 2.0 MB for about 6,000 entries, 0.8 MB of it claims.
+
+## The code as built
+
+Code is an array of 64-bit register instructions with symbolic references, run by one loop. For this source:
+
+```java
+static long fee(long amount) {
+  long fee = Settings.HOUSE.apply(amount * Settings.RATE) + Settings.FLAT;
+  return Settings.doubled ? 2 * fee : fee;
+}
+```
+
+the optimizer emits:
+
+```
+   0  lmul p0, p0, 3
+   1  ladd p0, p0, 40
+   2  return_prim p0
+claim: Tariff$Settings is initialized
+claim: Tariff$Settings.FLAT is 20
+claim: Tariff$Settings.HOUSE is an object of class Tariff$Flat
+claim: Tariff$Settings.RATE is 3
+claim: Tariff$Settings.doubled is false and has not been written since initialization
+```
+
+It inlines, devirtualizes, folds constants and branches, numbers values and loads, drops checks and dead code, and turns
+paths that the profile never saw into exits. Inlining is limited by the code that it leaves, so whatever folds away is
+free. A path that runs in under 3% of calls gets barriers and calls, and makes no claims that a young process would wait for.
+
+Exception handlers, `throw` and multidimensional `new` are not compiled. The frame goes on in the interpreter, and enters
+optimized code again at its next hot loop. A routine that needs more than 4,096 registers or symbols stays interpreted.
+
+## When a bet is lost
+
+| What happens | Response |
+| --- | --- |
+| Cached code has folded the default of a setting that is given here | The routine is compiled to read that [private](../docs/small-runtime.md#secrets) static, and published. Instances with any value can use that variant. |
+| Code exits 32 times within 4,096 entries | It is discarded for good, and the routine is profiled further. After three such compiles it gets all of its paths. |
+| A routine's code is discarded twice because claims broke | Its own bytecode stops folding flags and assuming sole targets. The routines that it inlines still do. |
+
+Code compiled after either of the last two carries a higher *grade*, and receivers try the highest first. Code compiled before its routine
+was hot has the lowest.

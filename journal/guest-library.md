@@ -58,3 +58,30 @@ verifier, damage can yield a different program that is still well formed.
 
 `newInstance` checks access, so it has to know its caller, and a frame does not record its routine. Each calling class
 therefore links to a routine whose name holds that class's name, which cached code can find again like any other.
+
+## The library as built
+
+| Class | Members |
+| --- | --- |
+| `Object` | `equals`, `hashCode`, `toString`, `getClass`, `clone` |
+| `Class` | Both `forName` that take a name, `getName`, `getSimpleName`, `getClassLoader`, `isInstance`, `toString`, `desiredAssertionStatus`, and `getDeclaredConstructor().newInstance()` without arguments |
+| `String` | Every constructor and method that involves only primitives, `String`, `char[]` and `String[]`. Also `equals`, `valueOf`, `contains`, `replace`, `join` and `subSequence`. That leaves out `format`, `getBytes` and `chars`. |
+| `StringBuilder` | The constructors, `append`, `insert`, `length`, `isEmpty`, `charAt`, `setCharAt`, `setLength`, `reverse`, `subSequence`, `compareTo`, `toString` |
+| The eight boxes, `Number` | The constants, and every method that involves only primitives, strings and the box itself. Use `valueOf`, not a constructor. |
+| `Math`, `StrictMath` | Everything except `random` |
+| `System` | `print`, `println`, `flush` and `close` on `out` and `err`; `getProperty`, `getenv(name)`, `arraycopy`, `identityHashCode`, `nanoTime`, `currentTimeMillis`, `exit` |
+| `Enum`, `Record` | What their subclasses get by default |
+| `Throwable` | `getMessage`, `getLocalizedMessage`, `getCause`, `initCause`, `addSuppressed`, `getSuppressed`, `toString`. There are no stack traces. |
+| Exceptions | All of `java.lang`, plus `InvocationTargetException` and `NoSuchElementException`. A guest can catch `PatternSyntaxException`. |
+| `Objects` | `equals`, `hashCode`, `hash`, `toString`, `requireNonNull`, `isNull`, `nonNull` |
+| `Arrays` | `fill`, `copyOf`, `copyOfRange`, `equals`, `hashCode`, `toString`, `sort`, `binarySearch`, and `setAll` on arrays of objects |
+| Interfaces | `AutoCloseable`, `Cloneable`, `Comparable`, `Iterable`, `Iterator`, `Runnable`, `Serializable`, and `CharSequence` without its streams. Of `Comparator` and `java.util.function`, only the abstract methods: no `reversed` or `andThen`. |
+
+An instance fully verifies plugins and their supertypes. In the rest of the build it checks what a stale jar can break: a method that
+takes an object for a class which the object's class no longer extends throws `VerifyError` when called, in every tier.
+If one of the two classes is a plugin's, the error comes at that instruction, which loads the plugin. The check skips bytecode that no compiler
+would write. Such code's behaviour is undefined if it is ill-typed, and a guest is not a sandbox. `check` fully verifies everything.
+
+`StandardLibraryTest` calls each member of the value classes with awkward arguments, and `CorpusTest` runs every
+program in `runtime/src/test/resources/corpus/programs`. Both compare with the stock JVM. With `JAVA25_HOME` set, the build
+runs them and the fuzzer on that JDK too.

@@ -1,6 +1,6 @@
 # Herds on one machine
 
-Current figures are in [the docs](../docs/cache-performance.md). All runs shared a machine whose load average was 30 to 150, so only large
+Later figures are in [their own file](figures-of-the-nodes.md). All runs shared a machine whose load average was 30 to 150, so only large
 differences mean anything, and the tables gained a column of server CPU time.
 
 ## What the runs found

@@ -60,9 +60,17 @@ All on the runtime of commit `4d18df1`, with Temurin 25.0.3. The long ones ran o
 
 | Run | Result |
 | --- | --- |
-| 20,000 seeds, from 0 | No fault. The counts are in [the manual](../docs/hotspot.md#how-it-is-tested). |
+| 20,000 seeds, from 0 | No fault. The counts follow. |
 | 1,002 warm starts of the payments sample: both collectors, heaps of 128 to 1,500 MB, 1 to 4 processors, four kinds of traffic, 203 ended by SIGTERM | No crash, and 3.8 million right answers. Each installed at least 3,839 entries. |
 | 18 written scenarios with 41 consumers, each on both collectors, with and without C1 and C2 for the guest | All as plain `java`. Without them, 38 consumers got cached code for the guest. Two are meant to stay cold, and in one the class that the code waits for breaks its bet. |
+
+| 20,000 seeds on commit `4d18df1`, Temurin 25.0.3 | Count |
+| --- | --- |
+| Crashes and wrong answers, in 313 million lines of output | 0 |
+| Entries published; installed | 1.1 million; 2.7 million |
+| Services, of 40,000, seen running cached code: with the seeder's history; with another | 38,694; 35,403 |
+| Forced deoptimizations; frames of cached code that they hit, at least | 7.9 million; 19 million |
+| Collections; verified ones | 231,469; 41,240 |
 
 An instance installs code only after eight calls, so a scenario's very first call is never cached. On an earlier commit
 we also ran them with that limit patched to zero, with the same outputs.

@@ -38,7 +38,7 @@ and compares classes as 64-bit pointers where it has more than one to choose fro
 - **That any reason lets the VM count exits.** For reasons that it does not record by instruction it discards the code at the first one,
   whatever the action says.
 
-On a quiet machine the three samples came out at 78%, 85% and 95%: see [the figures](../docs/performance.md#the-stock-jvm).
+On a quiet machine the three samples came out at 78%, 85% and 95%: see [the figures](figures-of-one-start.md#the-stock-jvm-on-graals-code).
 
 ## Lanternpay has two problems of its own
 

@@ -2,7 +2,7 @@
 
 The check was designed and run by a model that wrote none of the product, and repeated by a second one
 that wrote neither the product nor the check. The promises and their
-checks are in [fault-testing.md](../docs/fault-testing.md). This file has the choices, every run, and what
+checks are in [fault-testing.md](fault-testing.md). This file has the choices, every run, and what
 went wrong.
 
 ## Choices

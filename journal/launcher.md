@@ -56,3 +56,13 @@ An archive that was cut short killed every start with SIGBUS. Each check below w
 
 One shaded `instance.jar`, so that there is one file to open, to digest and to match with the archive. Netty and RocksDB are not on an
 instance's class path, and the enforcer keeps them out of its modules.
+
+## The archive as built
+
+An instance starts from an archive of parsed and verified classes, which `fleetwarm prepare` makes from a short training run.
+An archive serves one JDK and one `instance.jar` at one path, and its name says which, so a stale one is never picked, even behind a shim.
+Each start checks it against the checksum beside it. It lies in
+`class-data/` in the installation, or in `~/.cache/fleetwarm/` if the installation cannot be written.
+
+Run `prepare` when you install, upgrade the JDK or build an image. If the archive is missing or damaged, an instance starts without it, and
+makes it in the background at the lowest priority. That is tried once; `prepare` tries again and shows what went wrong.

@@ -1,6 +1,6 @@
 # A thousand instances on separate machines
 
-docs/rollouts.md has the figures and the machines. This is the order in which things gave way, with every large run.
+[Another file](figures-of-rollouts.md) has the figures and the machines. This is the order in which things gave way, with every large run.
 
 ## Full speed is not one number on virtual machines
 
@@ -55,3 +55,34 @@ machine was 1.2 s late for the start and launched nothing; the other 990 instanc
 - Over the ten-minute rollout the nodes used 877 CPU-seconds, a fifth of all that was lost, though little was published
   after the first minute. Idle followers poll twice a second.
 - Followers that leave a slow node stay away: in one run a node sent 91 MB and another 983.
+
+## How a rollout is run and counted
+
+1. With `--seeded`, one canary of each build and mix runs.
+2. The `--running` instances start, and are busy for `--head-start` seconds.
+3. The new instances start, at once or `--over` a period. Each is busy and timed for `--seconds`, which must be longer than
+   it needs to reach full speed. In an unseeded rollout that is up to a whole cache-free warm-up.
+4. An instance whose turn is over lives on with about 100 requests a second. It follows the cache, and its answers are
+   checked, but its core goes to a later instance.
+5. When all have ended, cache-free twins of the first new instances run on the same cores, as many as were busy at once.
+   They give the baseline and the full speed.
+
+Instances get all cores but an eighth (`--cores`). In a rollout at once they may share cores: their twins then share them
+alike, and the report says so. A rollout over a period needs a core for each instance that is busy. Where each has one, its run is [corrected for drift](timing-the-stock-jvm.md). The harness and its own
+nodes share the other cores; leave five nodes three or more, or they hold up both the packs and the harness.
+
+| Figure in the report | How it is counted |
+| --- | --- |
+| Core-seconds lost | Each start's lost capacity, divided by the instances on its core, over new instances and canaries, plus the nodes' CPU time. |
+| The same, "while timed" | All that each instance failed to serve during its turn. It stays finite when one never reaches full speed. |
+| By its own steady speed | Time and loss with the instance's own speed at the end of its run in place of full speed. For virtual machines whose cores differ or drift by more than 10%. The mean of that speed is shown as a share of full speed. |
+| Compiles of each routine | All compiles of new instances and canaries, for each build, divided by those of one cache-free instance. |
+
+`rollout java` takes the same options, but for `--own-shards`, and those of `bench java` for the JVM. Canaries are seeders that run until
+`await` is content. With `--seeders N`, the first N new instances of each build and mix seed while they serve, so `--seconds` must cover a
+plain start. All other instances get a reader's key.
+
+Each seeder lists its saved publishes in a file (`-Dfleetwarm.receipts=FILE`). When its instances have ended, each share fetches every one by
+name. One that is absent fails the rollout, and so does a cache that cannot answer for 90 s: end your faults before the last instance's turn does.
+
+Instances are dealt to the shares in turn, share 0 runs the canaries, and each share is judged by the full speed of its own machine.

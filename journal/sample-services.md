@@ -36,3 +36,45 @@ Marketstall gained nothing. Its warm instance rejected 9,500 entries and still c
 variants fit the canary's order of plugins.
 
 **Wrong guess.** I expected 40 to 60 µs for an interpreted request. `java -Xint` itself needs 236 µs.
+
+## The services as built
+
+Pick one with `--service` and `--size small|medium|full`. The hand-written cores are in `lab/src/main/resources/guests`,
+and a seeded generator grows each to size.
+
+| Service | Hot routines (small, medium, full) | Shape |
+| --- | --- | --- |
+| `lanternpay` | 100, 1,000, 3,000 payment flows | A flow consults about 39 of 492 shared policies, each worked out from 108 settings. The policies' own methods are compiled too. |
+| `tidegauge` | 50, 500, 3,000 sensors | Three to five loops over 32 samples, with about ten settings that no other routine reads. |
+| `marketstall` | 50, 500, 3,000 shops | Hooks and promotion flags. A plugin loads every 5,000 requests until each hook has one, and a flag flips every 4,000 for good. |
+
+Full Lanternpay is 1,589 classes and 16 MB of class files. Its routines make 12.9 million claims about 54,000 facts.
+
+| Variation | In Lanternpay |
+| --- | --- |
+| Two builds | They differ in one byte: a literal that every flow inlines, so no claim tells them apart. |
+| Three mixes | `retail`, `travel` and `gaming` rank the flows differently (Zipf, exponent 0.8), with their own amounts, channels and currencies. The least popular flow gets 1 request in 12,000. |
+| Rare paths | One payment in 2,000 goes to one of 82 review policies. One request in 5,000 is malformed. |
+| Late changes | After 300,000 requests a gateway plugin loads, which breaks a claim of a third of the flows, and a flag flips. |
+| Shard number | `-Dshard=N` reaches a tenth of the flows, and their responses. |
+| Odd instances | `-Ddebug=true` or `-Dfees=platform:13` (each changes every flow), or `-Dgateway=PacificGateway` (a third). |
+
+Traffic is an opening and then a cycle that repeats, 300,000 requests long in full Lanternpay. A cycle ends by resetting
+the service's data, so the stock JVM has to answer it only once. Canaries get other requests than the instances after them.
+
+In `lab bench`, warm instances publish too, so each start sees what the one before it compiled. `FLEETWARM_JAVA_OPTS` reaches
+instances and nodes.
+
+`lab latency` sends requests on a timetable over one pipelined connection, from the moment `serve` is ready, and times
+each from when it was due. It prints percentiles for the first 30 s, and for the 2 s after the late plugin.
+
+### The stock JVM's
+
+The others are in `samples/`, and not in the distribution. The lab builds one with Maven when it needs it. Each has three
+traffic mixes with a few bad requests, in cycles that leave the service's data as they found it. Each has a second build,
+which differs in one literal of a hot method, and so in its answers.
+
+A redeploy replaces the WAR with the second build under load, through Tomcat's manager. For that run only, the manager listens on the
+loopback address without a login.
+
+`lab/src/test/sh/real-programs.sh` compares plain, seeding and warm runs of `javac` on Guava, and of two libraries' test suites.

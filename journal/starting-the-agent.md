@@ -66,4 +66,13 @@ need it. Both settings keep the archived module graph. Without `-Xmx` the JVM ra
 
 The JDK may run stale classes from its cache, and sizes and times do not tell the jars of reproducible images apart. The launcher is a shell
 script, so the key is one `cksum` over the end of each jar, where its index is. For shop's 60 extracted jars that reads 22 MB in 34 ms, as `tail` takes
-one length for all. The cache and the extraction save 12 s of that start ([figures](../docs/launching.md#an-aot-cache)).
+one length for all. The cache and the extraction save 12 s of that start (at 89f26b5):
+
+| The shop sample, up to the end of Spring's refresh | CPU time |
+| --- | --- |
+| Plain `java`, fat jar | 19.8 s |
+| Plain `java`, extracted | 13.2 s |
+| `fleetwarm java --aot`, with no shared code | 7.6 s |
+| Of that, checking 60 jars | 0.03 s |
+
+Medians of three runs; Temurin 25.0.3, G1, one core of an AMD EPYC machine that was heavily loaded. The cache has 114 MB.

@@ -55,3 +55,25 @@ is about 100 lines: a timetable, one pipelined connection, latency counted from 
   optimizer's own 19 s.
 - I expected nodes to be nearly idle beside a few instances. Five nodes on the harness's one core used 82 CPU-seconds for
   27,000 publishes, and the pack took 4 s to arrive.
+
+## The method as built
+
+| Term | Meaning |
+| --- | --- |
+| Full speed | The mean throughput of a cache-free instance on the same traffic and core, over the last 15 s of its run (or the second half of a shorter run). The run goes on until compiler threads, the host JVM's included, used under 2% of its CPU time in that period. |
+| Time to full speed | The first moment after the launch of the process from which both the next second and the mean of the rest of the run reach 90% of full speed. Infinite if there is none, or if the instance is below 90% side by side. |
+| Lost capacity | That time, less the time that the requests answered until then take at full speed. |
+| Floor | What a start would lose with no JIT, interpreter or claims. |
+| Canary | An instance that runs first, until it has stopped compiling and the cache has stopped growing. |
+
+| Row | How it is counted |
+| --- | --- |
+| Lost capacity | Full speed is the run's own steady speed, divided by the mean share of all pairs of its kind. It is infinite if that mean, or its own pair, is below 90%. Just above 90% it cannot be steady. |
+| By its own steady speed | In place of full speed, so it forgives slow code. |
+| CPU lost to a kind of thread | Its CPU time until full speed. For the service and the collector, less what the answers take of them at full speed. On one core the five add up to the loss, but for time in which the instance slept. |
+| Floor | What the service's threads spend outside Java code, and the collector, beyond their steady need; and an assumed 40 µs for each install. All Java code counts as free. |
+
+`--latency` prints the p50, p99 and p99.9 of a plain and a warm start, over the two minutes from
+when each listens, at half of full speed. Each connection has a `wrk` process, whose script keeps to a timetable and sends its requests in
+order, so that all answers can be checked. A request that an earlier one holds up is timed from when it was due. The run goes on until
+all are answered. Nothing is corrected for drift.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Follows every procedure of docs/runbook.md with real nodes and instances on this machine.
+# Follows docs/runbook.md and docs/deploys.md with real nodes and the small runtime on this machine.
 # Usage: try-runbook.sh [FIRST_PORT]    It needs curl and python3, and takes about two minutes.
 set -euo pipefail
 

@@ -14,7 +14,7 @@ final class Help {
         replay    Answer each line of standard input with a service.
         serve     Answer HTTP requests with a service.
         check     List what a build needs and an instance would not find.
-        explain   Ask a serving instance why routines are cold.
+        explain   Ask a running instance why routines are cold.
 
       The cache
         node      Run one cache node.
@@ -112,8 +112,8 @@ final class Help {
 
       Options:
         --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE.
-      %s  --seed                 Compile the hot methods and publish them. Give it the same collector
-                               as the instances, real traffic, four cores and 512 MB more heap.
+      %s  --seed                 Publish what this JVM compiles, and take no shared code. Give it the
+                               fleet key, real traffic, and the same JVM options as the instances.
         --name LABEL           A name for this build in status, await and retire.
         --cohort NAME          The traffic mix that this instance expects. Only a hint.
         --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or

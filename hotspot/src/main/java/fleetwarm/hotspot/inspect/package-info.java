@@ -1,2 +1,2 @@
-/** Entries in words, for {@code fleetwarm inspect}. It needs no JVMCI. Any thread. */
+/** Entries in words, for {@code fleetwarm inspect}. Any thread. */
 package fleetwarm.hotspot.inspect;

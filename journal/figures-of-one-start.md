@@ -1,8 +1,8 @@
-# Performance of one start
+# Earlier figures of one start
 
-[The lab](lab.md) defines the terms and the services.
+Each section names its commit, and its commands are those of that commit. [The manual](../docs/figures.md) has the current figures.
 
-## The stock JVM
+## The stock JVM, on Graal's code
 
 In its first minute a warm instance serves 1.8 to 7 times the requests of plain `java`. But shared code runs at only 77 to 95%
 of C2's speed, and stays. So the Spring Boot service loses 6.4 times less capacity, while the other two never reach full speed,
@@ -70,7 +70,7 @@ On full Lanternpay, unless a row names something else.
 | --- | --- | --- | --- |
 | [Lost capacity](#full-lanternpay) against cache-free | 20x less | 7.1x | missed |
 | The same against the floor | within 1.25x | 1.57x | missed |
-| The same against [JDK 25](#other-baselines) with its AOT cache | a quarter | a nineteenth | reached |
+| The same against [JDK 25](#other-baselines) with its AOT cache | a quarter | that JDK was still compiling when its runs ended | not shown |
 | Validation CPU | 150 ms | 77 ms | reached |
 | The same against compiling | 100x less | 92x | missed |
 | The same where routines share no parts ([Tidegauge](#other-services-and-sizes)) | 20x less | 17x | missed |
@@ -110,7 +110,7 @@ One more `fleetwarm lab bench` at 7168b6b, on a machine that was also running th
 cache-free and 3.46, 2.71 and 2.18 s warm: 6.9x. Validation took 125 ms, and 98.0% of the routines came from the cache.
 
 Even the floor loses only 11 times less than the cache-free start, so a better cache alone cannot reach 20x. About half
-of a warm start is the host JVM compiling the runtime and collecting garbage; see [the timeline](../journal/host-jit.md).
+of a warm start is the host JVM compiling the runtime and collecting garbage; see [the timeline](host-jit.md).
 
 The share of routines from the cache varies with the canary. In three benchmarks at c120dfe it was 97.3%, 97.9% and 99.6%.
 
@@ -135,7 +135,7 @@ throughput here is not its peak, and its lost capacity is counted against that u
 
 ### Unequal instances
 
-Settings that an instance is given are [private](claims.md#secrets), so shared code loads them and cannot fold them. The figures
+Settings that an instance is given are [private](../docs/small-runtime.md#secrets), so shared code loads them and cannot fold them. The figures
 above hold because Lanternpay is given almost none. These are from the commit that made them private (411ab90):
 
 | Given to the instance | Warm, thousand requests a second | The first warm start loses, s |
@@ -204,7 +204,7 @@ above leaves out. Each is the median of five.
 
 ### The tiers
 
-`fleetwarm lab kernels`, at c120dfe, in milliseconds a batch. [Clearing frames](../journal/full-heap.md) has since made recursion 10 to 15% slower.
+`fleetwarm lab kernels`, at c120dfe, in milliseconds a batch. [Clearing frames](full-heap.md) has since made recursion 10 to 15% slower.
 
 | Kernel | `java -Xint` | Interpreted | Optimized | Interpreted / `-Xint` | Interpreted / optimized |
 | --- | --- | --- | --- | --- | --- |
@@ -217,3 +217,25 @@ above leaves out. Each is the median of five.
 | Geometric mean | | | | 2.64 | 4.76 |
 
 With `lab bench --interpreter`, full Lanternpay served 3,608 requests a second interpreted and 200,830 optimized.
+
+### When the cache fails
+
+What a bad cache costs the small runtime's start, as recorded in 29ed61d:
+
+| The cache | First response, ms | Later by | First optimized code, ms | Exit after SIGTERM, ms |
+| --- | --- | --- | --- | --- |
+| None | 374 (339-525) | | 394 (356-544) | 4 (4-6) |
+| Refuses connections | 459 (397-553) | 85 | 473 (420-571) | 18 (17-23) |
+| Accepts and stays silent | 447 (400-552) | 74 | 464 (417-571) | 157 (135-175) |
+| Trickles bytes | 465 (425-586) | 91 | 480 (437-604) | 159 (142-176) |
+| Dies in the middle of the pack | 463 (424-631) | 89 | 480 (442-654) | 86 (54-121) |
+| Answers garbage | 465 (409-757) | 91 | 477 (428-775) | 26 (21-171) |
+| Has an unknown name | 464 (408-654) | 90 | 482 (424-669) | 18 (15-23) |
+| Has a name with an old address | 456 (411-633) | 82 | 473 (426-650) | 18 (15-25) |
+| Has a silent name server | 455 (405-644) | 81 | 470 (424-660) | 163 (118-180) |
+
+`fleetwarm lab bad-cache --runs 25`: `serve` with full Lanternpay, timed from outside from its launch; median (range). OpenJDK 17, one
+core of a 32-core AMD EPYC machine that ran four such series at once; this is the first. Over all four, of 36 rows, the slowest first response
+was within 200 ms of the slowest cache-free one in 35 (232 ms in the other), and the slowest exit in 34 (202 and 218 ms).
+Nothing waits for the cache. The delay is the CPU time for
+hashing the build and setting up the cipher, on threads that share the one core with the guest, so it grows with the size of the build.

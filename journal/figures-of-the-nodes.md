@@ -1,4 +1,6 @@
-# How fast the cache is
+# Earlier figures of the nodes
+
+As recorded in 0852d5b, which is "now" in the table. [The manual](../docs/runbook.md#sizing-a-cluster) has the rules for sizing that came of them.
 
 `fleetwarm lab herd` loads five real nodes on eight cores of one machine, over loopback. Its build is synthetic: 3,000 entries of 3 KB of
 code and 4,000 claims, in a pack of 3.3 MB. The machine is a 32-core AMD EPYC with OpenJDK 17, on a host that others share. Each figure is the
@@ -21,16 +23,4 @@ later herds cost less. Five nodes without any follower take about 0.13 cores.
 
 Two more figures are from a busy machine. A node's peak memory was 805 MB in one run under many loads at once, such as 600,000 routines and
 2,000 stalled downloads in 400 cohorts. A node with 9.4 GiB and a cold page cache listened after 1.4 to 2.0 s, and was ready 5 s later.
-[The journal](../journal/packs-on-disk.md) describes both.
-
-## Sizing a cluster
-
-These are estimates from the figures above and from [real rollouts](rollouts.md).
-
-| What | Rule |
-| --- | --- |
-| Nodes | Five survive two failures. More add bandwidth and followers, and no publishes. |
-| Memory | 1 GB a node, whatever the builds. Leave as much again as the packs in use for the page cache, which they are sent from. |
-| Cores | Two a node for 1,000 followers a node, and four if whole fleets start unseeded. Building a pack of 100 MB takes one core about 5 s. |
-| Network | A herd takes instances x pack size / (surviving nodes x link). 800 x 3.3 MB over three links of 1 Gbit/s is 7 s, so give nodes 10 Gbit/s if whole fleets start at once. |
-| Disk | `--disk-quota`, 512 MiB that stay free, and each pack in use twice: 40 GiB for the defaults, which hold some 200 builds of 100 MB. The time of an fsync bounds the time to saved. |
+[Packs on disk](packs-on-disk.md) describes both.

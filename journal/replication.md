@@ -1,41 +1,8 @@
-# How nodes store and replicate
+# The rules of replication
 
-This page covers a node's disk and its messages to other nodes. Numbers are base-128, strings and
-lists have their length in front, and hashes are 32 bytes of SHA-256.
+What [a leaderless store](leaderless-store.md) and [incarnations](incarnations.md) came to. [The manual](../docs/formats.md) has the formats.
 
-## The data folder
-
-| Path | Holds |
-| --- | --- |
-| `store/` | A RocksDB database with one column family |
-| `store/last-commit` | The number of the last synced commit, in 8 bytes |
-| `lock` | Keeps a second node out |
-| `damaged/` | The last store that was found damaged, if any. Nothing reads it, but it shows that an empty store is not a new one. |
-
-Entries are stored unencrypted. They hold code and primitive constants, so protect the folder like
-the build itself.
-
-### Keys, format version 1
-
-*Build* is a fingerprint and an epoch. In keys, an epoch and a record's number are 8 bytes, big-endian.
-
-| Key | Value |
-| --- | --- |
-| `V` | The format version. A node refuses any other, and changes nothing. |
-| `Nidentity` | Members, own index, cluster id, pledges, whether data is lost, the last 32 runs |
-| `Ndamage` | Present if this store replaced a damaged one. Its node then pledges to no new cluster without `--accept-loss`. |
-| `Nincarnations` | This node's last incarnation, and the latest that it knows of each member. Release 0.1.0 wrote none, which counts as 0. |
-| `Nplace` | A number made from the store's inodes, or nothing while the node is in doubt. A copy that shows by it waits to be confirmed; no promise rests on that. |
-| `Npeer I` | How far this node has read in each run of member I |
-| `B` fingerprint | Epoch, count of entries, bytes, number of the build's last record |
-| `L` number | A record of the log: a build, and the names of up to 1,024 entries |
-| `D` build `e` name | An entry, as on the wire |
-| `D` build `c` hash | A chunk: code or a claim part. Builds share none. |
-| `D` build `r` routine, name | For ranking: variant, cohort, hotness, order of arrival |
-| `D` build `l` number | Empty: the build has this record |
-| `D` build `n` text | Not replicated: the last use, and each cohort's install reports |
-| `0xFE` key | The end of a deleted range that starts at this key, until its room has been freed |
-| `0xFF` number | Empty: one mark numbered 0, and one for the last commit |
+## Commits
 
 Changes gather while the previous commit is being synced, and go to disk as one atomic, synced batch.
 An entry is written with or after its chunks, and together with its record. A position in a peer's
@@ -69,34 +36,7 @@ that hears of a higher one of its own member outbids it, and is in doubt. If it 
 A starting node counts a pull only if that peer knew its incarnation. So whatever the peer acknowledges afterwards carries it, and tells
 a publisher to discard the earlier process's acknowledgement. Reads discard pulls from a replaced process in the same way.
 
-## Messages between nodes
-
-A node posts one sealed frame to `/peer` and gets one back. The frame is that of the clients, with
-its format version. A request is sealed under the context byte 6, and a reply under 7 followed by the
-request's nonce, so a reply cannot be played back.
-
-Every message starts with a greeting:
-
-| Field | Meaning |
-| --- | --- |
-| Members | 8 bytes of the hash of the sorted `--peers` |
-| Member | The sender's index in that list |
-| Cluster | Its cluster's random id, or 0 |
-| Pledge | The cluster that it last agreed to found, or 0 |
-| Standing | Its number in the table below |
-| Incarnations | Its own, and the latest that it knows of each member |
-| Sightings | How far the sender has read in each run of the receiver |
-
-One byte of kind and a body follow:
-
-| Kind | Body | Reply |
-| --- | --- | --- |
-| 0 Nothing | | The reply to a node of no cluster or another one |
-| 1 ReadLog | A position | LogPage |
-| 2 LogPage | Records with about 8,192 names at most, the position reached, whether that is the end | |
-| 3 GetEntries | A build, up to 512 names | Values |
-| 4 GetChunks | A build, up to 4,096 hashes | Values |
-| 5 Values | The first of those asked for, until they pass 1 MiB | |
+## Pulling
 
 A node pulls from every peer each 200 ms, and at once when a read is waiting. It asks only for what
 it lacks, so entries that clients sent to all nodes cross between them as names alone. After 1 s of silence, or two round trips more than 0.7 s,

@@ -2,7 +2,7 @@
 
 `fleetwarm lab faults` starts real nodes, loads them with the real client and real instances, and
 makes them fail. It records every operation with its times, and then holds the record against the
-[promises](guarantees.md). A run takes about three minutes.
+[promises](../docs/guarantees.md). A run takes about three minutes.
 
 ```sh
 fleetwarm lab faults --nodes 5 --seed 2
@@ -39,7 +39,7 @@ Other tests, which this command does not repeat, cover the rest:
 
 | Promise | Test |
 | --- | --- |
-| A bad cache costs a start 200 ms at most | [`lab bad-cache`](operations.md#when-the-cache-fails) |
+| A bad cache costs a start 200 ms at most | [`lab bad-cache`](figures-of-one-start.md#when-the-cache-fails) |
 | No entry goes in before its claims hold, and code goes when one breaks | `LedgerRandomTest`, `DifferentialTest`, the `*TrapsTest` classes, `MixedFleetIT` |
 | The fingerprint covers the build, and only fingerprinted bytes are loaded | `FingerprintIT`, `BuildClassesTest` |
 | Values from outside the build are never published | `SecretTest`, `SecretsIT` |
@@ -127,7 +127,7 @@ If a majority restarts while others stay away, also write `Doubt {"startUs":...,
 ## Results
 
 Each ran once: those on virtual machines at commit 52a5438, before release 0.1.0, and the others at 70f5e7e (`cut-networks.sh` at 74af122). Earlier runs, the failed ones too, are in the
-[journal](../journal/independent-check.md).
+[log of the check](independent-check.md).
 
 | Run | Nodes | Saved | Slowest fetch | Slowest feed | Result |
 | --- | --- | --- | --- | --- | --- |
@@ -151,5 +151,40 @@ and one way, a pause, wrong clocks, a slow and a full disk, and power loss of a 
 one of the three machines was replaced, and three of the seven had their data emptied. Traffic between the
 machines went through tunnels that used their cores. The slowest publish outside an outage took 2.5 s.
 
-These runs have a handful of followers at a time. The journal also has runs with 800 idle followers, full quotas, pins and
+These runs have a handful of followers at a time. That log also has runs with 800 idle followers, full quotas, pins and
 stock JVMs, and the late deliveries that they found.
+
+## Simulation, and the nodes' own tests
+
+**Simulation.** The real replica, store and publish attempt run on a simulated clock, network and
+disk, in clusters of 3, 5 and 7. A schedule mixes power losses, wipes, old disks, twin members, paused nodes and publishers,
+recorded publishes, one-way partitions, slow and thin links, lost, late and doubled messages, slow and full disks, and clocks up to 20% off in rate,
+often right after an acknowledgement. Its publishers have no clock at all. It checks the copies of every saved entry after each fault, and
+every read. When the faults end, all nodes must become ready and converge. They must then serve over slow links, and with a
+minority down, also after a power cut. It leaves out RocksDB, HTTP, sealing and the building of packs.
+
+```sh
+mvn test -pl node -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false -Dschedules=250000
+```
+
+Seeds 0 to 249,999 passed at commit 70f5e7e, with 11.8 million saved publishes, 12.5 million reads,
+561,000 wiped disks, 138,000 old ones and 81,000 twins. Every build runs 3,000 schedules, and `-Dseed=N -Dschedules=1` replays one and prints it. Bugs that
+the tests plant around the real code must each be caught:
+
+| Planted bug | First seed that catches it |
+| --- | --- |
+| Acknowledging before fsync | 15 |
+| Skipping catch-up | 1 |
+| Counting a node twice | 0 |
+| Counting an acknowledgement from before a wipe | 5 |
+| Reading without asking the peers | 1 |
+| Storing a publish in whatever epoch it finds | 0 |
+| Reading through a replaced twin | 64 |
+| Taking an unconfirmed node's word, for a recovery or a read | 14 |
+| Calling an entry absent while unconfirmed | 14 |
+| Giving up a reply after 700 ms | 7 |
+
+**Real RocksDB and sockets.** The tests in `node/` wipe every node in turn, restore an old disk, start a twin, replay a publish, open folders of release 0.1.0,
+damage each kind of file, make a write fail in a real process, mix in foreign disks, members and
+keys, rotate the key, retire, fill quotas, and send malformed, oversized and trickling requests.
+`node/src/test/sh/try-runbook.sh` follows the [runbook](../docs/runbook.md) with real nodes and instances, and `try-upgrade.sh` its upgrade.

@@ -1,6 +1,6 @@
-# Rollouts
+# Earlier figures of rollouts on the small runtime
 
-Figures for 800 real processes of full Lanternpay on 100 machines, and five nodes. [The lab](lab.md) defines the terms.
+Figures for 800 real processes of full Lanternpay on 100 machines, and five nodes, at d9532e6. [The lab](../docs/lab.md) defines the terms.
 
 ## Results
 
@@ -60,22 +60,9 @@ same six busy neighbours, against healthy nodes. Both p99s of the time to 90% ar
 | Time to half of its steady speed | 2.0 / 4.5 s | 1.75 / 4.0 s |
 | Time to 90% of it | 4.0 / 14.6 s | 3.2 / 14.3 s |
 
-## How a fleet divides the work
-
-No instance holds a lease. Nodes tell followers roughly how many they are, and each instance draws a lot for each routine.
-
-1. Of the 16 instances with the lowest lots, whoever first has two calls compiles the routine for all, instead of waiting for 32. A
-   lone instance never does. The crowd as a whole takes about 10,000 such turns a second at most, and fewer while the feed is late.
-2. In a crowd of 16 or more, the others let a hot routine wait 180 ms for that code, and then compile it themselves.
-3. Code that was compiled out of turn is held. About two instances may publish it at once, and the number doubles every 2 s while
-   the feed is prompt. It is withdrawn if it is discarded, or the feed brings as good. An exit publishes what is left.
-4. From 20 s after early code went in, a few instances take it out and compile it from a full profile. The others swap.
-
 A canary saves each start of a herd about 2 s. Later starts gain nothing more from it.
 
-`CrowdSimulationTest` runs 800 and 4,000 copies of this logic on a simulated clock, under a model of Lanternpay.
-
-## Sizing a cluster
+## What the nodes needed
 
 | For 1,000 instances | Measured |
 | --- | --- |
@@ -84,13 +71,13 @@ A canary saves each start of a herd about 2 s. Later starts gain nothing more fr
 | Network | A herd takes its bytes within seconds, so give nodes 10 Gbit/s. |
 | Entries | A canary leaves about 7,000, and an unseeded herd 40,000. Retire old builds. |
 
-[Cache performance](cache-performance.md#sizing-a-cluster) has rules for other sizes.
+[The manual](../docs/runbook.md#sizing-a-cluster) has rules for other sizes.
 
 ## Machines and commands
 
 Commit d9532e6, on virtual machines of eight cores and 32 GB with OpenJDK 17. Each node had one to itself, and had served a canary and
 a small herd before. Each other machine ran eight busy instances on its eight cores, with the harness. Machines differ in speed by up to a
-factor of two, and their traffic went through tunnels that used their cores. Each ran these as [its share](lab.md#on-several-machines),
+factor of two, and their traffic went through tunnels that used their cores. Each ran these as [its share](../docs/lab.md#a-rollout),
 after one canary of build 1, and build 2 was retired before each unseeded run:
 
 ```

@@ -1,42 +1,8 @@
-# Claims and deoptimization
+# Why the small runtime's claims are enough
 
-Optimized code bets on facts about the process that compiled it. Each bet is a **claim**: a kind, a
-subject and an expected value, by name, so that it means the same in every instance of a build. Code
-runs only while all its claims hold in the process that runs it. This page says why that is enough.
+[The manual](../docs/small-runtime.md#claims) has the four rules and the kinds of claim. This is the argument for each kind, and how it was tested.
 
-## Four rules
-
-1. **Every answer is a claim.** The optimizer learns about the process only through
-   `optimizer.Facts`, whose methods answer and record in one step. Claims made while inlining belong
-   to the caller. The bytes of the build and the library need no claim: the fingerprint covers them.
-2. **One gate.** Local and cached code both pass `sharing.Gate` on the guest thread. It checks the
-   claims, sets their watches and installs the code with no guest step between. The optimizer runs
-   beside the guest, so its answers can be stale or contradict each other. Then a claim fails here.
-3. **Discard before anyone sees.** The instruction that changes a fact tells the ledger before it
-   completes, and the ledger discards the dependent code before it returns.
-4. **Checking is invisible.** A check or a link may load a class of the build or the library, which
-   a guest cannot observe. It never runs an initializer, loads a plugin, interns a string or shows
-   a loading error.
-
-A verdict is *holds*, *not yet* or *broken*, and never moves back: it goes from *not yet* to either
-of the others, and from *holds* to *broken*. An entry that waits is woken by the event that settles
-its last claim.
-
-## The kinds
-
-Each is one class in `fleetwarm.runtime.claims`.
-
-| Kind | Says | Lets the code | Waits for | Breaks when |
-| --- | --- | --- | --- | --- |
-| `Initialized` | A module's initializer has finished | drop barriers; read a final reference when it links | that initializer | the initializer fails |
-| `ConstantValue` | A primitive `static final` has these bits | fold it | the initializer | the bits differ |
-| `Unwritten` | Another static still has its first value | fold a primitive; read a reference when it links | the initializer | the bits differ, or another value is stored |
-| `ExactClass` | A constant static's object is of this class, or null | fold casts and null tests; inline calls on it | the initializer | the class differs, or another value is stored |
-| `SameObject` | Two constant statics are, or are not, one object | fold `==` | both initializers | that is not so, or either gets another value |
-| `SoleTarget` | A call on any instance of a type runs this class's routine | inline without a type test | the type, if it is a plugin | a subtype with another target starts to initialize |
-| `PluginDigest` | A plugin is loaded from bytes with this SHA-256 | use its code, layout and supertypes | the guest to load it | the bytes differ |
-
-### Why each is sound
+## Why each kind is sound
 
 **`Initialized`.** A finished module stays finished, so the claim needs no watch once it holds. A
 module whose initializer is still running does not count: its statics hold defaults and it may yet
@@ -69,37 +35,6 @@ because strings, boxes and arrays are not listed under them.
 **`PluginDigest`.** The fingerprint does not cover the plugin path. So whenever the optimizer looks
 at a module, it claims the digest of every plugin among that module and its supertypes. The digest
 is of the bytes that were loaded, and a loaded module never changes.
-
-## Secrets
-
-No value from outside the build, and none computed from one, is in an entry, a claim or the output of
-`explain`. A static that may hold one is **private**: optimized code reads it from the instance, and
-claims nothing about it. So instances with different keys or shard numbers share the same code.
-
-A static is private if its initializer, or anything that this called, had read one of these before
-storing it:
-
-- a `-D` setting or an environment variable that was given. The default of an absent one is the build's;
-- a clock or an identity hash code;
-- a private static, or one that has been written since its initialization;
-- an array or object in a static, unless only code that had read none of these has run since it was stored.
-
-Each `static final X = ...;` is judged afresh, unless a static block of its class has local variables.
-Not covered are which way a branch went, which classes and routines ran, and the code of plugins.
-
-A private static is not folded, which costs speed where hot code computes with many of them:
-[Lanternpay](../journal/secrets.md) runs at a third of its speed when a tenth of its settings are given.
-`--public PATTERN` allows folding again:
-
-| Pattern | Makes public |
-| --- | --- |
-| `fees`, `shop.*`, `LIMIT_*` | Those settings and environment variables, and so what is computed from them alone |
-| `shop.Limits`, `shop.Limits.MAX_*` | Those statics, wherever their values came from. The class takes no wildcard. |
-| `*` | Everything |
-
-Public values are stored on the nodes, and anyone with the fleet key can read them. Name only values that
-most instances share: code that has folded one serves no instance with another. To withdraw a value, drop
-the option and retire the build.
 
 ## Deoptimization
 

@@ -1,0 +1,83 @@
+# The journal
+
+One file for each design decision: the problem, the options that were tried, and what failed. Figures and commands are those of the commits that a file
+names, and [the manual](../README.md#docs) describes today's product. The files that are marked *Graal* tell of the stock JVM's first design, which d6c36f9 has.
+
+## The stock JVM
+
+- [Machine code for the stock JVM: who compiles, and how things are named](hotspot-design.md) (*Graal*)
+- [Shared code is slower than C2's](hotspot-steady-speed.md) (*Graal*)
+- [A review of the stock JVM's recording](hotspot-review.md) (*Graal*)
+- [Fuzzing the stock JVM's runtime](hotspot-fuzzing.md)
+- [Showing that each safeguard of machine code is needed](testing-safeguards.md)
+- [Telling secrets from constants on the stock JVM](secrets-on-the-stock-jvm.md)
+- [Starting the agent](starting-the-agent.md)
+- [A client that the service cannot see](unseen-client.md)
+- [A pack that the service's heap does not notice](off-the-heap.md)
+- [Counting warm instances](counting-warm-instances.md)
+
+## Claims and sharing
+
+- [The claim model and the ledger](claim-model.md)
+- [How a routine's claims are cut into parts](claim-parts.md)
+- [Waiting for initializers, or variants with barriers](barriers-or-waiting.md)
+- [One state machine for an instance's side of the fleet](sharing-machine.md)
+- [Dividing the work of an unseeded deploy](dividing-the-work.md)
+- [Turns in a crowd, second design](turns-in-a-crowd.md)
+
+## The client and the wire
+
+- [Fetching a pack on a cold JVM](boot-path.md)
+- [The form of packs and the feed](pack-format.md)
+- [One catalog, with a budget](one-catalog.md)
+- [Nodes that are slow in the middle of an answer](slow-nodes.md)
+- [Looking up host names](host-names.md)
+- [Keys for readers](keys-for-readers.md)
+- [Where names, pins and the seeded share are kept](names-and-pins.md)
+- [What a publish costs](cost-of-a-publish.md)
+
+## The nodes
+
+- [A leaderless store](leaderless-store.md)
+- [Incarnations, old disks and slow links](incarnations.md)
+- [The rules of replication](replication.md)
+- [When every store is damaged](damaged-everywhere.md)
+- [Serving packs and the feed](packs-and-feed.md)
+- [Packs on disk](packs-on-disk.md)
+- [Idle followers](idle-followers.md)
+- [Herds on one machine](herds.md)
+
+## The small runtime
+
+- [Sharing code, or only profiles](code-or-profiles.md)
+- [The form of cached code](form-of-cached-code.md)
+- [Why the small runtime's claims are enough](soundness.md)
+- [When to compile, and when to give up a bet](tiering.md)
+- [A caught bad index](failing-checks.md)
+- [Keeping outside values out of entries](secrets.md)
+- [Linking classes that were compiled apart](linking.md)
+- [The guest library](guest-library.md)
+- [Running out of memory alike in every tier](full-heap.md)
+- [The heap's first size](heap-size.md)
+- [The host's JIT compilers](host-jit.md)
+- [Reading and fingerprinting a build](fingerprint.md)
+- [Reading a build once](prepared-builds.md)
+- [The launcher and the class-data archive](launcher.md)
+- [The HTTP server of `serve`](http-server.md)
+
+## Measuring and testing
+
+- [Timing a start from outside](timing-a-start.md)
+- [Timing starts on the stock JVM](timing-the-stock-jvm.md)
+- [The shape of Lanternpay](sample-services.md)
+- [A thousand instances on separate machines](rollouts.md)
+- [Differential fuzzing](differential-fuzzing.md)
+- [Testing the promises under faults](fault-testing.md)
+- [The independent check](independent-check.md)
+
+## Earlier figures
+
+- [The first working version against later ones](baseline.md)
+- [Earlier figures of one start](figures-of-one-start.md)
+- [Earlier figures of rollouts on the small runtime](figures-of-rollouts.md)
+- [Earlier figures of the nodes](figures-of-the-nodes.md)
