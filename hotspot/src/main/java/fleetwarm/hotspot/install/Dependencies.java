@@ -45,7 +45,8 @@ final class Dependencies {
     Procedure p = vm.code;
     Word witness = p.variable(Word.ZERO);
     Dependencies each = new Dependencies(p, code);
-    p.set(witness, each.ask("22check_klass_dependencyEP14KlassDepChange"));
+    // Given no change, this checks every kind against the whole hierarchy.
+    p.set(witness, each.ask("26check_new_klass_dependencyEP17NewKlassDepChange"));
     p.jumpIfZero(witness, each.next);
     p.jump(each.done);
     p.mark(each.onCallSite);

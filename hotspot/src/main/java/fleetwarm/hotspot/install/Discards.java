@@ -1,20 +1,22 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.Symbols.Symbol;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 
 /** Takes optimized code out of use. Frames that run it go on to their end. */
 public final class Discards {
-  static final long MAKE_NOT_ENTRANT =
-      Libjvm.symbol("_ZN7nmethod16make_not_entrantENS_18InvalidationReasonE");
+  private static final String MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE";
   private static final long DISCARD = discard();
 
   private Discards() {}
@@ -22,6 +24,24 @@ public final class Discards {
   /** Discards a method's code if it is of C2's level, and its number is at most this. */
   public static void discard(VmMethod method, int compileId) {
     Native.run(DISCARD, null, null, method.address, compileId);
+  }
+
+  /** Each update of JDK 25 so far takes the reason, which is for its logs, in another form. */
+  static void makeNotEntrant(Procedure p, Word code) {
+    for (Symbol function : Symbols.startingWith(MAKE_NOT_ENTRANT)) {
+      long reason =
+          switch (function.name().substring(MAKE_NOT_ENTRANT.length())) {
+            case "PKc" -> Raw.allocate("not used");
+            case "NS_12ChangeReasonE" -> Unpublished.CHANGE_NOT_USED;
+            case "NS_18InvalidationReasonE" -> Unpublished.REASON_NOT_USED;
+            default -> 0;
+          };
+      if (reason != 0) {
+        p.call(function.address(), code, Word.of(reason));
+        return;
+      }
+    }
+    throw new UnsupportedJvm("it takes code out of use in an unknown way");
   }
 
   private static long discard() {
@@ -32,7 +52,7 @@ public final class Discards {
     p.jumpIfZero(code, keep);
     p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), keep);
     p.jumpIf(vm.b, Test.BELOW, p.load(code, Header.COMPILE_ID, 4), keep);
-    p.call(MAKE_NOT_ENTRANT, code, Word.of(Unpublished.REASON_NOT_USED));
+    makeNotEntrant(p, code);
     p.mark(keep);
     return vm.finish();
   }

@@ -127,10 +127,24 @@ final class InstallProcedure {
     Patching.move(p, plan, code);
     completeHeader();
     p.call(COPY, code, draft, size);
-    p.call(Libjvm.symbol("_ZN7nmethod9post_initEv"), code);
+    commit(code);
     Dependencies.register(vm, code);
     p.call(UNLOCK, cache);
     return code;
+  }
+
+  /** The steps of {@code nmethod::post_init}, which some builds have only inlined. */
+  private void commit(Word code) {
+    Word cycle = p.load(Word.of(Libjvm.symbol("_ZN9CodeCache16_unloading_cycleE")), 0, 1);
+    p.store(code, Unpublished.CODE_UNLOADING_STATE, p.shift(cycle, 1), 1);
+    p.call(Libjvm.symbol("_ZN7nmethod20finalize_relocationsEv"), code);
+    String collector =
+        VmFlags.isOn("UseG1GC")
+            ? "_ZN15G1CollectedHeap"
+            : VmFlags.isOn("UseSerialGC") ? "_ZN10SerialHeap" : "_ZN20ParallelScavengeHeap";
+    Word heap = p.load(Word.of(Libjvm.symbol("_ZN8Universe14_collectedHeapE")), 0);
+    p.call(Libjvm.symbol(collector + "16register_nmethodEP7nmethod"), heap, code);
+    p.call(Libjvm.symbol("_ZN9CodeCache6commitEP8CodeBlob"), code);
   }
 
   /** The VM frees these tables with the code, so they come from its own allocator. */
@@ -189,7 +203,7 @@ final class InstallProcedure {
     Label discarded = p.label();
     Word old = p.load(method, VmMethod.CODE);
     p.jumpIfZero(old, none);
-    p.call(Discards.MAKE_NOT_ENTRANT, old, Word.of(Unpublished.REASON_NOT_USED));
+    Discards.makeNotEntrant(p, old);
     p.mark(none);
     Word states = lock("NMethodState_lock", LOCK_AT_ONCE);
     p.jumpIfZero(

@@ -56,6 +56,9 @@ public final class Unpublished {
   public static final int MEMORY_TAG_CODE = 4;
   public static final int REASON_NOT_USED = 0xD;
 
+  /** The same in JDK 25.0.2. */
+  public static final int CHANGE_NOT_USED = 0xE;
+
   /** The reason for a compile that is never dropped from the queue as stale. */
   public static final int REASON_FOR_GOOD = 5;
 
