@@ -139,6 +139,20 @@ final class Jvm {
     }
   }
 
+  /** Has a seeder call a method until it has published it, or refused it as this pattern says. */
+  void awaitPublishedOrRefused(String method, String reason) throws Exception {
+    try {
+      Sandbox.await(
+          () -> {
+            call(method, Guest.HOT);
+            return hasPublished(method)
+                || explain(method + "(").matches("(?s).*(" + reason + ")\n.*");
+          });
+    } catch (AssertionError e) {
+      throw new AssertionError(method + " was not refused so:\n" + explain(method + "("), e);
+    }
+  }
+
   /** Calls a method a few times, and waits until {@link #explain} says this of it. */
   String awaitExplanation(String method, String words) throws Exception {
     call(method, SETTLED);

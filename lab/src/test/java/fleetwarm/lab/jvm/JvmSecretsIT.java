@@ -43,11 +43,7 @@ class JvmSecretsIT {
     Jvm seeder = with(NUMBER, TEXT, OPEN_NUMBER).withOptions("--public", "Secrets$Open").seeder();
     seeder.awaitPublished(methods);
     seeder.awaitPublished(OPEN);
-    Sandbox.await(
-        () -> {
-          seeder.call(BOUND_TO_GENERATED, Guest.HOT);
-          return seeder.explain(BOUND_TO_GENERATED).contains("generated at run time\n");
-        });
+    seeder.awaitPublishedOrRefused(BOUND_TO_GENERATED, "generated at run time");
     assertThat(seeder.end().status()).isZero();
     fingerprint = seeder.fingerprint();
   }

@@ -20,13 +20,14 @@ class OrdinaryJavaIT {
 
   /**
    * The methods that a seeder may refuse, each for just this reason. Their answers still count.
-   * These call a method handle that is no constant, whenever C2 inlines that far.
+   * These call a method handle that is no constant, whenever C2 inlines that far. A proxy's own
+   * methods cannot be shared either.
    */
   private static final Map<String, String> EXCUSED =
       Map.of(
           "Language.methodHandles", ADAPTER,
           "Language.reflection", ADAPTER,
-          "Language.proxies", ADAPTER,
+          "Language.proxies", ADAPTER + "|generated at run time",
           "Language.virtualThreads", ADAPTER);
 
   private static final int CALLS = 1500;
@@ -59,12 +60,7 @@ class OrdinaryJavaIT {
     }
     seeder.awaitPublished(shared);
     for (String method : EXCUSED.keySet()) {
-      Sandbox.await(
-          () -> {
-            seeder.call(method, CALLS);
-            return seeder.hasPublished(method)
-                || seeder.explain(method).contains(EXCUSED.get(method));
-          });
+      seeder.awaitPublishedOrRefused(method, EXCUSED.get(method));
     }
     guest.assertSameAsPlain(seeder);
 
