@@ -22,8 +22,8 @@ import picocli.CommandLine.Spec;
     name = "await",
     sortOptions = false,
     description = {
-      "Wait until a build is seeded: nearly all the work of an instance that was started with this "
-          + "--name runs in code that is saved.",
+      "Wait until a build is seeded: a seeder with this --name has compiled and saved nearly all "
+          + "that its traffic needs.",
       "The exit status is 0 once it is, and otherwise 1, with the reason. Give each build a name "
           + "of its own: of several with one name, the last to get it counts."
     },
@@ -53,7 +53,7 @@ final class AwaitCommand implements Callable<Integer> {
   @Option(
       names = "--percent",
       paramLabel = "N",
-      description = "The share of the work that is enough. Default: ${DEFAULT-VALUE}.")
+      description = "The seeded share that is enough. Default: ${DEFAULT-VALUE}.")
   int percent = Note.SEEDED_PERCENT;
 
   @Spec @Nullable CommandSpec spec;
@@ -125,7 +125,7 @@ final class AwaitCommand implements Callable<Integer> {
   }
 
   private String progress(Build build, String verdict) {
-    return "'%s' (%.16s) %s: %s entries are saved, in which %s%% of an instance's work ran"
+    return "'%s' (%.16s) %s: %s entries are saved, and its seeded share is %s%%"
         .formatted(
             name, build.fingerprint(), verdict, build.entries(), build.notes().seededPercent(name));
   }

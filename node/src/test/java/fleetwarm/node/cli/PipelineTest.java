@@ -51,7 +51,7 @@ class PipelineTest {
     assertNotSeeded("v1", "no build is named 'v1'");
     try (CacheClient canary = start(cluster.addresses(), BUILD, "v1")) {
       work(canary, 0.62);
-      assertNotSeeded("v1", "1 entries are saved, in which 60% of");
+      assertNotSeeded("v1", "1 entries are saved, and its seeded share is 60%");
       assertThat(run("await", "--name=v1", "--percent=60").status()).isZero();
 
       canary.reportSeeded(0.97);
@@ -72,7 +72,7 @@ class PipelineTest {
 
       canary.reportSeeded(0.99);
       work(canary, 1);
-      assertNotSeeded("v1", "in which 0% of");
+      assertNotSeeded("v1", "its seeded share is 0%");
     }
   }
 
@@ -81,7 +81,7 @@ class PipelineTest {
     cluster.startAll();
     seed(BUILD, "shop", 1);
     seed(BUILD, "blog", 0);
-    assertNotSeeded("blog", "in which 0% of");
+    assertNotSeeded("blog", "its seeded share is 0%");
 
     seed(BUILD, "blog", 0.96);
 
