@@ -292,8 +292,11 @@ final class Gate<W> {
     }
     if (outcome == Outcome.LATER) {
       putOff(code);
-    } else if (outcome == Outcome.REFUSED) {
+    } else if (outcome == Outcome.REFUSED || outcome == Outcome.REFUTED) {
       refuse(code, "ByRuntime", null, "the runtime would not install it");
+      if (outcome == Outcome.REFUTED && code.isFromCache()) {
+        sharing.stock.setStanding(code.entry, Stock.REFUTED);
+      }
     } else if (outcome == Outcome.MALFORMED) {
       refuse(code, MALFORMED, null, "it was malformed");
     } else {

@@ -19,6 +19,8 @@ public interface Installer<W> {
     LATER,
     /** The runtime will not have it. It is never tried again. */
     REFUSED,
+    /** The runtime finds something false that has no claim. It is kept out as for a false claim. */
+    REFUTED,
     /**
      * Its bytes make no sense. Throwing {@link fleetwarm.codec.MalformedException} says the same.
      */

@@ -22,6 +22,8 @@ public final class Installation {
     SAME_OBJECTS,
     /** One of C2's bets on the class hierarchy or on a call site is false here. */
     LOST_BET,
+    /** A method in it has failed to link, which may have happened since its claims were checked. */
+    FAILED_LINK,
     /** The method has C2's code already. */
     TOO_LATE,
     /** The claims must be checked again. */
@@ -74,6 +76,9 @@ public final class Installation {
       Object symbol = world.valueOf(image.symbols()[i]);
       if (symbol == null) {
         return Outcome.UNLOADED;
+      }
+      if (symbol instanceof VmMethod method && method.hasFailedToLink()) {
+        return Outcome.FAILED_LINK;
       }
       found[i] = symbol;
       if (forms[i] != Image.OBJECT) {

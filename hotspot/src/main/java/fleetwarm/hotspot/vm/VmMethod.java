@@ -95,6 +95,24 @@ public final class VmMethod {
     return new Bytecode(this, Raw.word(address + BODY));
   }
 
+  /**
+   * Tells whether one of its instructions has failed to resolve a class. It then fails for good,
+   * even if that class comes or is exported later. Those of {@code java.base} need no other.
+   */
+  public boolean hasFailedToLink() {
+    Class<?> type = holder.mirror();
+    if (type.getModule() != Object.class.getModule()
+        && holder.pool.hasFailed()
+        && VmClass.isLinked(type)) {
+      for (VmSite site : bytecode().sites()) {
+        if (site.hasFailed()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** A word that leads to the method's newest version, and to 0 once its class is unloaded. */
   public long id() {
     return Native.run(JMETHOD_ID, null, null, address, 0);

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class VmPool {
   private static final int METHOD_TYPE = 16;
   private static final int INVOKE_DYNAMIC = 18;
   private static final int UNRESOLVED_CLASS = VmTables.constant("JVM_CONSTANT_UnresolvedClass");
+
+  private static final int FAILED_CLASS = VmTables.constant("JVM_CONSTANT_UnresolvedClassInError");
+  private static final long FIND_BYTE = Native.function("memchr");
 
   private final long address;
   private final long ownName;
@@ -79,6 +83,16 @@ final class VmPool {
   int tagAt(int index) {
     int tag = Raw.u1(Raw.word(address + TAGS) + BYTES + index);
     return tag == UNRESOLVED_CLASS ? CLASS : tag;
+  }
+
+  /** Tells whether the VM has failed to resolve this entry's class, which it then always will. */
+  boolean hasFailedAt(int index) {
+    return tagAt(index) == FAILED_CLASS;
+  }
+
+  boolean hasFailed() {
+    long tags = Raw.word(address + TAGS);
+    return Native.call(FIND_BYTE, tags + BYTES, FAILED_CLASS, Raw.i4(tags)) != 0;
   }
 
   String classNameAt(int index) {

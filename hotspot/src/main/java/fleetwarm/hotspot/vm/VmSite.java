@@ -50,8 +50,12 @@ public final class VmSite {
 
   /** The internal name of the class that it refers to, itself or by a member; or "". */
   public String className() {
-    int entry = isFieldAccess() || isCall() ? pool.classOfMember(index) : index;
+    int entry = classEntry();
     return entry != 0 && pool.tagAt(entry) == VmPool.CLASS ? pool.classNameAt(entry) : "";
+  }
+
+  boolean hasFailed() {
+    return pool.hasFailedAt(classEntry());
   }
 
   public String memberName() {
@@ -106,6 +110,10 @@ public final class VmSite {
   /** What this instruction pushes, once it has run. */
   public @Nullable Object constant() {
     return loadsObject() && code.isRewritten(bci) ? pool.reference(code.tableIndex(bci)) : null;
+  }
+
+  private int classEntry() {
+    return isFieldAccess() || isCall() ? pool.classOfMember(index) : index;
   }
 
   private long linkage() {
