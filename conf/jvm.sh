@@ -4,7 +4,7 @@
 
 agent=$home/lib/hotspot/agent.jar
 obstacle='' runs_nothing='' add_module='' heap_base=''
-modular='' has_module='' has_agent='' has_archive='' has_loader=''
+modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped=''
 
 # Where the code is: the values of -jar, -cp and -p, and the place of the first among the arguments.
 jar='' jar_at='' class_path=${CLASSPATH-} module_path='' hidden_path=''
@@ -23,6 +23,12 @@ note_option() {
     obstacle="with $1 the JVM may write an archive of classes, which it cannot beside an agent"
     ;;
   *SharedArchiveFile=* | *AOTCache=* | -Xshare:on) has_archive=yes ;;
+  -XX:ReservedCodeCacheSize=*)
+    case ${1#*=} in
+    [0-9][mM] | 1[0-5][mM] | ????[kK] | 1[0-5]???[kK]) cramped=yes ;;
+    *) cramped='' ;;
+    esac
+    ;;
   -minimal | -zero | -XXaltjvm=* | --disable-@files) obstacle="the agent cannot start with $1" ;;
   # From a variable, it would come before conf/java.options, and lose.
   -XX:HeapBaseMinAddress=*) heap_base=$1 ;;
@@ -84,6 +90,8 @@ read_jvm_arguments() {
     obstacle="the agent needs $add_module, and its archive of classes was made without"
   elif [ -n "$has_loader" ] && [ -z "$has_agent" ]; then
     obstacle="the JVM would stop if its own system class loader cannot take an agent"
+  elif [ -n "$cramped" ]; then
+    obstacle="a code cache of under 16 MB has no room for the agent"
   fi
 }
 

@@ -80,6 +80,11 @@ public final class Steering {
     VmCompilers.compile(method, Header.TOP_LEVEL);
   }
 
+  /** Tells whether the VM has stopped its compilers, as it does when the code cache is full. */
+  public static boolean isStopped() {
+    return Raw.i4(Libjvm.symbol("_ZN13CompileBroker24_should_compile_new_jobsE")) != 1;
+  }
+
   /** How many compiles wait for C2. */
   public static int backlog() {
     long queue = Raw.word(QUEUE);

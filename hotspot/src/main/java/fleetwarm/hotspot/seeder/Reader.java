@@ -48,6 +48,9 @@ final class Reader implements Runnable {
   final AtomicLong compiles = new AtomicLong();
   final AtomicLong busyNs = new AtomicLong();
 
+  /** Whether a full heap has ended the thread. It could not have said so itself. */
+  volatile boolean starved;
+
   private final Seeder.Setup setup;
   private final Runnable wake;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
@@ -76,7 +79,7 @@ final class Reader implements Runnable {
     finishByNs = System.nanoTime() + withinMs * 1_000_000;
     finishing = true;
     Tap tap = opened;
-    if (tap != null && withinMs == 0) {
+    if (tap != null && (withinMs == 0 || Steering.isStopped())) {
       tap.close();
     }
   }
@@ -94,6 +97,8 @@ final class Reader implements Runnable {
         opened = tap;
         read(tap);
       }
+    } catch (OutOfMemoryError e) {
+      starved = true;
     } catch (RuntimeException | LinkageError e) {
       UnsupportedJvm cause = UnsupportedJvm.behind(e);
       setup
@@ -153,7 +158,7 @@ final class Reader implements Runnable {
   }
 
   private boolean isOverdue() {
-    return finishing && System.nanoTime() - finishByNs >= 0;
+    return finishing && (System.nanoTime() - finishByNs >= 0 || Steering.isStopped());
   }
 
   private static boolean isQuiet(long lastRecordNs) {

@@ -43,6 +43,7 @@ public final class Seeder implements Role {
   private final Maturity maturity = new Maturity();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
+  private boolean gaveUp;
   private long nextReportNs = System.nanoTime();
 
   public Seeder(Setup setup, Sharing.Wiring wiring) {
@@ -76,6 +77,10 @@ public final class Seeder implements Role {
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
       sharing.shrink();
+      if (reader.starved && !gaveUp) {
+        gaveUp = true;
+        setup.unable().accept("the heap was full");
+      }
       sharing.reportSeeded(savedShare() * maturity.share(Reader.isC2Busy()));
     }
     return nextReportNs - nowNs;
@@ -96,7 +101,9 @@ public final class Seeder implements Role {
     for (int number = unsaved.nextSetBit(0); number >= 0; number = unsaved.nextSetBit(number + 1)) {
       unsaved.set(number, !sharing.isSaved(number));
     }
-    return published.isEmpty() ? 0 : 1 - (double) unsaved.cardinality() / published.cardinality();
+    return published.isEmpty() || reader.starved
+        ? 0
+        : 1 - (double) unsaved.cardinality() / published.cardinality();
   }
 
   /** A service that ends by itself has shown all that it does. One that is stopped may not have. */

@@ -62,6 +62,9 @@ public final class VmSettings {
     "27_can_get_owned_monitor_info"
   };
 
+  /** In a smaller one, our own code can take the room that the service needs for adapters. */
+  private static final long LEAST_CODE_CACHE_BYTES = 16 << 20;
+
   private VmSettings() {}
 
   /** Why this JVM can neither take nor give shared code, or null. Call it before all else here. */
@@ -77,6 +80,9 @@ public final class VmSettings {
           && !VmFlags.isOn("UseParallelGC")
           && !VmFlags.isOn("UseG1GC")) {
         return "only G1 and the serial and parallel collectors are supported";
+      }
+      if (VmFlags.get("ReservedCodeCacheSize") < LEAST_CODE_CACHE_BYTES) {
+        return "a code cache of under 16 MB has no room for the agent";
       }
       for (String flag : NEEDED) {
         if (!VmFlags.isOn(flag)) {

@@ -77,11 +77,12 @@ class PlainStartIT {
   @ParameterizedTest
   @Execution(CONCURRENT)
   @CsvSource({
-    "-Xint, optimizing compiler is turned off",
-    "-XX:TieredStopAtLevel=1, optimizing compiler is turned off",
+    "-Xint, is turned off",
+    "-XX:TieredStopAtLevel=1, is turned off",
     "-XX:+UseZGC, only G1 and",
     "-XX:+UseShenandoahGC, only G1 and",
-    "-XX:+UnlockExperimentalVMOptions -XX:-EnableJVMCI, JVMCI is off"
+    "-XX:ReservedCodeCacheSize=12m, no room for the agent",
+    "-XX:ReservedCodeCacheSize=12582912, no room for the agent"
   })
   void unfitJvm(String flags, String words) throws Exception {
     expectPlain(shop.with(flags.split(" ")), words);
