@@ -26,15 +26,14 @@ final class Maturity {
   private int compiles;
   private int firstRecent;
 
-  void compiled() {
+  void compiled(long cpuNs) {
     compiledAt =
         compiles < compiledAt.length ? compiledAt : Arrays.copyOf(compiledAt, 2 * compiles);
-    compiledAt[compiles++] = (int) Math.min(cpuNs() / 1_000_000, Integer.MAX_VALUE);
+    compiledAt[compiles++] = (int) Math.min(cpuNs / 1_000_000, Integer.MAX_VALUE);
   }
 
   /** From 0 to 1. */
-  double share(boolean isBacklog) {
-    long nowNs = cpuNs();
+  double share(boolean isBacklog, long nowNs) {
     long sinceMs = (nowNs - Math.max(LEAST_RECENT_NS, nowNs / 5)) / 1_000_000;
     while (firstRecent < compiles && compiledAt[firstRecent] < sinceMs) {
       firstRecent++;
@@ -43,7 +42,8 @@ final class Maturity {
     return Math.clamp(1 - WEIGHT * recent, 0, isBacklog ? 0.9 : 1);
   }
 
-  private long cpuNs() {
+  /** The clock that the other methods are given. */
+  long cpuNs() {
     Native.syscall(CLOCK, OF_THE_PROCESS, time, 0, 0, 0, 0);
     return Raw.word(time) * 1_000_000_000 + Raw.word(time + Long.BYTES);
   }

@@ -81,7 +81,7 @@ public final class Seeder implements Role {
         gaveUp = true;
         setup.unable().accept("the heap was full");
       }
-      sharing.reportSeeded(savedShare() * maturity.share(Reader.isC2Busy()));
+      sharing.reportSeeded(savedShare() * maturity.share(Reader.isC2Busy(), maturity.cpuNs()));
     }
     return nextReportNs - nowNs;
   }
@@ -92,7 +92,7 @@ public final class Seeder implements Role {
     int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
     sharing.publish(
         number, finished.entry(), grade, Integer.MAX_VALUE - finished.compileId(), nowNs);
-    maturity.compiled();
+    maturity.compiled(maturity.cpuNs());
     unsaved.set(number);
     published.set(number);
   }
@@ -117,7 +117,7 @@ public final class Seeder implements Role {
     if (!problem.isEmpty()) {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
     }
-    sharing.reportSeeded(savedShare() * (hurried ? maturity.share(false) : 1));
+    sharing.reportSeeded(savedShare() * (hurried ? maturity.share(false, maturity.cpuNs()) : 1));
     sharing.save(SAVE_MS);
   }
 

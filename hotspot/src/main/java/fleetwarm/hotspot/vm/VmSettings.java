@@ -39,7 +39,7 @@ public final class VmSettings {
           + " ProfiledCodeHeap ReduceSignalUsage ReservedCodeCache SegmentedCodeCache Shared"
           + " ShowCodeDetails SoftMaxHeap SoftRef StartAttach StartFlight StringDedup StringTable"
           + " Survivor TLAB TargetSurvivor ThreadStackSize Tier TrimNative Unlock UseAVX"
-          + " UseAdaptiveSize UseContainer UseDynamicNumberOf UseGCOverhead UseLargePages UseNUMA"
+          + " UseAdaptiveSize UseCodeCacheFlushing UseContainer UseDynamicNumberOf UseGCOverhead UseLargePages UseNUMA"
           + " UsePerfData UseStringDedup UseTransparentHuge VMOptionsFile VMThreadStackSize"
           + " VerifyAfterGC VerifyBeforeGC VerifyDuringGC VerifyShared DebugNonSafepoints";
 

@@ -1,0 +1,64 @@
+package fleetwarm.hotspot.race;
+
+import fleetwarm.hotspot.seeder.Seeder;
+import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.sharing.Draft;
+import fleetwarm.sharing.Sharing;
+import java.lang.instrument.Instrumentation;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The JVM of {@link InstallRacesTest}. It is its own agent and its own seeder. */
+public final class Races {
+  private static @Nullable Instrumentation given;
+
+  private Races() {}
+
+  public static void premain(String options, Instrumentation instrumentation) {
+    given = instrumentation;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Thread.setDefaultUncaughtExceptionHandler(Races::fail);
+    Instrumentation instrumentation = Objects.requireNonNull(given);
+    Draft entry = seed(instrumentation);
+    // From now on, all optimized code is that entry's.
+    VmFlags.set("UseCompiler", 0);
+    int installs =
+        arguments[0].equals("steps")
+            ? new Steps(entry, instrumentation).runAll()
+            : new Storm(entry, instrumentation).run();
+    System.out.println("installs: " + installs);
+  }
+
+  private static Draft seed(Instrumentation instrumentation) throws Exception {
+    OneEntryCache cache = new OneEntryCache(null);
+    Seeder seeder =
+        new Seeder(
+            new Seeder.Setup(
+                instrumentation,
+                List.of(),
+                List.of(),
+                System.err,
+                why -> fail(Thread.currentThread(), new IllegalStateException(why))),
+            new Sharing.Wiring(cache, () -> {}));
+    Copy copy = new Copy();
+    while (cache.entry == null) {
+      for (int i = 0; i < 50; i++) {
+        copy.check();
+      }
+      seeder.work(System.nanoTime());
+      Thread.sleep(5);
+    }
+    seeder.finish(/* hurried= */ true);
+    seeder.close();
+    return cache.entry;
+  }
+
+  private static void fail(Thread thread, Throwable thrown) {
+    System.out.println("in " + thread.getName());
+    thrown.printStackTrace(System.out);
+    Runtime.getRuntime().halt(1);
+  }
+}
