@@ -62,7 +62,8 @@ final class Scribe {
             return chunk(hash);
           });
     } catch (MalformedException unusable) {
-      if (shop.shelf().build(build.fingerprint()).id().equals(build)) {
+      // The disk drops a retired build before the shelf hears of it.
+      if (shop.shelf().entryBytes(build, entry.name()) != null) {
         shop.log().warn("left {} out of a pack: {}", entry.name(), unusable.getMessage());
       }
     }
