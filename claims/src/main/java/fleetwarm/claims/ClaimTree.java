@@ -38,12 +38,12 @@ public final class ClaimTree<W> {
 
   /** Marks the start of an inlined call. Its claims belong to the caller too. */
   public void enter() {
-    openStarts.push(claims.size());
+    openStarts.addLast(claims.size());
   }
 
   /** Marks the end of the inlined call that was entered last. */
   public void exit() {
-    int start = openStarts.pop();
+    int start = openStarts.removeLast();
     if (claims.size() - start < MIN_CALL_CLAIMS) {
       return;
     }

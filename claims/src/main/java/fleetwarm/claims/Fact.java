@@ -25,7 +25,7 @@ public final class Fact {
     for (Link link = watchers; link != null; link = link.nextOfFact) {
       link.armed = false;
       link.cell.markStale();
-      if (!ledgers.contains(link.cell.book.ledger)) {
+      if (!ByIdentity.contains(ledgers, link.cell.book.ledger)) {
         ledgers.add(link.cell.book.ledger);
       }
     }

@@ -7,6 +7,7 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.sharing.Installer.Outcome;
+import fleetwarm.claims.ByIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -142,7 +143,7 @@ final class Gate<W> {
         install(code);
       }
     }
-    return candidates.contains(code);
+    return ByIdentity.contains(candidates, code);
   }
 
   /** Hears that an entry which is not installed is leaving the stock. */
@@ -399,7 +400,10 @@ final class Gate<W> {
   }
 
   private void remove(Code code) {
-    candidates.remove(code);
+    int at = ByIdentity.indexOf(candidates, code);
+    if (at >= 0) {
+      candidates.remove(at);
+    }
     setWaiting(code, false);
     if (code.ticket != null) {
       code.ticket.release();

@@ -55,7 +55,11 @@ final class Bets {
 
   /** The method that was compiled, and all that are inlined in it. */
   static List<VmMethod> inlinedMethods(Compilation compilation) {
-    return arguments(compilation, UNCHANGED_METHOD, 0).stream().map(VmMethod.class::cast).toList();
+    List<VmMethod> methods = new ArrayList<>();
+    for (Object method : arguments(compilation, UNCHANGED_METHOD, 0)) {
+      methods.add((VmMethod) method);
+    }
+    return methods;
   }
 
   private boolean claimIntrinsic(VmMethod method, Constants constants) throws Refusal {

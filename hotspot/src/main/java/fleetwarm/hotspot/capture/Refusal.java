@@ -13,8 +13,7 @@ public final class Refusal extends Exception {
     ADDRESS,
     INTRINSIC,
     LOOP,
-    UNTRACED,
-    OWN
+    UNTRACED
   }
 
   public final Reason reason;

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.secrets;
 
+import fleetwarm.claims.ByIdentity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -134,7 +135,7 @@ final class Blocks {
   }
 
   private static void link(Block from, Block to) {
-    if (!from.successors.contains(to)) {
+    if (!ByIdentity.contains(from.successors, to)) {
       from.successors.add(to);
       to.predecessors.add(from);
     }
@@ -174,18 +175,18 @@ final class Blocks {
     List<Block> finished = new ArrayList<>();
     // For each block: 0 if it is not yet seen, and else 1 more than the edges that were followed.
     int[] progress = new int[code.length + 2];
-    ArrayDeque<Block> path = new ArrayDeque<>();
-    path.push(root);
+    List<Block> path = new ArrayList<>();
+    path.add(root);
     progress[slotOf(root)] = 1;
     while (!path.isEmpty()) {
-      Block block = path.getFirst();
+      Block block = path.getLast();
       List<Block> edges = forward ? block.successors : block.predecessors;
       int followed = progress[slotOf(block)]++ - 1;
       if (followed == edges.size()) {
-        finished.add(path.pop());
+        finished.add(path.removeLast());
       } else if (progress[slotOf(edges.get(followed))] == 0) {
         progress[slotOf(edges.get(followed))] = 1;
-        path.push(edges.get(followed));
+        path.add(edges.get(followed));
       }
     }
     return new ArrayList<>(finished.reversed());
@@ -235,7 +236,7 @@ final class Blocks {
     for (Block branch : inOrder) {
       for (Block next : branch.successors) {
         for (Block block = next; block != branch.postDominator; block = after(block)) {
-          if (!block.deciders.contains(branch)) {
+          if (!ByIdentity.contains(block.deciders, branch)) {
             block.deciders.add(branch);
           }
         }

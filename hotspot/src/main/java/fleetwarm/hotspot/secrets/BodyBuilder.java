@@ -2,6 +2,7 @@ package fleetwarm.hotspot.secrets;
 
 import fleetwarm.hotspot.secrets.Blocks.Block;
 import fleetwarm.hotspot.secrets.Op.Form;
+import fleetwarm.claims.ByIdentity;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -146,7 +147,7 @@ final class BodyBuilder {
 
   private Frame<Slot> arrivingFrom(Block before, Block block) {
     Frame<Slot> frame = atEnd.get(before.order);
-    if (before.handlers.contains(block)) {
+    if (ByIdentity.contains(before.handlers, block)) {
       frame = new Frame<>(frame);
       frame.clearStack();
       frame.push(new Slot(body.unknown, 1));

@@ -180,9 +180,12 @@ final class LibraryCalls {
   }
 
   private static List<Type> parametersOf(MethodInsnNode call) {
-    List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
+    List<Type> types = new ArrayList<>();
     if (call.getOpcode() != Opcodes.INVOKESTATIC) {
-      types.addFirst(Type.getObjectType(call.owner));
+      types.add(Type.getObjectType(call.owner));
+    }
+    for (Type parameter : Type.getArgumentTypes(call.desc)) {
+      types.add(parameter);
     }
     return types;
   }

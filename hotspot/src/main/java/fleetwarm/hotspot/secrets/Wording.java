@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.secrets;
 
 import fleetwarm.hotspot.secrets.ParsedClass.Member;
+import fleetwarm.claims.ByIdentity;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +65,7 @@ final class Wording {
       direct.add(type.getSuperclass());
     }
     for (Class<?> supertype : direct) {
-      if (!found.contains(supertype)) {
+      if (!ByIdentity.contains(found, supertype)) {
         found.add(supertype);
         addSupertypes(supertype, found);
       }
