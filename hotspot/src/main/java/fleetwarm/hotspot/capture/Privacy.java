@@ -94,7 +94,7 @@ final class Privacy {
 
   /** Tells whether a number, a text or which constant it is may be published. */
   static boolean isShown(Level level) {
-    return level.compareTo(Level.VALUE) >= 0;
+    return level == Level.VALUE || level == Level.DEEP;
   }
 
   /**

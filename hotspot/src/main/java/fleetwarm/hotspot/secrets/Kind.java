@@ -34,7 +34,7 @@ enum Kind {
     if (level == Level.DEEP && other.level == Level.DEEP) {
       return FIRM;
     }
-    return level.compareTo(other.level) < 0 ? this : level == other.level ? ARRAY : other;
+    return level.ordinal() < other.level.ordinal() ? this : level == other.level ? ARRAY : other;
   }
 
   /** What holds for a firm value that is known to have this type. */
