@@ -1,5 +1,6 @@
 package fleetwarm.sharing;
 
+import fleetwarm.claims.ByIdentity;
 import fleetwarm.claims.Claim;
 import fleetwarm.claims.Listener;
 import fleetwarm.claims.Ticket;
@@ -7,7 +8,6 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.sharing.Installer.Outcome;
-import fleetwarm.claims.ByIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,8 +1,8 @@
 package fleetwarm.hotspot.secrets;
 
+import fleetwarm.claims.ByIdentity;
 import fleetwarm.hotspot.secrets.Blocks.Block;
 import fleetwarm.hotspot.secrets.Op.Form;
-import fleetwarm.claims.ByIdentity;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

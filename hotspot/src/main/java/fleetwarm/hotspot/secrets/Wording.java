@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.secrets;
 
-import fleetwarm.hotspot.secrets.ParsedClass.Member;
 import fleetwarm.claims.ByIdentity;
+import fleetwarm.hotspot.secrets.ParsedClass.Member;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
