@@ -17,9 +17,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -34,13 +36,17 @@ public final class Batch {
   private static final List<String> COUNTED =
       List.of("published_saved", "installed_from_cache", "lost_to_traps", "refused_by_vm");
 
-  /** C1's code may call a receiver that no longer has the interface, as under plain java. */
-  private static final String MISSED_BY_C1 = "java.lang.IncompatibleClassChangeError use";
+  /**
+   * C1's code may call a receiver that no longer has the interface, and then so may C2's, as under
+   * plain java. Cached code is excused only in a program where the seeder's own code did it.
+   */
+  private static final String MISSED_BY_HOTSPOT = "java.lang.IncompatibleClassChangeError use";
 
   private final Jdk jdk;
   private final Setup setup;
   private final Path folder;
   private final Map<String, Long> counts = new TreeMap<>();
+  private final Set<String> missedBySeeder = new HashSet<>();
   private final List<String> faults = new ArrayList<>();
 
   private Batch(Jdk jdk, Setup setup, Path folder) {
@@ -123,21 +129,37 @@ public final class Batch {
 
   private void compare(Role role, String program, List<String> expected, List<String> got) {
     int line = 0;
-    while (line < got.size() && got.get(line).equals(lineOf(expected, line))) {
+    int expectedLine = 0;
+    while (line < got.size() || (expectedLine < expected.size() && role != Role.SEEDER)) {
+      String wanted = lineOf(expected, expectedLine);
+      if (wanted.equals(lineOf(got, line))) {
+        add("lines_compared", 1);
+        line++;
+        expectedLine++;
+      } else if (wanted.startsWith(MISSED_BY_HOTSPOT)
+          && (!role.compilesNoProgram() || missedBySeeder.contains(program))) {
+        if (role == Role.SEEDER) {
+          missedBySeeder.add(program);
+        }
+        add("requests_excused", 1);
+        line = nextRequest(got, line);
+        expectedLine = nextRequest(expected, expectedLine);
+      } else {
+        fault(
+            role,
+            "line %d of %s is '%s', not '%s'"
+                .formatted(line + 1, program, lineOf(got, line), wanted));
+        return;
+      }
+    }
+  }
+
+  private static int nextRequest(List<String> lines, int from) {
+    int line = from;
+    while (line < lines.size() && !lines.get(line).startsWith(Host.REQUEST)) {
       line++;
     }
-    add("lines_compared", line);
-    if (line == got.size() && (line == expected.size() || role == Role.SEEDER)) {
-      return;
-    }
-    if (!role.compilesNoProgram() && lineOf(expected, line).startsWith(MISSED_BY_C1)) {
-      add("cut_short_by_c1", 1);
-    } else {
-      fault(
-          role,
-          "line %d of %s is '%s', not '%s'"
-              .formatted(line + 1, program, lineOf(got, line), lineOf(expected, line)));
-    }
+    return line;
   }
 
   private void count(Role role) throws IOException {

@@ -28,6 +28,9 @@ public final class Host {
   /** Each line is a program's name, a space and what it printed. */
   public static final String TRANSCRIPT = "transcript.txt";
 
+  /** What the line starts with that comes before a request's answers. */
+  public static final String REQUEST = "> ";
+
   /** A class in each jar. Entries name a loader by its first class, and so not by a history. */
   public static final String FIRST_CLASS = "First";
 
@@ -100,7 +103,7 @@ public final class Host {
     if (request.startsWith("load ") && UNVERIFIABLE.matcher(printed).lookingAt()) {
       printed = "unverifiable";
     }
-    for (String line : ("> " + request + "\n" + printed).split("\n")) {
+    for (String line : (REQUEST + request + "\n" + printed).split("\n")) {
       transcript.append(program).append(' ').append(line).append('\n');
     }
     StockSystem.printed.reset();
