@@ -35,7 +35,8 @@ public final class Places {
         String name = symbol.name();
         int start = name.indexOf('_', holder.length());
         boolean toBlob = name.endsWith("_blobE");
-        if (symbol.size() == Long.BYTES && (toBlob || name.endsWith("_JavaE"))) {
+        boolean toCode = name.endsWith("_JavaE") || name.contains("_notify_jvmti_vthread_");
+        if (symbol.size() == Long.BYTES && (toBlob || toCode)) {
           entryPoints.add(
               new EntryPoint(
                   name.substring(start + 1, name.length() - 1),
