@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** A short batch of generated programs. It is a fault too if none of them ran cached code. */
+/** A short batch of generated programs. Most of each kind must be seen running cached code. */
 class FuzzIT {
   @Test
   void fuzz_onTheStockJvm_findsNoFault() throws Exception {
@@ -30,7 +30,12 @@ class FuzzIT {
 
       assertThat(result.status()).as(result.out() + result.err()).isZero();
       assertThat(result.out())
+          .containsPattern(" [5-8]  twin_services_met_in_cached_code")
+          .containsPattern(" [5-8]  twin_upgrades_met_in_cached_code")
+          .containsPattern(" [5-8]  twin_crowds_met_in_cached_code")
           .contains("consumer_methods_met_in_cached_code", "cached_only_collections")
+          .contains("cached_only_frames_met_compiled_in_virtual_threads")
+          .doesNotContain("not_shared_address")
           .containsPattern("8 programs in \\d+ s, 0 faults");
     }
   }
