@@ -2,13 +2,13 @@ package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.claims.Linked;
+import fleetwarm.hotspot.code.Dependency;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Unpublished;
-import fleetwarm.hotspot.vm.Unsigned5;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -19,17 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Claims what C2 relies on beyond parsed instructions: its intrinsics, and its dependencies. */
 final class Bets {
-  /** How many arguments each of HotSpot's kinds of dependency has. */
-  private static final int[] ARGUMENTS = {0, 1, 1, 2, 2, 4, 2, 1, 2};
-
   /** The one that C2 records for each method that it starts to parse. */
   private static final int UNCHANGED_METHOD = 1;
 
   /** The one on the method that a call selects, whose third argument is the class that it names. */
   private static final int SELECTED_METHOD = 5;
-
-  private static final int KIND_BITS = 0xF;
-  private static final int LEAVES_OUT_CONTEXT = 0x10;
 
   private final Compilation compilation;
   private final Naming naming;
@@ -131,14 +125,9 @@ final class Bets {
     if (Raw.UNSAFE.getChar(blob, Raw.BYTES + Header.DEPENDENCIES_SIZE) == 0) {
       return found;
     }
-    Unsigned5 in = new Unsigned5(compilation.parts()[Image.SCOPES], 0);
-    for (int head; (head = in.nextByte()) != 0; ) {
-      int kind = head & KIND_BITS;
-      for (int i = (head & LEAVES_OUT_CONTEXT) == 0 ? 0 : 1; i < ARGUMENTS[kind]; i++) {
-        int index = in.next();
-        if (kind == ofKind && i == position) {
-          found.add(Objects.requireNonNull(metadataAt(compilation, index)));
-        }
+    for (Dependency bet : Dependency.readAll(compilation.parts()[Image.SCOPES], 0)) {
+      if (bet.kind() == ofKind) {
+        found.add(Objects.requireNonNull(metadataAt(compilation, bet.arguments().get(position))));
       }
     }
     return found;

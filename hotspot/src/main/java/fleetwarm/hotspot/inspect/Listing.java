@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 
 /** Given an entry's payload and claims, says what its code refers to and what it claims. */
 public final class Listing implements BiFunction<byte[], List<byte[]>, String> {
@@ -34,15 +35,13 @@ public final class Listing implements BiFunction<byte[], List<byte[]>, String> {
     ByteReader in = new ByteReader(payload);
     int grade = Grade.read(in);
     Image image = Image.decode(in);
-    List<String> symbols =
-        Arrays.stream(image.symbols())
-            .mapToObj(id -> names.getOrDefault(id, "something that no claim names"))
-            .distinct()
-            .toList();
+    LongFunction<String> nameOf = id -> names.getOrDefault(id, "something that no claim names");
+    List<String> symbols = Arrays.stream(image.symbols()).mapToObj(nameOf).distinct().toList();
     return "code, grade %d: %d bytes for x86-64\n".formatted(grade, image.sizes()[Image.BLOB])
         + section("it refers to", symbols)
         + section("claims about the program", ofProgram)
-        + section("claims about the machine", ofMachine);
+        + section("claims about the machine", ofMachine)
+        + section("assumptions, which HotSpot watches", Assumptions.of(image, nameOf));
   }
 
   private static String section(String title, List<String> lines) {

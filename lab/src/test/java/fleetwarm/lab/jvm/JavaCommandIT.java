@@ -149,7 +149,7 @@ class JavaCommandIT {
         .contains(
             "routine  shop.Shop.price(I)I in app",
             "shop.Shop$Tax.on(I)I has the bytecode",
-            "the VM's UseG1GC is true")
+            "the processor has")
         .doesNotContain("no claim names");
     assertThat(inspect("--build", shop.fingerprint, "Shop.price").out()).isEqualTo(byName.out());
     assertThat(inspect("--name", SeededShop.NAME, "Shop.order").out())
