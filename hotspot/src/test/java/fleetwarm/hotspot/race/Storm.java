@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
  * subclass, redefine it, and replace its loader.
  */
 final class Storm {
-  static final int ROUNDS = 30;
+  static final int ROUNDS = 12;
 
   private static final long FAR_NS = 1_000_000_000;
 

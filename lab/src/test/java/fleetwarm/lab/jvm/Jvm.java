@@ -193,6 +193,22 @@ final class Jvm {
     return log().stream().anyMatch(line -> installs(line, method) && line.contains(ENTRY_POINT));
   }
 
+  /** How often cached code has gone in, for any method. */
+  long installs() throws IOException {
+    return installsWith("");
+  }
+
+  /** The same for the methods of one name, in any loader. */
+  long installsOf(String method) throws IOException {
+    return installsWith(") " + method + "(");
+  }
+
+  private long installsWith(String text) throws IOException {
+    return Files.readAllLines(folder.resolve(LOG), ISO_8859_1).stream()
+        .filter(line -> line.contains(text) && line.contains("entry point"))
+        .count();
+  }
+
   boolean runsCachedCode(String method) throws IOException {
     return cachedCodeOf(method) != null;
   }

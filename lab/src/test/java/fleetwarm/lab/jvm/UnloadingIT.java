@@ -42,9 +42,9 @@ class UnloadingIT {
     stage = new Stage();
     Jvm seeder = stage.compile("classes", SOURCE).seeder();
     seeder.call("Scripts.make", 20);
-    seeder.call("Scripts.work", Guest.HOT);
-    // Once it knows of that method, the seeder has walked past the scripts.
-    Sandbox.await(() -> seeder.explain("Scripts.work").startsWith("Scripts.work"));
+    // By then it has swept over all classes, and so over the scripts.
+    seeder.awaitPublished("Scripts.work");
+
     Sandbox.await(() -> seeder.call("Scripts.stillLoaded", 1).startsWith("0 #"));
   }
 }

@@ -144,7 +144,7 @@ final class WarmStartIT {
     return outcome;
   }
 
-  /** HotSpot logs an entry point only for code that came through JVMCI. */
+  /** HotSpot logs an entry point only for cached code. */
   private static long installsIn(Path log) throws Exception {
     return Files.readAllLines(log, ISO_8859_1).stream()
         .filter(line -> line.contains("entry point"))
