@@ -20,6 +20,7 @@ public class ComputedMaker {
             "getenv",
             MethodTypeDesc.of(CD_String, CD_String));
     var constant = DynamicConstantDesc.ofNamed(BSM_INVOKE, "other", CD_String, variable, "OTHER");
+    // Without the nop it would be too simple for C2 to be asked.
     ClassFile.of()
         .buildTo(
             Path.of(arguments[0], "Computed.class"),
@@ -29,6 +30,6 @@ public class ComputedMaker {
                     "other",
                     MethodTypeDesc.of(CD_String, CD_int),
                     ClassFile.ACC_STATIC,
-                    code -> code.ldc(constant).areturn()));
+                    code -> code.nop().ldc(constant).areturn()));
   }
 }

@@ -15,6 +15,7 @@ public class Loopholes {
     static final IntUnaryOperator THRICE = i -> 3 * i;
     static final MethodHandle APPLY = apply();
     static final MutableCallSite SITE = new MutableCallSite(APPLY.bindTo(TWICE));
+    static final MutableCallSite TWIN = new MutableCallSite(SITE.getTarget());
 
     static int early(int i) throws Throwable {
       return (int) SITE.getTarget().invokeExact(i);
@@ -22,12 +23,12 @@ public class Loopholes {
 
     /** It has all the claims of the other, and some more on the target. */
     static int late(int i) throws Throwable {
-      MethodHandle target = SITE.getTarget();
-      return (int) target.invokeExact(i) + target.type().parameterCount();
+      return (int) SITE.getTarget().invokeExact(i) + (int) TWIN.getTarget().invokeExact(i);
     }
 
     static int retarget(int i) {
       SITE.setTarget(APPLY.bindTo(THRICE));
+      TWIN.setTarget(SITE.getTarget());
       System.gc();
       return 0;
     }
@@ -90,6 +91,11 @@ public class Loopholes {
     static int override(int i) {
       sole = Later.make();
       return 0;
+    }
+
+    /** The test has C1 compile this over and over, so that the callers wait in its queue. */
+    static int slow(int i) {
+      return i * i;
     }
 
     /*CALLERS*/

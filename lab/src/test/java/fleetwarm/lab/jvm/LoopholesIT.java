@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** The faults that a reading against HotSpot's source found. See journal/hotspot-review.md. */
 class LoopholesIT {
-  private static final int CALLERS = 400;
+  private static final int CALLERS = 20;
 
   /** In one version, C2 sees that the first instruction of the fallback fails, and parses none. */
   private static final String PLUGIN =
@@ -98,9 +98,17 @@ class LoopholesIT {
 
   @Test
   void java_sharedCodeLostAfterItCancelledCompiles_isCompiledAgain() throws Exception {
-    Jvm instance = guest.withFlags("-XX:CICompilerCount=2").instance();
+    Jvm instance =
+        guest
+            .withFlags(
+                "-XX:CICompilerCount=2",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:CompileCommand=quiet",
+                "-XX:CompileCommand=RepeatCompilation,Loopholes$Queued::slow,30000")
+            .instance();
     instance.awaitCachedCode("Loopholes$Retargeted.early");
-    instance.call("Loopholes$Queued.all", 300);
+    instance.call("Loopholes$Queued.slow", 3000);
+    instance.call("Loopholes$Queued.all", 3000);
     instance.awaitCachedCode("Loopholes$Queued.m" + (CALLERS - 1));
     instance.call("Loopholes$Queued.override", 1);
     Sandbox.await(
