@@ -24,6 +24,10 @@ import fleetwarm.hotspot.vm.VmProcedure;
  */
 final class Hooks {
   static final int FUTEX = 202;
+
+  /** The address of a byte that is set once the JVM waits for its compilers to stop. */
+  static final long HALTING = Libjvm.symbol("_ZN13CompileBroker13_should_blockE");
+
   private static final int FUTEX_WAIT = 128;
   private static final long WAIT_NS = 20_000_000;
 
@@ -42,12 +46,15 @@ final class Hooks {
   private final Word key = Word.of(newKey());
   private final Word pipe;
   private final Word open;
+  private final Pause pause;
 
   /**
    * @param pipe where to write the address of each trace that is offered
    * @param open the address of a word that is 0 once nobody reads
+   * @param pause holds each thread when it first parses an instruction
    */
-  Hooks(int pipe, long open) {
+  Hooks(int pipe, long open, Pause pause) {
+    this.pause = pause;
     this.pipe = Word.of(pipe);
     this.open = Word.of(open);
   }
@@ -86,6 +93,7 @@ final class Hooks {
     Label go = p.label();
     Word trace = p.call(GET, key);
     p.jumpUnlessZero(trace, has);
+    pause.holdIn(p);
     Word access = Word.of(Native.READ | Native.WRITE);
     p.set(
         trace,
@@ -210,8 +218,7 @@ final class Hooks {
     Label loop = p.here();
     Word state = p.load(trace, Trace.STATE, 4);
     p.jumpIfZero(state, done);
-    p.jumpUnlessZero(
-        p.load(Word.of(Libjvm.symbol("_ZN13CompileBroker13_should_blockE")), 0, 1), done);
+    p.jumpUnlessZero(p.load(Word.of(HALTING), 0, 1), done);
     p.jumpIfZero(p.load(open, 0), withdraw);
     p.jumpIf(waits, Test.BELOW, Word.of(MAX_WAITS), wait);
     p.mark(withdraw);

@@ -190,7 +190,7 @@ final class RecordReader {
   }
 
   /** What an object of a C++ class starts with. */
-  private static long kind(String className) {
+  static long kind(String className) {
     return Libjvm.symbol("_ZTV" + className) + 2 * Long.BYTES;
   }
 }

@@ -22,12 +22,12 @@ public final class Steering {
   private static final String UNCOMMON = "GFNI AVX_IFMA AVX512_VNNI SERIALIZE CLWB FLUSHOPT";
 
   private static final long MAY_WALK_HEAP = Libjvm.symbol("_ZN11JvmtiExport19_can_walk_any_spaceE");
-  private static final long QUEUE = Libjvm.symbol("_ZN13CompileBroker17_c2_compile_queueE");
+  static final long QUEUE = Libjvm.symbol("_ZN13CompileBroker17_c2_compile_queueE");
 
   private Steering() {}
 
-  /** Call it before the tap opens. */
-  public static void prepare() {
+  /** Only during a {@link Pause}. */
+  static void prepare() {
     // What C2 finds out about callees that it does not inline has no dependency.
     VmFlags.set("EstimateArgEscape", 0);
     // The JVM's library may be out of a short call's reach in another process.

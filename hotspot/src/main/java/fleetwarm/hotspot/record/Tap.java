@@ -29,7 +29,7 @@ public final class Tap implements AutoCloseable {
   private final int readEnd;
   private final int writeEnd;
 
-  /** Puts the hooks in, for the life of the process. */
+  /** Puts the hooks in and sets C2's flags, for the life of the process. */
   public Tap() {
     if (Native.syscall(PIPE, scratch, NON_BLOCKING_CLOSE_ON_EXEC, 0, 0, 0, 0) < 0) {
       throw new UnsupportedJvm("the process can open no more files");
@@ -38,13 +38,18 @@ public final class Tap implements AutoCloseable {
     writeEnd = Raw.i4(scratch + Integer.BYTES);
     Raw.UNSAFE.putLongVolatile(null, open, 1);
     Raw.UNSAFE.fullFence();
+    Pause pause = new Pause();
     try {
-      new Hooks(writeEnd, open).install();
-    } catch (UnsupportedJvm e) {
+      new Hooks(writeEnd, open, pause).install();
+      pause.awaitAll();
+      Steering.prepare();
+      lastUntraced = lastCompile();
+    } catch (RuntimeException | Error e) {
       close();
       throw e;
+    } finally {
+      pause.end();
     }
-    lastUntraced = lastCompile();
   }
 
   /** HotSpot's number for the compile that was asked for last, of any compiler. */

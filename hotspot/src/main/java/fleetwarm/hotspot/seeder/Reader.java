@@ -91,12 +91,9 @@ final class Reader implements Runnable {
       setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
       return;
     }
-    try {
-      Steering.prepare();
-      try (Tap tap = new Tap()) {
-        opened = tap;
-        read(tap);
-      }
+    try (Tap tap = new Tap()) {
+      opened = tap;
+      read(tap);
     } catch (OutOfMemoryError e) {
       starved = true;
     } catch (RuntimeException | LinkageError e) {

@@ -69,6 +69,8 @@ public final class Unpublished {
 
   public static final int QUEUE_FIRST = 8;
   public static final int QUEUE_SIZE = 0x20;
+  public static final int COMPILER_THREAD_ENV = 0x8B0;
+  public static final int COMPILER_THREAD_QUEUE = 0x8C8;
   public static final int TASK_IS_AWAITED = 0x1E;
   public static final int DIRECTIVE_EXCLUDE = 0xE4;
 
@@ -133,6 +135,9 @@ public final class Unpublished {
     expect("nmethod::_nul_chk_table_offset", 0xC0);
     expect("nmethod::_state", 0xDB);
     expect("CompileTask::_osr_bci", 0x18);
+    if (VmTables.sizeOf("JavaThread") != 0x8A8) {
+      throw new UnsupportedJvm("its threads have another layout");
+    }
     if (VmTables.sizeOf("nmethod") != 0xE0 || VmTables.sizeOf("InstanceKlass") != 0x1D8) {
       throw new UnsupportedJvm("its classes or compiled methods have another layout");
     }
