@@ -3,16 +3,26 @@ package fleetwarm.hotspot.vm;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 
 /** Asks the JVM's own compilers for code. */
 public final class VmCompilers {
+  /** Where the VM has the addresses of C1 and C2. */
+  private static final long COMPILERS = Libjvm.symbol("_ZN13CompileBroker10_compilersE");
+
+  private static final int FIRST_OF_C2 = 4;
   private static final long COMPILE = compileProcedure();
 
   private VmCompilers() {}
 
-  /** Queues a method for one of HotSpot's levels, however cold it is. Its class must be linked. */
+  /**
+   * Queues a method for one of HotSpot's levels, however cold it is, unless that level's compiler
+   * is turned off. Its class must be linked.
+   */
   public static void compile(VmMethod method, int level) {
-    Native.run(COMPILE, null, null, method.address, level);
+    if (Raw.word(COMPILERS + (level < FIRST_OF_C2 ? 0 : Long.BYTES)) != 0) {
+      Native.run(COMPILE, null, null, method.address, level);
+    }
   }
 
   private static long compileProcedure() {
