@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.lab.instance.Sandbox;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** The faults that a reading against HotSpot's source found. See journal/hotspot-review.md. */
 class LoopholesIT {
   private static final int CALLERS = 20;
+  private static final String LAST_CALLER = "Loopholes$Queued.m" + (CALLERS - 1);
 
   /** In one version, C2 sees that the first instruction of the fallback fails, and parses none. */
   private static final String PLUGIN =
@@ -53,14 +55,19 @@ class LoopholesIT {
     Files.writeString(stage.box.path("ComputedMaker.java"), Stage.source("ComputedMaker.java"));
     assertThat(stage.shell("java ComputedMaker.java classes").status()).isZero();
     other = guest.withVariable("OTHER", "yes");
-    guest.seed(
-        "Loopholes$Retargeted.early",
-        "Loopholes$Retargeted.late",
-        "Loopholes$Host.call",
-        "Loopholes$Logging.loadRecord",
-        "Loopholes$Logging.isRecord",
-        "Loopholes$Queued.all",
-        "Computed.other");
+    Jvm seeder = guest.seeder();
+    seeder.call("Loopholes$Logging.loadRecord", 1);
+    seeder.awaitPublished(
+        "Loopholes$Retargeted.early", "Loopholes$Retargeted.late", "Loopholes$Logging.isRecord");
+    seeder.awaitPublished(Map.of(LAST_CALLER, "Loopholes$Queued.all"));
+    seeder.awaitPublishedOrRefused("Computed.other", "a computed number or null");
+    // Its code meets the trap at once, and so never lasts.
+    Sandbox.await(
+        () -> {
+          seeder.call("Loopholes$Host.call", Guest.HOT);
+          return seeder.hasPublished("Loopholes$Host.call");
+        });
+    assertThat(seeder.end().status()).isZero();
   }
 
   @Test
@@ -109,7 +116,7 @@ class LoopholesIT {
     instance.awaitCachedCode("Loopholes$Retargeted.early");
     instance.call("Loopholes$Queued.slow", 3000);
     instance.call("Loopholes$Queued.all", 3000);
-    instance.awaitCachedCode("Loopholes$Queued.m" + (CALLERS - 1));
+    instance.awaitCachedCode(LAST_CALLER);
     instance.call("Loopholes$Queued.override", 1);
     Sandbox.await(
         () -> {
@@ -121,6 +128,11 @@ class LoopholesIT {
               == CALLERS;
         });
     guest.assertSameAsPlain(instance);
+  }
+
+  @Test
+  void java_withoutC1_runsCachedCode() throws Exception {
+    guest.withFlags("-XX:-TieredCompilation").assertWarmAndRight("Loopholes$Retargeted.early");
   }
 
   @Test
