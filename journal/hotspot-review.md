@@ -1,99 +1,112 @@
-# A review of the stock JVM's recording
+# Reviews of the stock JVM's sharing
 
-A model that did not write the `hotspot` module read it at d6219ee, looking for answers that reach the code without a
-claim, for private values and addresses that travel, and for anything that a guest can see. No person has reviewed it.
-It found seven ways to a wrong answer, two leaks of a secret and six other faults. All are fixed.
-The review covers one version of Graal, 25.0.3; another needs it again.
+Two models that did not write the `hotspot` module have read it, looking for wrong answers, crashes, hangs, leaks, and
+anything that a service can see. No person has. The first read the seeder that compiled with Graal, and the second the
+code that copies C2's methods, which replaced it.
 
-## What was read
+## The review of Graal's seeder
 
-- All of the packages `graal`, `names`, `claims`, `vm` and `code`, and of `instance` and `seeder` all but `Explainer`,
-  `Role` and `Job`.
-- JVMCI in Temurin 25.0.3: most of its constant pool and resolved types, and its constant reflection.
-- Graal: the parser's handling of calls, fields, types and constants; HotSpot's intrinsics; constant fields;
-  devirtualization; boxes; `Math`; `Unsafe` accesses. For the rest, a search for the callers of each risky JVMCI method.
-- HotSpot, in snapshots older than 25: the registration of JVMCI code, and its check for redefined methods.
+It was done at d6219ee, and found seven ways to a wrong answer, two leaks of a secret and six other faults. All were fixed.
+Its wrong guess was where to look: the caches and markers held, and most wrong answers had nothing to do with sharing.
+Graal and C2 read the language differently, in the identity of boxes, in `Math.pow`, and in final statics that change.
+That is one reason why entries are now C2's own code. The full account is in this file at d6c36f9.
 
-The result is a table of all that Graal can ask, hotspot/src/test/resources/questions.md. `QuestionsTest` holds it
-against the JDK, Graal's jar and our providers.
+| It left as known | Now |
+| --- | --- |
+| Settings made in `main` came too late, as the client started the JDK's networking and security | Fixed. The client uses neither (`LateSettingsIT`). |
+| Identity hashes differ from plain java's | Still so. They differ between two runs of plain java with other flags too. |
+| A private enum constant gave away its ordinal, and a choice among literals which it was | Fixed: the field is hidden from C2. A private boolean, a private object's class, and whether a number has its default still show. |
+| Finals that `Unsafe` or JNI change are folded early | Still so. Code can arrive after two calls, where C2 would take thousands. |
+| Classes that entries name stayed loaded | Fixed. Names hold their classes weakly (`UnloadingIT`). |
 
-## Findings
+| It left as unproven | Now |
+| --- | --- |
+| Intrinsics would skip an agent's changes | The intrinsics are C2's own. Each one's bytecode is claimed, and its method is listed in the code, so a redefinition discards that. |
+| `CompileCommand=exclude` did not keep cached code out | It does, for inlined methods too (`Exclusions`). Graal's own options are gone. |
+| Exports that are added at run time had no claim | They have: `Exported`. |
+| A class that loads during a compile might have no claim | Claims follow C2's own list of the classes that it looked at. |
+| No safepoints in counted loops | Gone with Graal. |
+| Graal's optimizations were not reviewed | Gone with Graal. C2's are what plain java runs. |
 
-Each was first shown with a seeder and an instance, on the code before its fix.
+## The review of C2's code
 
-| Fault | What happened | Fix | Test |
-| --- | --- | --- | --- |
-| A constant was renamed by a method that was not inlined | A static held `"fast"`, and so did a literal in a callee. The literal became its name, the claim that tied the two went with the callee, and an instance with `"safe"` answered `"fast"`. | An object keeps its first name. | `UnclaimedIT`, `mode` |
-| Hidden classes that are alike | Graal folded `A == B` by their classes. In the instance both paths led to one object. | Those of one shape are claimed to differ. | `twins` |
-| A field behind an `Unsafe` offset | Its type had no claim, and `instanceof` was folded for another version of that type. | `LateFields` | `throughUnsafe` |
-| Boxes compared by value | `Long == Long` was true for 255, and `Boolean.valueOf(true)` equalled a `new Boolean(true)`. | `Boxes` | `SemanticsIT`, `boxes`, `heldBoxes`, `sentinel` |
-| `Math.pow` simplified | `pow(x, -1)` became `1 / x`, which rounds otherwise, and `pow(-0.0, 0.5)` changed its sign. | `MathCalls` | `reciprocals`, `rootOfZero` |
-| `Math` under `-XX:-InlineMathNatives` | Cached code kept the intrinsics' rounding. | Such a JVM runs as plain java. | `SemanticsIT` |
-| Final statics that change | A class file of Java 8 may set one in any method. C2 knows that; Graal folded it. | `Reassigned` | `reassigned` |
-| A secret through an array | `a[0] = secret; PIN = a[0];` made `PIN` public, so its value was in a claim and in the code. | No element of an array is open. | `UnclaimedIT`, `secretViaArray` |
-| A secret across a branch | So did `copy = PIN = c ? secret : 0`, since the stack was taken for empty at a join. | The height is carried along branches. | `secretViaBranch` |
-| A seeder ran an initializer | To lower a call of `Math`, Graal reads the method's annotations, and so initialized an enum in one. | `MathCalls` | `SemanticsIT`, `annotated` |
-| The guard for an initializer never gave up | While an initializer called a method in a loop, each call deoptimized: 376 ms for a million calls, against 24 ms under plain java and 26 ms now. One run each. | HotSpot drops the code at the hundredth trap. | `tableSize` |
-| A seeder kept every class | With 60,000 throwaway classes and 100 MB of metaspace, only the seeder ran out. | It watches a class of the guest's own loaders only once that is warm. | `UnloadingIT` |
-| A debugger found no locals | Three of four were gone from a frame. | A JVM whose agent can read locals runs as plain java. | `UnclaimedIT` |
+### What was read
 
-Two more:
+- All of the packages `machine`, `vm`, `record`, `capture`, `names`, `claims`, `code`, `install`, `receiver` and `seeder` at
+  2875728, and the changes to them in "Hold the JVM's compilers back while code arrives". Not `secrets`, nor `Sweep`.
+- HotSpot's source: the constructors of `nmethod`, in openjdk/jdk25u.
+- The disassembly of Temurin 25.0.3: the calls of `ciEnv::register_method`, the compile queue and its stale tasks,
+  `get_poll_stub`, and how JVMTI's capabilities become flags.
+- The sources of `ci` were not at hand, and those of `opto` were not opened. What follows about C2's parser, its
+  intrinsics and the stubs is the reviewer's recollection of them, unless a program is named.
 
-- **The address check refused `pow` by chance.** In one test run no caller of `Math.pow` got code. Its stub has 44 runs
-  of bytes that read as `0x00007f…`, and a seeder may have memory there. That run left no trace of its cause, so this is
-  the likely one. The check now looks only where 64 bits can stand (`AddressCheckTest`).
-- **`--add-opens` was not in the fingerprint,** though it decides which classes link. Found by reading.
+### Findings
 
-Closed from reading alone, with no program that failed: the size of the `Integer` cache, which Graal reads from a system
-property, is claimed; a method handle whose target is one of the VM's adapters is not followed; Graal's assertions,
-which read annotations too, stay off under `-ea`.
+All are fixed. These were first shown on the code before the fix. The tests are in `LoopholesIT`.
 
-### The choice for boxes
+| Fault | What happened | Fix |
+| --- | --- | --- |
+| A name was bound twice | A mutable call site got a new target, and the old one was collected. The next claim bound the name to the new one, so the old verdicts and the VM's dependency both passed. An instance answered 396 for 594. | A name whose object has gone stays unbound. |
+| A computed constant that is null | The VM keeps a marker object for null, which passed for an object that C2 had not looked at. An instance answered `null` for `yes`. | It refuses the entry. |
+| A crash without C1 | Under `-XX:-TieredCompilation` an instance asked C1 to compile our own methods. | No compiler is asked that is off. |
+| A crash at a seeder's start | C2 measures instructions before it writes them, and `ForceUnreachable` makes some longer. With the flag changed every 2 ms under javac, both of two runs stopped with "shouldn't increase block size". 24 real starts did not hit it, so no test has it. | `Pause` holds C2's threads in the parser while flags change. |
+| Interpreted for good | An install cancelled the method's waiting compile, and left it marked as queued. All 20 such methods stayed in the interpreter once they had lost their shared code. | The mark is cleared, as HotSpot's policy does. |
+| An inlined method with no claim | If its first instruction becomes a trap, C2 parses none. Its frame is in the code all the same, and the entry was installed where the method had other locals. | Inlined methods are taken from the dependencies too. |
+| Classes were loaded early | `Class.forName(Module, String)` loads any class of the boot loader, and only then compares the module. We loaded `LogRecord`, and would have loaded an agent's classes. | The package is checked first. |
 
-The language lets `valueOf` share any box, so Graal is within its rights. But services do compare boxes with `==` by
-mistake, and an answer that changes when cached code arrives is the worst kind. Three designs were weighed, and one built:
+These were closed from reading alone, with no program that failed:
 
-- Protect only boxes that flow into `==`. That misses flows through objects that escape analysis removes, and boxes that
-  Graal copies or merges.
-- Turn the intrinsic off. Then even a box that is unboxed at once is allocated.
-- **Chosen:** every box keeps its identity, unless it is only unboxed or stands only in frame states.
+- **`-Xbatch` in a seeder.** The reader would wait for a compile while C2 waits for the reader. Such a JVM says that it
+  cannot seed. In an instance, a cancelled compile that a thread waits for would have held it until the next one came.
+- **Three flags.** Without `UseInlineCaches` code holds indexes of method tables, which differ between processes. Without
+  `FoldStableValues` it holds unclaimed zeros, and without `AlwaysRecordEvolDependencies` it does not list what it inlined.
+  Such a JVM runs as plain java.
+- **Wide vectors.** A VM that keeps to 16 bytes has no safepoint handler for wider ones, even with AVX2. It is claimed.
+- **The loader in the code's table of objects** could be named by a static, which in an instance may hold another. The
+  code's classes could then be unloaded under it. The two are claimed to be one.
+- **Hidden classes** were claimed to differ only if C2 had looked at their `Class` objects.
+- **A field behind `Unsafe`** had no claim on its type if only a profile named its class.
+- **A trap names a member's class by its number** in the constant pool, which was not in the digest.
+- **Linking frees some methods that use `jsr`,** so those of old class files are not named before it.
 
-As a measure of allocation that a busy machine does not disturb, we counted young collections of 32 MB over a sample's
-traffic, twice each, before and after all these fixes: payments 127 and 126 both times, documents 103 before and 104 after.
-Speed was not measured.
+The flags below also showed that nothing was shared beside JFR. Any agent that asks JVMTI for a capability turns on
+`can_walk_any_space`, which was taken for a debugger. The run beside OpenTelemetry had found and fixed that already.
 
-## What held
+Our wrong guess was that the install and the raw reads were the danger. The worst faults were in what a cache or a
+marker means, and in the VM's state around the install: its queue, its flags and which compilers it has.
 
-- **Vtable indexes.** Graal 25 makes no `LoadMethodNode`, and the one other use is off.
-- **Snippets and stubs.** They read through one shared recording, which every entry takes after its code is made.
-- **The guard for an initializer.** Its read is an acquiring one, so no load floats above it, and escape analysis leaves it.
-- **Flags.** One program of strings, arrays, ciphers, checksums, exceptions and virtual threads that yield inside monitors was
-  seeded once, and run under each of 304 changed flags; with 261 of them it got cached code. Only `InlineMathNatives`
-  gave another answer than plain java, none crashed, and one hung (see below). It was also right when seeder and instance both had compact
-  headers, the older locking, the parallel collector, a based heap or no compressed references.
-- **Redefinition.** Beside an agent that retransformed four classes every 10 ms, 15 instances of that program gave the
-  right answer, and their seeder ran to its end. HotSpot refuses code for a method that has been replaced.
+### What held
 
-Our wrong guess was where to look. The caches and markers, which seemed the most fragile, held. Most wrong answers had
-nothing to do with sharing: Graal and C2 read the language differently.
+- **The install,** by reading. It takes `register_method`'s locks in its order and fills in objects after the last call that
+  can block. Each field of the header is copied, zeroed or made anew, and the tables come from the allocator that frees them.
+  The objects stay reachable from an array meanwhile, so a concurrent marking cannot miss one.
+- **Raw reads,** by reading. A pin keeps a redefined class's old methods, and code is read only in VM state.
+- **Resolving,** by reading: access flags, nests and packages are in the shapes, and loader constraints in `Visible`.
+  C2 makes no use of sealed classes.
+- **Privacy,** by reading. No way was found for a private number, text or length into code, claims, names or labels.
+  A layout's offset in a `VarHandle` counts as public, but the handle's private layout hides it first.
+- **Flags that may differ.** The program `Intrinsics` (strings, arrays, `Math`, checksums, digests, ciphers) was seeded
+  with G1, and run under 31 sets of them: AVX-512, sizes of regions, buffers and the code cache, no tiers, no class unloading,
+  deduplication, NMT, JFR, verification. All answers were plain java's. 28 sets installed over 1,100 methods each, and the other
+  three rightly took none. Two more seeders, with AVX-512, JFR and 32 MB regions, and with AVX 1 and no tiers, had four
+  instances each, all right; the one without the seeder's AVX-512 took no code. conda-forge's 25.0.1 and 25.0.2 passed with three sets. One run each, on one AMD EPYC.
 
-## Known and not fixed
+### Known and not fixed
 
-- **Settings made in `main` can come too late.** The client starts the JDK's networking and security, which read their
-  properties once. Set with `System.setProperty` a second after the start, `java.net.preferIPv4Stack`,
-  `jdk.net.hosts.file` and `java.security.properties` had no effect. They work as `-D` flags.
-- **Identity hashes differ** from plain java's, and so may the order of a `HashMap` keyed by them.
-- **A private enum constant gives away its ordinal,** and a static that is one of several literals gives away which.
-- **Finals that are changed by `Unsafe` or JNI** are folded, as by C2, but after 8 calls and not thousands.
-- **Classes that entries name stay loaded,** and in a seeder those that were warm.
+- **The profile shows.** Code tells which branches and cases of a switch the seeder took, whatever decided them.
+- **Exceptions lose their traces early.** Code that throws the VM's shared exceptions does so from its first call, where
+  plain java would give thousands a message and a trace first.
+- **`CompileCommand=BackgroundCompilation`** for a method of the JDK that the reader calls could still stall a seeder.
 
-## Unproven
+### Unproven
 
-These follow from reading, and no program was written for them:
-
-- Graal's intrinsics replace some JDK methods that C2 compiles from bytecode. An agent's changes to those would be skipped.
-- `-XX:CompileCommand=exclude` does not keep cached code out, and `-Djdk.graal.*` in a seeder changes its code unclaimed.
-- Exports that an agent or the service adds at run time are not claimed.
-- A class that is loaded during a compile, between our note of a type and Graal's own lookup, may have no claim.
-- Graal leaves safepoints out of counted loops, so a long one can delay a collection more than under C2.
-- Graal's optimizations themselves were not reviewed. Other differences from C2 are likely, and only a fuzzer will find them.
+- Stubs are matched by name and size. That each has one contract on all processors was tried only from AVX 1 up to AVX-512
+  on one machine, and not on Intel's, nor with APX.
+- A hook changes four bytes of a call that other threads may be running. One that spans two cache lines may not be
+  fetched whole.
+- A class's nest host has no claim of its own. It matters only if the host and its members come from different builds.
+- An entry of the constant pool that fails to resolve after its method's claim has held fails for good under plain java.
+  Shared code would still run, if the class became loadable later.
+- A class can have a private or static method beside one of the same name and descriptor that the VM adds to throw
+  an error. A name finds either.
+- The optimizer was not searched for facts that it uses without recording them, beyond the known ones.
