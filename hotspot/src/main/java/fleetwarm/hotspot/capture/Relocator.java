@@ -43,6 +43,7 @@ final class Relocator {
   private static final int TYPE_SHIFT = 11;
 
   private static final int LONG_PREFIX = 1 << 10;
+  private static final int HANDLER_BYTES = 12;
 
   private final Compilation compilation;
   private final Naming naming;
@@ -96,6 +97,7 @@ final class Relocator {
     constants.requirePublic();
     AddressCheck.requireNone(blob);
     byte[][] parts = compilation.parts();
+    clearAfterHandlers(parts[Image.SCOPES]);
     return holes.image(
         new byte[][] {
           blob.bytes,
@@ -103,6 +105,13 @@ final class Relocator {
           parts[Image.SCOPES],
           parts[Image.MAPS]
         });
+  }
+
+  /** The VM rounds this table up, and copies along whatever lay behind it in C2's memory. */
+  private void clearAfterHandlers(byte[] scopes) {
+    int end = blob.i4(Header.PCS_OFFSET);
+    Arrays.fill(
+        scopes, end - (end - blob.u2(Header.HANDLERS_OFFSET)) % HANDLER_BYTES, end, (byte) 0);
   }
 
   private List<Long> listed(ByteBuffer table, List<VmMethod> replaced) throws Refusal {

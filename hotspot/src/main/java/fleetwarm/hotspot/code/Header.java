@@ -21,6 +21,7 @@ public final class Header {
   public static final int ENTRY_BCI = at("nmethod::_entry_bci");
   public static final int SCOPES_SIZE = at("nmethod::_immutable_data_size");
   public static final int DEPENDENCIES_SIZE = at("nmethod::_nul_chk_table_offset");
+  public static final int HANDLERS_OFFSET = at("nmethod::_handler_table_offset");
   public static final int PCS_OFFSET = at("nmethod::_scopes_pcs_offset");
   public static final int COMPILE_ID = at("nmethod::_compile_id");
   public static final int LEVEL = at("nmethod::_comp_level");

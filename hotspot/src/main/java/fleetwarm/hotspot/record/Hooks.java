@@ -135,8 +135,7 @@ final class Hooks {
     copy(p, trace, Image.BLOB, code, p.load(code, Header.SIZE, 4));
     copy(p, trace, Image.TABLES, p.load(code, Header.TABLES), p.load(code, Header.TABLES_SIZE, 4));
     copy(p, trace, Image.SCOPES, p.load(code, Header.SCOPES), p.load(code, Header.SCOPES_SIZE, 4));
-    Word mapBytes = p.load(maps, VmTables.offset("ImmutableOopMapSet::_size"), 4);
-    copy(p, trace, Image.MAPS, maps, p.add(mapBytes, VmTables.sizeOf("ImmutableOopMapSet")));
+    copy(p, trace, Image.MAPS, maps, p.load(maps, VmTables.offset("ImmutableOopMapSet::_size"), 4));
     p.store(trace, Trace.CODE_ADDRESS, code);
     p.store(trace, Trace.REDEFINITIONS, p.load(Word.of(Vm.REDEFINITIONS), 0));
     p.store(trace, Trace.REFERENCE_COUNT, Word.ZERO);

@@ -1,0 +1,81 @@
+package fleetwarm.hotspot.forge;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.VmTables;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares the entries of two seeders, with a line for each routine that both have: a verdict, a
+ * colon and the routine. Arguments: CACHE FINGERPRINT FINGERPRINT.
+ */
+public final class Twins {
+  private static final int HANDLER_BYTES = 12;
+  private static final int STATES_OFFSET = (int) VmTables.offset("nmethod::_scopes_data_offset");
+
+  private Twins() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Map<String, Copy> others = Pack.latest(arguments[0], arguments[2]);
+    for (Copy one : Pack.latest(arguments[0], arguments[1]).values()) {
+      Copy other = others.get(one.routine);
+      if (other != null) {
+        int at = Arrays.mismatch(one.image.body(), other.image.body());
+        System.out.println(verdict(one, other) + ": " + one.routine + (at < 0 ? "" : " at " + at));
+      }
+    }
+  }
+
+  private static String verdict(Copy one, Copy other) {
+    if (hasStalePadding(one.image) || hasStalePadding(other.image)) {
+      return "other tables";
+    }
+    if (!one.claims().equals(other.claims())) {
+      return "other claims";
+    }
+    if (!one.patchesInWords().equals(other.patchesInWords())
+        || !Arrays.equals(one.image.sizes(), other.image.sizes())
+        || !shapeOf(one.image).equals(shapeOf(other.image))) {
+      return "other shape";
+    }
+    if (!codeOf(one.image).equals(codeOf(other.image))) {
+      return "other code";
+    }
+    return Arrays.equals(one.image.body(), other.image.body()) ? "equal" : "other tables";
+  }
+
+  /** This comes from C2's own memory, which often holds the same in two processes. */
+  private static boolean hasStalePadding(Image image) {
+    ByteBuffer body = bodyOf(image);
+    int end = body.getInt(Header.PCS_OFFSET);
+    return (end - body.getChar(Header.HANDLERS_OFFSET)) % HANDLER_BYTES != 0
+        && body.getInt(image.start(Image.SCOPES) + end - Integer.BYTES) != 0;
+  }
+
+  /** Where the code has its relocations, handlers and safepoints, without the padding between. */
+  private static List<ByteBuffer> shapeOf(Image image) {
+    ByteBuffer body = bodyOf(image);
+    int scopes = image.start(Image.SCOPES);
+    int handlers = body.getChar(Header.HANDLERS_OFFSET);
+    int safepoints = body.getInt(Header.PCS_OFFSET);
+    return List.of(
+        body.slice(image.start(Image.TABLES), body.getInt(Header.RELOCATIONS_SIZE)),
+        body.slice(scopes + handlers, (safepoints - handlers) / HANDLER_BYTES * HANDLER_BYTES),
+        body.slice(scopes + safepoints, body.getInt(STATES_OFFSET) - safepoints));
+  }
+
+  private static ByteBuffer codeOf(Image image) {
+    ByteBuffer body = bodyOf(image);
+    int start = body.getInt(Header.CONSTANTS_OFFSET);
+    return body.slice(start, body.getInt(Header.OBJECTS_OFFSET) - start);
+  }
+
+  private static ByteBuffer bodyOf(Image image) {
+    return ByteBuffer.wrap(image.body()).order(LITTLE_ENDIAN);
+  }
+}
