@@ -60,6 +60,8 @@ Live heap after a full collection, with javac as the service and 3,395 entries, 
 instance while code came in, 3.3 MB once it had dropped its names, and 4.8 to 6.1 MB in a seeder. The plan was to hold names by a soft
 reference and so yield under pressure. For 1.3 MB that was not built. `TightMemoryIT` runs javac beside 52 MB of ballast in 64.
 
+Beside a service that does next to nothing, an instance took 2.0 MB of metaspace and 1.2 MB of the code cache, and a seeder 3.2 and 2.5 MB.
+
 ## The earlier review's unproven points
 
 | Point in [hotspot-review.md](hotspot-review.md) | Now |
