@@ -33,13 +33,15 @@ import java.util.Set;
  */
 public final class Receiver implements Role, Observer<World> {
   private static final long SHORTEST_PAUSE_NS = 4_000_000;
-  private static final long LONGEST_PAUSE_NS = 500_000_000;
+  private static final long LONGEST_PAUSE_NS = 2_000_000_000;
 
   private static final int RECHECK_SHARE = 30;
   private static final long LONGEST_RECHECK_NS = 50_000_000;
 
   /** A look that finds so many changes came late. */
   private static final int BUSY = 24;
+
+  private static final long LONGEST_BUSY_PAUSE_NS = 100_000_000;
 
   /** So long after the last install, names are dropped if there are many; and later, entries. */
   private static final long SHED_NS = 3_000_000_000L;
@@ -102,7 +104,7 @@ public final class Receiver implements Role, Observer<World> {
         tidy(nowNs);
         pauseNs =
             Math.clamp(
-                changes >= BUSY ? pauseNs / 2 : pauseNs * 9 / 8,
+                changes >= BUSY ? Math.min(pauseNs / 2, LONGEST_BUSY_PAUSE_NS) : pauseNs * 9 / 8,
                 SHORTEST_PAUSE_NS,
                 LONGEST_PAUSE_NS);
         nextLookNs = System.nanoTime() + pauseNs;

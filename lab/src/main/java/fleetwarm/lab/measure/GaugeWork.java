@@ -3,6 +3,7 @@ package fleetwarm.lab.measure;
 import com.google.gson.JsonParser;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,13 +24,18 @@ public final class GaugeWork {
   private GaugeWork() {}
 
   public static void main(String[] arguments) throws InterruptedException {
-    for (int i = 0; i < REHEARSALS; i++) {
-      timeWork();
-    }
+    long[] rehearsed = new long[REHEARSALS];
+    Arrays.setAll(rehearsed, i -> timeWork());
+    Arrays.sort(rehearsed);
+    long leastNs = rehearsed[REHEARSALS / 2] / 3;
     while (!System.out.checkError()) {
       // The instance has emptied the core's caches meanwhile, so this feels memory as a service
       // does.
-      System.out.println(timeWork());
+      long costNs = timeWork();
+      // A virtual machine's clock of CPU time can stand still.
+      if (costNs > leastNs) {
+        System.out.println(costNs);
+      }
       Thread.sleep(PAUSE_MS);
     }
   }
@@ -40,6 +46,6 @@ public final class GaugeWork {
     for (int i = 0; i < 20; i++) {
       text = JsonParser.parseString(text).toString();
     }
-    return Math.max(1, CLOCK.getCurrentThreadCpuTime() - startNs);
+    return CLOCK.getCurrentThreadCpuTime() - startNs;
   }
 }
