@@ -3,11 +3,8 @@ package fleetwarm.client;
 import fleetwarm.client.Publication.State;
 import fleetwarm.protocol.Chunk;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +19,10 @@ final class Outbox {
 
   private final Meters meters;
   private final long budgetBytes;
-  private final NavigableSet<Publication> queue = new TreeSet<>(new ByTime());
+
+  /** By time. A tree's comparator would enter the profile of the service's own trees. */
+  private final List<Publication> queue = new ArrayList<>();
+
   private final IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
   private long added;
   private long bytes;
@@ -51,7 +51,7 @@ final class Outbox {
   }
 
   synchronized void move(Publication publication, long dueNs) {
-    if (queue.remove(publication)) {
+    if (dequeue(publication)) {
       publication.dueNs = dueNs;
       enqueue(publication);
     }
@@ -62,7 +62,7 @@ final class Outbox {
     long nowNs = System.nanoTime();
     for (Publication publication : new ArrayList<>(queue)) {
       if (publication.dueNs - nowNs > 0) {
-        queue.remove(publication);
+        dequeue(publication);
         publication.dueNs = nowNs;
         publication.number = ++added;
         enqueue(publication);
@@ -81,7 +81,7 @@ final class Outbox {
 
   /** How long until the first is due. */
   synchronized int waitMs() {
-    return queue.isEmpty() ? Integer.MAX_VALUE : Clock.msUntil(queue.first().dueNs);
+    return queue.isEmpty() ? Integer.MAX_VALUE : Clock.msUntil(queue.get(0).dueNs);
   }
 
   /** The first that are due. They stay here until their state is final. */
@@ -101,7 +101,7 @@ final class Outbox {
     if (publication.state() != State.QUEUED) {
       return;
     }
-    if (queue.remove(publication)) {
+    if (dequeue(publication)) {
       account(publication, -1);
       publication.charged = List.of();
     }
@@ -144,13 +144,13 @@ final class Outbox {
   synchronized void shut(State outcome) {
     shutAs = outcome;
     while (!queue.isEmpty()) {
-      end(queue.first(), outcome, 0);
+      end(queue.get(0), outcome, 0);
     }
   }
 
   private void enqueue(Publication publication) {
-    queue.add(publication);
-    if (publication.equals(queue.first())) {
+    queue.add(placeOf(publication), publication);
+    if (publication.equals(queue.get(0))) {
       wake();
     }
   }
@@ -176,11 +176,28 @@ final class Outbox {
     }
   }
 
-  private static final class ByTime implements Comparator<Publication> {
-    @Override
-    public int compare(Publication one, Publication other) {
-      int byTime = Long.signum(one.dueNs - other.dueNs);
-      return byTime != 0 ? byTime : Long.compare(one.number, other.number);
+  private boolean dequeue(Publication publication) {
+    int place = placeOf(publication);
+    boolean found = place < queue.size() && queue.get(place).number == publication.number;
+    if (found) {
+      queue.remove(place);
     }
+    return found;
+  }
+
+  /** How many in the queue come before it. */
+  private int placeOf(Publication publication) {
+    int low = 0;
+    for (int high = queue.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      Publication other = queue.get(middle);
+      long lead = publication.dueNs - other.dueNs;
+      if (lead > 0 || (lead == 0 && publication.number > other.number)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

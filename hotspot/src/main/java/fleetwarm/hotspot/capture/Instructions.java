@@ -88,8 +88,14 @@ final class Instructions {
     Class<?> generated = null;
     for (Parsed parsed : inlined) {
       if (!naming.origins.mayTravel(parsed.method())) {
-        parsed.method().addFlags(VmMethod.DONT_INLINE);
-        generated = parsed.method().holder.mirror();
+        VmClass holder = parsed.method().holder;
+        // All at once, or the next try would spend the room that it has gained on a sibling.
+        for (int i = 0; i < holder.methodCount(); i++) {
+          if (!naming.origins.mayTravel(holder.method(i))) {
+            holder.method(i).addFlags(VmMethod.DONT_INLINE);
+          }
+        }
+        generated = holder.mirror();
       }
     }
     if (generated != null) {

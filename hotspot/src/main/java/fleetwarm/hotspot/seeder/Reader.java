@@ -119,6 +119,7 @@ final class Reader implements Runnable {
       Sweep sweep = new Sweep(setup.instrumentation());
       int sweeps = 0;
       long startNs = System.nanoTime();
+      long proxiesNs = startNs;
       for (long lastNs = startNs; tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
         try {
@@ -141,6 +142,10 @@ final class Reader implements Runnable {
             lastNs = System.nanoTime();
             session = session.renewedIfStale();
             take(tap, session, untraced);
+            if (lastNs - proxiesNs > SWEEP_NS) {
+              sweep.keepProxiesApart(session.vm);
+              proxiesNs = lastNs;
+            }
             busyNs.addAndGet(System.nanoTime() - lastNs);
           } else if (System.nanoTime() - lastNs > REST_NS && session.vm.size() > 0) {
             session = session.rested();

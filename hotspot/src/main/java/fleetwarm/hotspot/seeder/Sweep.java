@@ -39,6 +39,18 @@ final class Sweep {
     }
   }
 
+  /** A proxy's methods cannot travel, so a caller that inlined one would be compiled in vain. */
+  void keepProxiesApart(Vm vm) {
+    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+      if (VmClass.isProxy(type) && VmClass.isLinked(type)) {
+        VmClass proxy = vm.classOf(type);
+        for (int i = 0; i < proxy.methodCount(); i++) {
+          proxy.method(i).addFlags(VmMethod.DONT_INLINE);
+        }
+      }
+    }
+  }
+
   /** Asks once for each hot method without C2's code. Returns whether any is still to come. */
   boolean compileHot(Vm vm) {
     long hot = VmFlags.get("Tier4InvocationThreshold");
