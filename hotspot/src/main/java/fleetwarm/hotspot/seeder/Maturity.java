@@ -2,17 +2,19 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
- * Tells how near a seeder is to having compiled all that its traffic needs, by how many of its
- * compiles are recent. Time is the process's CPU time, so a seeder that is idle never matures.
+ * Tells how near a seeder is to having compiled all that its traffic needs, by how much of its
+ * compilers' time is recent. A count would miss a long tail of large methods. Recency is by the
+ * process's CPU time, so a seeder that is idle never matures.
  */
 final class Maturity {
   /** Recent is the last fifth of the seeder's work, and at least this much of it. */
   private static final long LEAST_RECENT_NS = 3_000_000_000L;
 
-  /** With this weight, 95% is reached once one compile in fifty is recent. */
+  /** With this weight, 95% is reached once a fiftieth of that time is recent. */
   private static final double WEIGHT = 2.5;
 
   private static final int CLOCK = 228;
@@ -20,26 +22,28 @@ final class Maturity {
 
   private final long time = Raw.allocate(2 * Long.BYTES);
 
-  /** In milliseconds, rising. */
-  private int[] compiledAt = new int[1024];
+  private record Spell(long atNs, long length) {}
 
-  private int compiles;
-  private int firstRecent;
+  private final Queue<Spell> spells = new ArrayDeque<>();
+  private long total;
+  private long recent;
 
-  void compiled(long cpuNs) {
-    compiledAt =
-        compiles < compiledAt.length ? compiledAt : Arrays.copyOf(compiledAt, 2 * compiles);
-    compiledAt[compiles++] = (int) Math.min(cpuNs / 1_000_000, Integer.MAX_VALUE);
+  /** Notes for how long C1 and C2 have worked in all, in any one unit. */
+  void compiled(long inAll, long cpuNs) {
+    if (inAll > total) {
+      spells.add(new Spell(cpuNs, inAll - total));
+      recent += inAll - total;
+      total = inAll;
+    }
   }
 
   /** From 0 to 1. */
   double share(boolean isBacklog, long nowNs) {
-    long sinceMs = (nowNs - Math.max(LEAST_RECENT_NS, nowNs / 5)) / 1_000_000;
-    while (firstRecent < compiles && compiledAt[firstRecent] < sinceMs) {
-      firstRecent++;
+    long sinceNs = nowNs - Math.max(LEAST_RECENT_NS, nowNs / 5);
+    while (!spells.isEmpty() && spells.element().atNs < sinceNs) {
+      recent -= spells.remove().length;
     }
-    double recent = compiles == 0 ? 1 : (double) (compiles - firstRecent) / compiles;
-    return Math.clamp(1 - WEIGHT * recent, 0, isBacklog ? 0.9 : 1);
+    return Math.clamp(total == 0 ? 0 : 1 - WEIGHT * recent / total, 0, isBacklog ? 0.9 : 1);
   }
 
   /** The clock that the other methods are given. */

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
@@ -81,6 +82,7 @@ public final class Seeder implements Role {
         gaveUp = true;
         setup.unable().accept("the heap was full");
       }
+      maturity.compiled(VmCompilers.busyTicks(), maturity.cpuNs());
       sharing.reportSeeded(savedShare() * maturity.share(Reader.isC2Busy(), maturity.cpuNs()));
     }
     return nextReportNs - nowNs;
@@ -92,7 +94,6 @@ public final class Seeder implements Role {
     int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
     sharing.publish(
         number, finished.entry(), grade, Integer.MAX_VALUE - finished.compileId(), nowNs);
-    maturity.compiled(maturity.cpuNs());
     unsaved.set(number);
     published.set(number);
   }

@@ -11,6 +11,7 @@ class MaturityTest {
   private static final double SEEDED = 0.95;
 
   private final Maturity maturity = new Maturity();
+  private long inAll;
 
   @Test
   void noCompiles_neverMature() {
@@ -52,9 +53,8 @@ class MaturityTest {
     assertThat(beforeNs).isPositive().isLessThanOrEqualTo(maturity.cpuNs());
   }
 
-  private void compile(int count, long cpuNs) {
-    for (int i = 0; i < count; i++) {
-      maturity.compiled(cpuNs);
-    }
+  private void compile(int length, long cpuNs) {
+    inAll += length;
+    maturity.compiled(inAll, cpuNs);
   }
 }
