@@ -29,21 +29,25 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
-/** Opens the data folders that write-fixture.sh had release 0.1.0 write. */
+/** Opens the data folders that write-fixture.sh had each release write. */
 class ReleasedFolderTest {
+  static final List<String> RELEASES = List.of("0.1.0", "d6c36f9");
+
   @TempDir Path folder;
 
   private final Queue<Runnable> replicaThread = new ConcurrentLinkedQueue<>();
   private final List<Replica> replicas = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
 
-  @Test
-  void loneNode_ofTheFirstRelease_servesAllItHadAndTakesMore() throws Exception {
+  @ParameterizedTest
+  @FieldSource("RELEASES")
+  void loneNode_ofARelease_servesAllItHadAndTakesMore(String release) throws Exception {
     try (LocalCluster cluster = new LocalCluster(folder, 1)) {
-      unpack("lone/17400", cluster.data(0));
+      unpack(release, "lone/17400", cluster.data(0));
       cluster.start(0, new Members(List.of("127.0.0.1:17400"), 0));
       cluster.awaitReady(0);
       assertServes(cluster, BUILD, "first", "second");
@@ -61,12 +65,13 @@ class ReleasedFolderTest {
   }
 
   /** The members' ports may be taken here, so their replicas call each other directly. */
-  @Test
-  void cluster_ofTheFirstRelease_confirmsItselfAndLosesNothing() throws Exception {
+  @ParameterizedTest
+  @FieldSource("RELEASES")
+  void cluster_ofARelease_confirmsItselfAndLosesNothing(String release) throws Exception {
     List<String> names = List.of("127.0.0.1:17401", "127.0.0.1:17402", "127.0.0.1:17403");
-    try (RocksDisk a = open("17401");
-        RocksDisk b = open("17402");
-        RocksDisk c = open("17403")) {
+    try (RocksDisk a = open(release, "17401");
+        RocksDisk b = open(release, "17402");
+        RocksDisk c = open(release, "17403")) {
       List<Store> stores = Stream.of(a, b, c).map(Store::new).toList();
       Host host = new Host(System::currentTimeMillis, this::send, new SplittableRandom(), log::add);
       for (Store store : stores) {
@@ -80,8 +85,8 @@ class ReleasedFolderTest {
     }
   }
 
-  private RocksDisk open(String port) throws IOException {
-    unpack("three/" + port, folder.resolve(port));
+  private RocksDisk open(String release, String port) throws IOException {
+    unpack(release, "three/" + port, folder.resolve(port));
     return new RocksDisk(folder.resolve(port), replicaThread::add, log::add);
   }
 
@@ -121,8 +126,8 @@ class ReleasedFolderTest {
     }
   }
 
-  private static void unpack(String name, Path to) throws IOException {
-    Path zip = Path.of("src/test/resources/folders-0.1.0.zip");
+  private static void unpack(String release, String name, Path to) throws IOException {
+    Path zip = Path.of("src/test/resources/folders-" + release + ".zip");
     try (FileSystem files = FileSystems.newFileSystem(zip);
         Stream<Path> store = Files.list(files.getPath(name, "store"))) {
       Path target = Files.createDirectories(to.resolve("store"));
