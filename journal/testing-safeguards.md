@@ -48,7 +48,8 @@ entry claimed the seeder's `Enum.hash`, and the instance got no code.
 Since then 1,372 to 1,410 are equal, in four runs with three collectors, compact headers, wide references and no archive. Another
 14 to 26 have other code. In those that were read, two branches or registers had changed places, or a trap had another reason. So
 equal bytes cannot be asked of all: the test asks it of all tables beside equal code, of ten methods without even branches, and of
-nine in ten of the rest. The order of calls' stubs differs too, so relocations count as shape.
+nine in ten of the rest. The order of calls' stubs differs too, so relocations count as shape. In 7 of 14 runs on two cores, one
+method had two dependencies the other way round, so they are sorted first.
 
 **Other JDKs.** conda-forge's 25.0.1 and 25.0.2 at first shared nothing, and said so. One does not publish `ciEnv::_task`, their
 compiler inlined `nmethod::post_init` and `check_klass_dependency`, and `make_not_entrant` has three signatures in three updates.

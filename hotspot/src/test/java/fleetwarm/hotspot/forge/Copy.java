@@ -16,6 +16,7 @@ import fleetwarm.protocol.Received;
 import fleetwarm.sharing.Grade;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,12 @@ final class Copy {
       image.forms()[symbol] = image.forms()[0];
       image.symbols()[symbol] = image.symbols()[0];
     }
+  }
+
+  /** HotSpot lists them in the order in which the compilers first met their classes. */
+  void sortDependencies() {
+    ByteBuffer out = ByteBuffer.wrap(image.body()).position(image.start(Image.SCOPES));
+    dependencies().stream().map(Dependency::bytes).sorted(Arrays::compare).forEach(out::put);
   }
 
   /** The name must stay, or the code could not be linked and nothing would be shown. */

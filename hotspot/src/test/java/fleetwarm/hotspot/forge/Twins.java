@@ -15,6 +15,7 @@ import java.util.Map;
  * colon and the routine. Arguments: CACHE FINGERPRINT FINGERPRINT.
  */
 public final class Twins {
+  private static final int MAX_TEXT = 400;
   private static final int HANDLER_BYTES = 12;
   private static final int STATES_OFFSET = (int) VmTables.offset("nmethod::_scopes_data_offset");
 
@@ -25,8 +26,11 @@ public final class Twins {
     for (Copy one : Pack.latest(arguments[0], arguments[1]).values()) {
       Copy other = others.get(one.routine);
       if (other != null) {
-        int at = Arrays.mismatch(one.image.body(), other.image.body());
-        System.out.println(verdict(one, other) + ": " + one.routine + (at < 0 ? "" : " at " + at));
+        one.sortDependencies();
+        other.sortDependencies();
+        String verdict = verdict(one, other);
+        String where = verdict.equals("other tables") ? differences(one.image, other.image) : "";
+        System.out.println(verdict + ": " + one.routine + where);
       }
     }
   }
@@ -47,6 +51,19 @@ public final class Twins {
       return "other code";
     }
     return Arrays.equals(one.image.body(), other.image.body()) ? "equal" : "other tables";
+  }
+
+  private static String differences(Image one, Image other) {
+    int states = one.start(Image.SCOPES) + bodyOf(one).getInt(STATES_OFFSET);
+    StringBuilder text =
+        new StringBuilder(
+            ", with states from " + states + " and maps from " + one.start(Image.MAPS));
+    for (int at = 0; at < Math.min(one.body().length, other.body().length); at++) {
+      if (one.body()[at] != other.body()[at] && text.length() < MAX_TEXT) {
+        text.append(" %d:%02x/%02x".formatted(at, one.body()[at], other.body()[at]));
+      }
+    }
+    return text.toString();
   }
 
   /** This comes from C2's own memory, which often holds the same in two processes. */
