@@ -34,7 +34,7 @@ public final class Batch {
   private static final String STATISTICS = "statistics.json";
   private static final String LOG = "messages.txt";
   private static final List<String> COUNTED =
-      List.of("published_saved", "installed_from_cache", "lost_to_traps", "refused_by_vm");
+      List.of("published_saved", "installed_from_cache", "lost", "refused_by_vm");
 
   /**
    * C1's code may call a receiver that no longer has the interface, and then so may C2's, as under
