@@ -5,16 +5,18 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## The stock JVM
 
-- [Machine code for the stock JVM: who compiles, and how things are named](hotspot-design.md) (*Graal*)
-- [Shared code is slower than C2's](hotspot-steady-speed.md) (*Graal*)
-- [A review of the stock JVM's recording](hotspot-review.md) (*Graal*)
+- [Sharing C2's own code](c2-code.md)
+- [Reviews of the stock JVM's sharing](hotspot-review.md)
 - [Fuzzing the stock JVM's runtime](hotspot-fuzzing.md)
 - [Showing that each safeguard of machine code is needed](testing-safeguards.md)
+- [What a service can tell](what-a-service-can-tell.md)
 - [Telling secrets from constants on the stock JVM](secrets-on-the-stock-jvm.md)
 - [Starting the agent](starting-the-agent.md)
 - [A client that the service cannot see](unseen-client.md)
 - [A pack that the service's heap does not notice](off-the-heap.md)
 - [Counting warm instances](counting-warm-instances.md)
+- [Machine code for the stock JVM: who compiles, and how things are named](hotspot-design.md) (*Graal*)
+- [Shared code is slower than C2's](hotspot-steady-speed.md) (*Graal*)
 
 ## Claims and sharing
 
