@@ -49,6 +49,8 @@ class NamesTest {
           new EntryPoint("new_instance", 16, true),
           new VmValue(VmValue.Kind.CARD_TABLE),
           new VmValue(VmValue.Kind.CLASS_BASE),
+          new Adapter(1, "(I)V"),
+          new Adapter(2, "(I)V"),
           new VmException(0),
           new VmException(VmException.COUNT - 1));
 

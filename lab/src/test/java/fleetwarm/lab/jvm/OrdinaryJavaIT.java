@@ -16,19 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The language's features and the library's intrinsics, on code that a seeder compiled. */
 class OrdinaryJavaIT {
-  private static final String ADAPTER = "it calls one of the VM's adapters for handles";
-
   /**
-   * The methods that a seeder may refuse, each for just this reason. Their answers still count.
-   * These call a method handle that is no constant, whenever C2 inlines that far. A proxy's own
-   * methods cannot be shared either.
+   * The methods that a seeder may refuse, each for just this reason. Their answers still count. A
+   * proxy's own methods cannot be shared, and C2 may inline them.
    */
   private static final Map<String, String> EXCUSED =
-      Map.of(
-          "Language.methodHandles", ADAPTER,
-          "Language.reflection", ADAPTER,
-          "Language.proxies", ADAPTER + "|generated at run time",
-          "Language.virtualThreads", ADAPTER);
+      Map.of("Language.proxies", "generated at run time");
 
   private static final int CALLS = 1500;
 
