@@ -7,6 +7,11 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 - [Sharing C2's own code](c2-code.md)
 - [Reviews of the stock JVM's sharing](hotspot-review.md)
+- [Why C2's own code was still slower](c2-steady-speed.md)
+- [Taking a start down towards its floor](down-to-the-floor.md)
+- [Machine code for the stock JVM: who compiles, and how things are named](hotspot-design.md) (*Graal*)
+- [Shared code is slower than C2's](hotspot-steady-speed.md) (*Graal*)
+- [A review of the stock JVM's recording](hotspot-review.md) (*Graal*)
 - [Fuzzing the stock JVM's runtime](hotspot-fuzzing.md)
 - [Showing that each safeguard of machine code is needed](testing-safeguards.md)
 - [What a service can tell](what-a-service-can-tell.md)
@@ -15,8 +20,6 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A client that the service cannot see](unseen-client.md)
 - [A pack that the service's heap does not notice](off-the-heap.md)
 - [Counting warm instances](counting-warm-instances.md)
-- [Machine code for the stock JVM: who compiles, and how things are named](hotspot-design.md) (*Graal*)
-- [Shared code is slower than C2's](hotspot-steady-speed.md) (*Graal*)
 
 ## Claims and sharing
 
