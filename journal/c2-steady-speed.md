@@ -19,7 +19,7 @@ once. Two plain JVMs agreed within 2%.
 | Plain, with a fifth of C2's thresholds | 100% | Seeders use them. |
 | A seeder that never opens its tap | 96.7% | See the wrong guesses. |
 | It also takes records, and drops them | 95.9% | |
-| The same with escape analysis of callees | 95.4% | No gain, so no claim for it was built. |
+| The same with escape analysis of callees | 95.1% | No gain, so no claim for it was built. |
 | It also makes entries, without judging secrets | 95.3% | |
 | The whole seeder | 93.9% | |
 
