@@ -17,11 +17,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -36,17 +34,10 @@ public final class Batch {
   private static final List<String> COUNTED =
       List.of("published_saved", "installed_from_cache", "lost", "refused_by_vm");
 
-  /**
-   * C1's code may call a receiver that no longer has the interface, and then so may C2's, as under
-   * plain java. Cached code is excused only in a program where the seeder's own code did it.
-   */
-  private static final String MISSED_BY_HOTSPOT = "java.lang.IncompatibleClassChangeError use";
-
   private final Jdk jdk;
   private final Setup setup;
   private final Path folder;
   private final Map<String, Long> counts = new TreeMap<>();
-  private final Set<String> missedBySeeder = new HashSet<>();
   private final List<String> faults = new ArrayList<>();
 
   private Batch(Jdk jdk, Setup setup, Path folder) {
@@ -136,11 +127,7 @@ public final class Batch {
         add("lines_compared", 1);
         line++;
         expectedLine++;
-      } else if (wanted.startsWith(MISSED_BY_HOTSPOT)
-          && (!role.compilesNoProgram() || missedBySeeder.contains(program))) {
-        if (role == Role.SEEDER) {
-          missedBySeeder.add(program);
-        }
+      } else if (wanted.startsWith(Host.MISSED_BY_HOTSPOT)) {
         add("requests_excused", 1);
         line = nextRequest(got, line);
         expectedLine = nextRequest(expected, expectedLine);

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** The JVMs of a batch, in the order in which they run. */
 enum Role {
-  /** Plain java interprets the programs, because C1 has a fault that they meet. */
+  /** Plain java interprets the programs, because its compilers have a fault that they meet. */
   PLAIN_PUBLISHER(Past.PUBLISHER, Flags.UNCOMPILED),
   PLAIN_CONSUMER(Past.CONSUMER, Flags.UNCOMPILED),
   /** It compiles a program's method with C2 after some fifty calls. */

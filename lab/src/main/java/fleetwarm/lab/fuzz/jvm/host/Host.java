@@ -31,6 +31,12 @@ public final class Host {
   /** What the line starts with that comes before a request's answers. */
   public static final String REQUEST = "> ";
 
+  /**
+   * Stands for the error of calling an upgrade's {@code Impl} through an interface that it has
+   * lost. Under plain java, the code of both C1 and C2 may let that call through.
+   */
+  public static final String MISSED_BY_HOTSPOT = "Impl has lost the interface";
+
   /** A class in each jar. Entries name a loader by its first class, and so not by a history. */
   public static final String FIRST_CLASS = "First";
 

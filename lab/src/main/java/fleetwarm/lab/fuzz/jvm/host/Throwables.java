@@ -37,6 +37,9 @@ final class Throwables extends PrintStream {
   /** Whether a bad call of an interface has a message depends on the tier, in plain java too. */
   private static String describe(Throwable thrown) {
     String text = thrown.toString();
+    if (text.contains(".c.Impl does not implement the requested interface")) {
+      return Host.MISSED_BY_HOTSPOT;
+    }
     return text.contains("does not implement the requested interface")
             || text.startsWith("java.lang.IllegalAccessError: '")
         ? thrown.getClass().getName()
