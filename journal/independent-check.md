@@ -220,3 +220,115 @@ the disk that a compaction takes, a recorded publish, a `Receiver` that throws a
 Reading the design and its code found no way for a reader to publish, or to forge an answer or a segment. That is a model's review and no proof. A reader can
 fetch an old build and so make it the last used, which changes what `--keep-last` spares; a pin is safe from that. Rotation with reader keys
 worked on real nodes.
+
+# The check after the move to C2's code
+
+A fourth model, which had written none of the product, checked both runtimes at 82e0e5d to 1e4234f, and again at 823551b. It wrote the fixes of
+findings 13 to 15 itself, and nobody else has reviewed those. Local runs had 8 cores of a machine at a load of 13 to 30. The virtual machines were AMD EPYC:
+five of 2 cores with a node each, and three of 8 cores. Their speed drifted by a third within seconds, and their traffic went through tunnels.
+
+## The promises, and what was held against each
+
+| Promise | Record |
+| --- | --- |
+| Outputs are those of a cache-free run, after late loads and while nodes fail | Every answer of `lab faults` and `lab rollout`, and of `lab rollout java` against plain `java` |
+| No entry crosses builds | The same, with two builds that differ in one literal |
+| No entry goes in before its claims hold | Only by outputs, with odd settings and late plugins. `SafeguardsIT` and the fuzzers were not run. |
+| Saved means a majority; it survives, is never called absent, and comes within 2 s | The [rules of `lab faults`](fault-testing.md). Each publish of a JVM's seeder was fetched by name. |
+| The same through the stock JVM's client | The same rules, with `SystemSockets` and `StubCrypto` put into the recording process ("system calls" below) |
+| A slow or stalled minority costs a fetch or a follower about 0.2 s a node | A proxy before each node. A minority stalled after 1 byte to 1 MB, sent 20 kB/s or 20 B/s, hung up, or flipped a bit. |
+| Nodes with no undamaged store wait for an operator | Seven kinds of damage to three nodes, then a restart, then `--accept-loss` |
+| Released data folders open whole | 1,200 entries of up to 400 kB and a retired build, left by `kill -9`; each by routine and in the pack, at each node |
+| A bad cache costs a start 200 ms, and an exit as much | Alternating starts on one core |
+| A cache that comes back is used, and `status` counts the warm | Three JVMs started against stalled nodes, and later lost a minority |
+
+The proxy and the scripts of the last five rows were not kept.
+
+## Runs
+
+| Commit | Run | Nodes | Saved | Slowest fetch, feed (ms) | Result |
+| --- | --- | --- | --- | --- | --- |
+| 82e0e5d | `lab faults --seed 301` | 3 | 12,434 | 200, 478 | Passed |
+| 82e0e5d | `--seed 302 --suite replication` | 5 | 13,288 | 2,837, 2,209 | Passed |
+| 82e0e5d | Virtual machines | 5 | 35,225 | 522, 1,833 | Passed |
+| 82e0e5d | Beside it, `rollout java` of payments in two builds | 5 | 4,576 | | 8.3 million answers right, no publish lost |
+| 82e0e5d | A rolling upgrade from d6c36f9, under that release's recorder | 3 | 4,164 | 242, 303 | Passed |
+| 4b0f547 | The simulation, `-Dseed=500000 -Dschedules=20000` | 3 to 7 | 943,526 | | Passed |
+| 2cfbb97 | `lab faults`, seed 303, and 304 with `replication` | 7 | 16,550; 14,172 | 517, 893; 2,816, 2,318 | Passed |
+| 2cfbb97 | System calls: seed 306, and 305 with `replication` | 3; 5 | 9,335; 15,308 | 129, 246; 2,804, 2,176 | Passed |
+| 2cfbb97 | `lab faults record` through the proxies, twice | 5 | 9,849 in the first | 234, 867; 184, 817 | Passed |
+| 2cfbb97 | `lab rollout`, 24 at once, as one node died and one paused | 5 | | | 12.9 million answers right |
+| 2cfbb97 | `rollout java` of shop, with 60 s for its seeder | 5 | | | Did not begin: too short for `await`, a mistake in the plan |
+| 2cfbb97, 1e4234f, 823551b | `lab herd followers --real 200 --light 0 --kill 2` | 5 | | Feed: up to 5,730 | **Finding 16** |
+| 1e4234f | `cut-networks.sh` | 3 | 19,736 | 144, 929 | Passed |
+| 823551b | `lab faults --seed 401` | 5 | 15,542 | 481, 1,129 | Passed |
+| 823551b | System calls: `--seed 402 --suite replication` | 3 | 13,148 | 2,846, 1,948 | Passed |
+| 823551b | `lab faults record` through the proxies | 3 | 11,269 | 106, 891 | Passed |
+| 823551b | The old folders, the rolling upgrade and the damaged stores again | 3 | | | As before |
+| 823551b | Virtual machines: two recorders, the second with system calls | 5 | 14,764; 14,971 | 329, 1,250; 326, 1,432 | Passed |
+| 823551b | Beside them, `rollout java` of shop in two builds | 5 | | | No verdict: its 16 instances ran, but a cache-free twin did not listen in the 20 s that the plan gave it |
+
+`replication` has round trips of 800 ms, which lengthen its deadlines. On the virtual machines the nodes met power loss of two and of all, partitions both ways and one way,
+a split with no majority, a minority at 1 Mbit/s or with 250 ms and 15% loss, pauses, and two lost disks.
+
+Behind the proxies, 216 starts of payments gave plain `java`'s answers. On a machine of its own the 8 MB pack came within 0.73 s with healthy nodes, and within 0.86 s with two
+bad ones of five; a fetch of 300 kB took 0.53 s at most. Folders of 47fac62 and d6c36f9 opened whole, and d6c36f9 opened its folder again afterwards.
+`ReleasedFolderTest` had no folder of d6c36f9, and now has.
+
+## The 200 ms
+
+Time to the first answer on one core, in ms, as median and p99. The kinds alternate in random order. The cache is three addresses on loopback.
+
+| | Plain `java` | Plain again | Dead cache | Silent | Cut off |
+| --- | --- | --- | --- | --- | --- |
+| A service that does nothing, 823551b, 300 starts each | 83, 113 | 82, 114 | 142, 214 | 142, 210 | 143, 207 |
+| Payments, 82e0e5d, 104 each, four at once | 2,414, 2,978 | 2,422, 3,002 | 2,518, 3,196 | 2,493, 2,978 | 2,452, 3,004 |
+| Payments, 1e4234f, 260 each, on five machines | 2,198, 3,061 | 2,174, 3,032 | 2,263, 3,532 | 2,241, 3,190 | 2,213, 3,312 |
+
+For the empty service the promise holds at the p99: none of 900 starts was more than 133 ms later than the plain one of its round. For payments it holds in the median, and
+**is not shown at the p99**, which was 129 to 471 ms later in the larger run. Two plain starts of one round differ by 517 ms at the p99, so these machines cannot settle it. But the
+slowest starts all had a bad cache, and no cause was found. They came in about seven bursts, which chance would put on those kinds about once in thirty.
+
+The small runtime's first answer, by `lab bad-cache` with full Lanternpay, was 119 to 235 ms later in the median on one machine (2cfbb97, 15 runs), where a cache that dies in the pack **missed**.
+On another it was 42 to 81 ms later (1e4234f, 30 runs), with a p99 up to 305 ms later. Side by side, d6c36f9 took 455 to 541 ms and 1e4234f 445 to 543, so that is not new.
+
+An instance raises the JVM's compile thresholds while entries arrive, so I expected a slow cache to starve it. It does not. At 2cfbb97, 40,000 answers on one core took 34 to 35 s on plain `java`; with all
+nodes at 20, 100, 300, 600 and 1,500 kB/s they took 33, 34, 18, 11 and 10 s (medians of five). Against nodes that answer 20 ms to 1 s late, a JVM's exit took 84 to 220 ms in the median, and plain `java`'s 31.
+At 823551b the slowest of 40 such exits took 217 ms against 26, and the small runtime's, with a few publishes pending, 179 against 4.
+
+## Findings
+
+13. **`inspect` with a wrong key said "no answer in time".** A tool tries again until its time is up. When the last try began with a few milliseconds left, its timeout replaced the
+    cause. That was the flaky `ExplainIT`. Fixed in dede04d.
+14. **A short run said nothing of a missing key.** The client's thread read the key after hashing the build, and the exit did not wait. That was the flaky `CommandLineIT`; a slow hash
+    shows it every time. Fixed in 4b0f547.
+15. **A node logged that a chunk "is gone",** a second after a `retire`. The disk drops the build just before the shelf shows the new epoch. Nothing was lost. Fixed in 52100da.
+16. **Open: followers that lose their node can miss the 2 s.** With 200 of them on four cores the slowest delivery took 3.5 to 5.7 s in four runs, and 1.9 and 3.6 s at d6c36f9. With 50 it took 1.4 s.
+    Each reads the whole build again from its new node. A trace showed no timeout and no move between nodes, so the time seems to be the followers' CPU. A lone boot costs the same in both
+    releases (27 to 31 ms), but six runs do not rule out a loss. The guarantees now name the case. On the same four cores, the first seconds of a new
+    build took up to 4.2 s with no fault at all, with the nodes' cores full.
+17. **With every `store` folder deleted, the nodes form an empty cluster,** although their lock files remain. A first start that crashed can leave the same, so the guarantees now count it as an emptied folder.
+    Damaged tables, logs, manifests, a missing `CURRENT` and files cut to nothing all made them wait, also across a restart.
+
+## Changes to tests since d6c36f9
+
+Read up to 2295dc9. The rules, limits and seeds of `lab faults`, `FaultsIT`, `cut-networks.sh` and the simulation are unchanged.
+
+| Change | Verdict |
+| --- | --- |
+| `SegmentTimeoutTest` gave way to `SlowNodesTest` | Stricter for thin links, on real sockets. **Weaker for a stall:** the old bound was 1.5 s for a minority, and a stalled node must now only be left before its timeout of 3 s. The proxies above timed it. |
+| `BadCache` trickles through the shared pipe; `MixedFleetIT` has another HTTP client | As strict: still one byte every 50 ms |
+| `WarmStartIT` allows "starting cold" | As strict: only where nothing may be installed |
+| The JVM's fuzzer excuses a call through a lost interface | **Weaker** for cached code, in programs whose seeder did the same; stricter in that it goes on after that request. The guarantees now have that limit. |
+| `ChangedInterfaceIT` | **Weaker:** it shows that such an entry stays out of a changed build, and no longer that cached code throws. |
+| `OrdinaryJavaIT` | Stricter in naming what may stay cold. Weaker in that code must have gone in, but need not stay. |
+| `SafeguardsIT`, `OtherMachineIT` | Rewritten for other claims; only their cases were compared. Dropped relocations have moved to `PatchesIT`. |
+| `UnclaimedIT` lost its case of `--add-opens` | That option has left the fingerprint; `ExportsIT` tests an export instead. |
+| The protocol's, `FollowTest`, `PipelineTest` | As strict, or stricter |
+
+## Not done
+
+- Secrets, the `await` of two applications, quotas, key rotation, pins and wrong clocks.
+- Herds of stock JVMs beyond six at a time, G1, and faults while a WAR is redeployed.
+- A steady feed of entries that an instance cannot use, which would keep its thresholds up.
+- The small runtime with a large flush pending at its exit, and the times in which `/ready` and a cut-off node react.
