@@ -11,7 +11,6 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Taking a start down towards its floor](down-to-the-floor.md)
 - [Machine code for the stock JVM: who compiles, and how things are named](hotspot-design.md) (*Graal*)
 - [Shared code is slower than C2's](hotspot-steady-speed.md) (*Graal*)
-- [A review of the stock JVM's recording](hotspot-review.md) (*Graal*)
 - [Fuzzing the stock JVM's runtime](hotspot-fuzzing.md)
 - [Showing that each safeguard of machine code is needed](testing-safeguards.md)
 - [What a service can tell](what-a-service-can-tell.md)
