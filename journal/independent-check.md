@@ -267,6 +267,7 @@ The proxy and the scripts of the last five rows were not kept.
 | 823551b | The old folders, the rolling upgrade and the damaged stores again | 3 | | | As before |
 | 823551b | Virtual machines: two recorders, the second with system calls | 5 | 14,764; 14,971 | 329, 1,250; 326, 1,432 | Passed |
 | 823551b | Beside them, `rollout java` of shop in two builds | 5 | | | No verdict: its 16 instances ran, but a cache-free twin did not listen in the 20 s that the plan gave it |
+| 823551b | A shorter one with 50 s for the twins, through a partition and power loss of all | 5 | 5,161 | | 203,345 answers right, no publish lost |
 
 `replication` has round trips of 800 ms, which lengthen its deadlines. On the virtual machines the nodes met power loss of two and of all, partitions both ways and one way,
 a split with no majority, a minority at 1 Mbit/s or with 250 ms and 15% loss, pauses, and two lost disks.
@@ -329,6 +330,6 @@ Read up to 2295dc9. The rules, limits and seeds of `lab faults`, `FaultsIT`, `cu
 ## Not done
 
 - Secrets, the `await` of two applications, quotas, key rotation, pins and wrong clocks.
-- Herds of stock JVMs beyond six at a time, G1, and faults while a WAR is redeployed.
+- Herds of stock JVMs beyond seven at a time, G1, and faults while a WAR is redeployed.
 - A steady feed of entries that an instance cannot use, which would keep its thresholds up.
 - The small runtime with a large flush pending at its exit, and the times in which `/ready` and a cut-off node react.
