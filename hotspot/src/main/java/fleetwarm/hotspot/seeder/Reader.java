@@ -33,8 +33,9 @@ final class Reader implements Runnable {
    * An instance pays nothing for a compile, so a seeder asks for one sooner than plain java does. A
    * service with a long tail would otherwise leave most of its methods to each instance's C1. That
    * is half as much work again for C2, which a seeder with one core would take from its requests.
+   * With an AOT cache the code comes out a tenth slower: see journal/c2-steady-speed.md.
    */
-  private static final int EAGERNESS = Runtime.getRuntime().availableProcessors() > 1 ? 5 : 1;
+  private static final int EAGERNESS = 5;
 
   private static final List<String> THRESHOLDS =
       List.of("Tier4InvocationThreshold", "Tier4MinInvocationThreshold", "Tier4CompileThreshold");
@@ -110,8 +111,10 @@ final class Reader implements Runnable {
     try {
       Probe.run(tap, session);
       session = session.renewedIfStale();
+      boolean eager =
+          Runtime.getRuntime().availableProcessors() > 1 && !VmFlags.isGiven("AOTCache");
       for (String threshold : THRESHOLDS) {
-        if (!VmFlags.isGiven(threshold)) {
+        if (eager && !VmFlags.isGiven(threshold)) {
           VmFlags.set(threshold, VmFlags.get(threshold) / EAGERNESS);
         }
       }
