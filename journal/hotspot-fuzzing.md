@@ -1,91 +1,130 @@
-# Fuzzing the stock JVM's runtime
+# Fuzzing and soaking the stock JVM's runtime
 
 ## The problem
 
-A mistake in shared machine code is a crash or a silent wrong answer. The sample services agreed with plain `java`, but
+A mistake in shared machine code is a crash or a silent wrong answer. The sample services agree with plain `java`, but
 they take few surprises. The generated programs take many, yet they do not fit this runtime as they are: they are over in
-milliseconds, before an instance has its pack, and a seeder costs half a minute of CPU whatever it runs. A check that
-passes because no cached code ran is worth nothing, so the harness also had to show that it did.
+milliseconds, before a seeder's C2 has seen them or an instance has its pack. A check that passes because no cached code
+ran is worth nothing, so the harness also has to show that it did.
 
 ## Choices
 
 **Many programs in one JVM.** A batch moves each program into a package of its own, and runs a request of each in turn.
-Batches of 10 seeds cost 14 s of CPU a seed, and batches of 100 cost 3 s. Most of the fixed part is the JDK's own methods,
-some 2,000, which low thresholds make hot too. We kept them, since they are tested along the way.
+The JDK's own hot methods are a fixed cost of each batch. We kept them, since they are tested along the way. The batch's
+number picks G1, the serial or the parallel collector, compact headers or not, `--public` or not, and the loader.
 
-**Pauses, not a switch in the product.** The host waits until one marker method has cached code, makes each call 24 times,
-and between steps lets the gate's thread go idle. The seeder's history is cut short at random, so that its twin goes on
-into events that the code has never seen.
+**C2 after fifty calls.** A seeder publishes only what C2 compiles, so the programs' thresholds are scaled by 0.05, and the
+host waits between steps until the compile queues are empty. We first made the compiles block, with
+`CompileCommand=BackgroundCompilation`. A seeder then stalls whenever its reader asks for a compile: it waits for C2, which waits for it.
+
+**Pauses, not a switch in the product.** An instance's host waits until one marker method has cached code, makes each call
+24 times, and between steps lets the gate's thread go idle. The seeder's history is cut short at random, so that its twin
+goes on into events that the code has never seen.
+
+**Threads, in two ways.** The generator's programs share their statics freely, so they cannot race and stay deterministic.
+Half of their requests therefore run on a virtual thread, one at a time, with yields forced under their frames. Each seed
+also gets a *crowd*, whose two to four workers do race: into slow and failing initializers, into an instance that has escaped from
+one, against the load of an overriding class and a call site's new target, and for monitors. Each worker's result is the same in every schedule. Our
+first crowds merged into one map by both sum and maximum, which do not commute; that was the only false report.
 
 **HotSpot's testing hooks for deoptimization.** The product build has no flag that deoptimizes at random, but
 `-XX:+WhiteBoxAPI` can send all compiled frames back to the interpreter and leave the code installed. The host does that
 from calls added to a third of the methods, and from a second thread, which catches loops and returns. Now and then it
-collects instead, with the heap verified before and after.
+collects instead, with the heap verified before and after. Where HotSpot's compilers run too, it sometimes takes the code out.
 
-**Counting frames, not installs.** Two of the three instances keep C1 and C2 off the programs. A frame that has just been
-deoptimized there can only have been cached code. That is 70% of the frames met.
+**Counting frames, not installs.** Two of the three instances keep C1 and C2 off the programs, so a frame that has just been
+deoptimized there can only have been cached code. They do it with thresholds that are out of reach, since an excluded
+method gets no cached code either. As a control, plain `java` with those flags had 0 compiled frames among 12,718.
 
 **The oracle interprets the programs.** It began as plain `java` with its compilers. That was wrong, as the next table shows.
 
 ## Plain java differs from itself
 
-Most reports were of this kind. We reproduced all but the last without the agent; that one involves no compiled code.
+Each was reproduced again in a few lines on Temurin 25.0.3, without the agent, by a model that had not written the exception.
 
-| Difference | Cause | What the harness does |
+| Difference | Seen | What the harness does |
 | --- | --- | --- |
-| A call goes through on a receiver that has lost the interface | C1 omits a check that the interpreter and C2 make | Where C1 runs, that program's comparison ends there: 425 times in 20,000 seeds |
-| A bad call of an interface has a message, or has none | The tier | Compares the class and the frames |
-| A failed cast to `int[]` does not name the array's module | C1 | Cuts the message there |
-| Which of two faults in a plugin the verifier reports | Methods are in the order of their names' addresses | Compares only that it fails |
-| Which of two final methods a plugin is said to override | The same, we assume | The same |
+| A call goes through on a receiver that has lost the interface | The interpreter throws. C1's code returns if it knows the receiver's class, and C2's if the class is in the call's profile. | Skips that request, for the one receiver that the generator makes so, in any tier |
+| A bad call of an interface has a message, or has none | `IllegalAccessError` has none in the interpreter, and one in both compilers' code. We did not reproduce it for `IncompatibleClassChangeError`. | Compares the class and the frames |
+| A failed cast to `int[]` does not name the array's module | In C1's code, if the interpreter never ran the cast | Cuts the message there |
+| Which of two faults in a plugin the verifier reports | Under `-Xint`, it follows the order in which an earlier class brought the methods' names | Compares only that it fails |
+| Which of two final methods a plugin is said to override | The same | The same |
+
+All five are justified, but the first was described wrongly: we had believed that C2 makes the check. Seed 114 showed that it does not, so
+**cached code has this fault of HotSpot's too**. The exception was also wider than its cause, since it ended the comparison of the whole program.
+
+Our next guess was that C2 only follows C1 here, so cached code was excused only where the seeder's own answers showed the fault. Seeds 4815, 11740 and
+200705 broke that rule, all in `((Wide) new Impl()).m(x)`. C1's code puts the receiver into the profile before its call throws, and C2 inlines by the
+profile. In a ten-line program under plain `java`, that call throws until C2 compiles it, at the 5,376th round, and then returns.
 
 ## What it found
 
+No crash, and no wrong answer that plain `java` does not give too.
+
 | Fault | Found by | Fix |
 | --- | --- | --- |
-| After a yield, a virtual thread read **another thread's `ScopedValue`** | `OrdinaryJavaIT` | Graal takes the address of the carrier's cache for a constant. Its two intrinsics are off, so a read costs a native call; we did not time that. |
-| Cached code called a receiver that lacked the interface which the call names | The fuzzer, in 3 of 800 seeds | Graal's check is off by default. It is on where another interface declares the method. |
-| An overflow in `Math.multiplyExact` had no frame of `Math` in its trace | `OrdinaryJavaIT` | A call that has thrown gets no intrinsic. |
-| A record's `equals` was refused for good in a young process | `OrdinaryJavaIT` | A branch of a method handle changes its form after 30 calls. Both forms now have one name. |
+| Beside the OpenTelemetry agent, nothing was shared | The first soak | Any JVMTI capability sets `can_walk_any_space`, for which C2 only marks safepoints. A seeder now always sets it. |
+| Code that inlined a virtual thread's yield, park or start was refused: 9% of a batch's compiles | The crowds | Four of the VM's entries had no names. `FuzzIT` requires that no address lacks one. |
+| A seeder stalls if compiles block | The fuzzer's first port | Under `-Xbatch` it now refuses to seed. **Open** for `CompileCommand=BackgroundCompilation`, where it loses time. |
 
-No fault was in the claims or the relocation, and nothing crashed. We had expected the opposite. All three wrong answers
-were Graal's own, and the worst came from a few hundred lines of ordinary Java, since the generator writes no threads. The next
-effort should go there: the rest of Graal's intrinsics, against newer parts of the JDK.
+With Graal as the compiler, up to `ea861ec`, the same work found three wrong answers, and all were Graal's own: another thread's `ScopedValue` after a yield, a
+missing check of a receiver's interface, and a frame missing from `Math.multiplyExact`'s trace.
 
-We nearly missed the second. Its first report was C1's same fault in the oracle, with cached code in the right.
+**Can it fail?** On 30 seeds, with `ConstantValue` patched to hold always, two crowds gave wrong answers. With `Initialized` patched so, all three instances crashed.
 
 ## The runs
 
-All on the runtime of commit `4d18df1`, with Temurin 25.0.3. The long ones ran on virtual machines of 8 cores.
+All on Temurin 25.0.3, on virtual machines of 8 cores.
 
-| Run | Result |
+### The fuzzer
+
+On `4badc74`, `fleetwarm lab fuzz --java --first N --programs 50 --batch 50` for each N from 0 to 19,950. A seed costs about 8 s of a core.
+
+| In 20,000 seeds, of three programs each | Count |
 | --- | --- |
-| 20,000 seeds, from 0 | No fault. The counts follow. |
-| 1,002 warm starts of the payments sample: both collectors, heaps of 128 to 1,500 MB, 1 to 4 processors, four kinds of traffic, 203 ended by SIGTERM | No crash, and 3.8 million right answers. Each installed at least 3,839 entries. |
-| 18 written scenarios with 41 consumers, each on both collectors, with and without C1 and C2 for the guest | All as plain `java`. Without them, 38 consumers got cached code for the guest. Two are meant to stay cold, and in one the class that the code waits for breaks its bet. |
+| Crashes and hangs; reports | 0; 2 |
+| Lines compared; requests skipped for the lost interface | 347,235,673; 3,896 |
+| Entries saved; installed; lost again | 2,270,856; 6,694,928; 2,548,576 |
+| Seen in cached code in the twin: services, upgrades, crowds | 19,643, 18,551, 19,990 |
+| The same in the consumer, whose history and settings differ | 19,328, 15,170, 19,988 |
+| In those two: forced deoptimizations; forced yields; verified collections | 8,042,202; 2,290,445; 67,461 |
+| Their frames met; those of cached code; those of it in virtual threads | 26,982,397; 18,204,551; 2,442,401 |
 
-| 20,000 seeds on commit `4d18df1`, Temurin 25.0.3 | Count |
-| --- | --- |
-| Crashes and wrong answers, in 313 million lines of output | 0 |
-| Entries published; installed | 1.1 million; 2.7 million |
-| Services, of 40,000, seen running cached code: with the seeder's history; with another | 38,694; 35,403 |
-| Forced deoptimizations; frames of cached code that they hit, at least | 7.9 million; 19 million |
-| Collections; verified ones | 231,469; 41,240 |
+The two reports are seeds 4815 and 11740, above. That commit had the rule that they broke. With today's rule we ran 400 seeds, 114 and 200705 among them, with no report.
+Before that, 5,600 seeds on the code of `837834c` gave none, and 2,400 on `60f05e6` only seed 200705.
 
-An instance installs code only after eight calls, so a scenario's very first call is never cached. On an earlier commit
-we also ran them with that limit patched to zero, with the same outputs.
+### An hour under load
 
-**Can it fail?** With `ConstantValue` patched to hold always, 7 of 200 seeds gave wrong answers, and none of another 30.
-With every claim's comparison patched out, 9 of 30 did. So the suite's batch of 8 guards against gross faults only.
+`fleetwarm lab soak --seconds 3600`, with these options. Every answer was checked, and none was wrong. **This was the first runtime with C2's code**, that of
+`4194626`, with `9d2f555` for the agent. The hour has not been repeated on the many changes since.
 
-**An hour under load was not completed.** The shop sample ran on one core with G1, under eight connections whose answers were
-checked. The first run ended after 20 minutes, when our script changed the traffic in the middle of a cycle and the recorded
-answers no longer fitted the shop's state. The second was killed from outside after 10. Neither had a crash or a wrong answer
-before that. A third, on `4d18df1`, had none in its first 35 minutes, and was not followed further.
+| `--service`, `--collector` | More | Answers | Installs |
+| --- | --- | --- | --- |
+| `shop`, `g1` | `--beside-a-seeder`, which gave 7,864,016 answers of its own | 7,892,046 | 8,174 |
+| `shop`, `g1` | `--opentelemetry --size medium` | 14,718,062 | 10,010 |
+| `shop`, `serial` | | 13,054,454 | 6,300 |
+| `payments`, `serial` | `--odd-seeder --seeder-mix travel` | 30,263,141 | 2,971 |
+| `documents`, `parallel` | | 17,450,747 | 4,213 |
+| `parcels`, `g1` | `--late-changes`, and compact headers | 55,418,483 | 2,627 |
 
-## Left open
+### 1,010 warm starts
 
-- Graal fails on about one method in a thousand here, which is then left to C2. The one that we looked at has a
-  `multianewarray` in a plugin.
-- A seeder's last round is not repeated, so code that the VM drops during it is not saved. We suspect that this is why one
-  hot method was once missing from a pack, and `OrdinaryJavaIT` allows for two.
+On `4badc74`, `fleetwarm lab soak --seconds 3 --size small --at-once 2`. Half were ended by SIGTERM. None failed.
+
+| `--service`, `--collector` | More | `--starts` | Answers | Fewest installs |
+| --- | --- | --- | --- | --- |
+| `payments`, `serial` | `--odd-seeder --seeder-mix travel`, and one processor | 250 | 3,168,144 | 2,326 |
+| `payments`, `g1` | Compact headers | 250 | 3,943,215 | 2,736 |
+| `parcels`, `g1` | | 250 | 6,475,238 | 2,203 |
+| `documents`, `parallel` | | 200 | 1,567,718 | 3,624 |
+| `shop`, `g1` | | 60 | 359,128 | 6,267 |
+
+### Real programs
+
+On `4badc74`, `lab/src/test/sh/real-programs.sh`. The plain, the seeding and the warm run agreed on every result.
+
+| Program | Results | Installs in the warm run |
+| --- | --- | --- |
+| `javac` on Guava | 1,905 class files | 4,793 |
+| Commons Lang's tests | 63,740 | 7,979 |
+| Commons Math's tests | 6,559 | 6,185 |
