@@ -43,3 +43,18 @@ the room on its sibling, up to six times. Now a whole class is marked at once, a
 
 - *An idle agent costs 3%.* It cost 0.37% of a core, in looks twice a second. With seven JVMs on one core, that counted seven times, and in the lab's pairs it counts twice. A warm instance now looks every 2 s.
 - *Eighty seconds are enough to warm up.* On busy hosts the seeders were still compiling, and one round of this experiment said nothing.
+- *Compiling at a fifth of the thresholds never costs speed.* It does with an AOT cache.
+
+## The AOT cache
+
+Warm starts with an AOT cache ran at 85 to 86% of plain `java` on payments, and 84 to 90% on shop. The cache itself was not the cause:
+
+| Payments, by the method above | Of plain `java` | JVMs |
+| --- | --- | --- |
+| Plain, with a cache that has no recorded profiles | 102%, 104% | 2 |
+| Plain, with recorded profiles, which is the JDK's default | 93% | 1, and 91 and 94% in two runs of the lab |
+| A seeder without a cache: usual thresholds; a fifth | 92.3%; 93.3% | 3 each |
+| A seeder with a cache: usual thresholds; a fifth | 95.5%; 86.9% | 6 each |
+
+The seeders hid the same fields. We do not know why the two together are slow. A guess: the boot is so short that C2 compiles shared library methods on the boot's profiles.
+A seeder with an AOT cache now keeps the usual thresholds. A design that we did not build would lower them only once C2 has first gone quiet.
