@@ -14,7 +14,6 @@ import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,17 +27,6 @@ final class Reader implements Runnable {
 
   /** Each try hides all that it meets, but the next may get further and meet more. */
   private static final int MAX_RECOMPILES = 6;
-
-  /**
-   * An instance pays nothing for a compile, so a seeder asks for one sooner than plain java does. A
-   * service with a long tail would otherwise leave most of its methods to each instance's C1. That
-   * is half as much work again for C2, which a seeder with one core would take from its requests.
-   * With an AOT cache the code comes out a tenth slower: see journal/c2-steady-speed.md.
-   */
-  private static final int EAGERNESS = 5;
-
-  private static final List<String> THRESHOLDS =
-      List.of("Tier4InvocationThreshold", "Tier4MinInvocationThreshold", "Tier4CompileThreshold");
 
   private static final int IDLE_MS = 250;
   private static final long SWEEP_NS = 2_000_000_000L;
@@ -111,13 +99,6 @@ final class Reader implements Runnable {
     try {
       Probe.run(tap, session);
       session = session.renewedIfStale();
-      boolean eager =
-          Runtime.getRuntime().availableProcessors() > 1 && !VmFlags.isGiven("AOTCache");
-      for (String threshold : THRESHOLDS) {
-        if (eager && !VmFlags.isGiven(threshold)) {
-          VmFlags.set(threshold, VmFlags.get(threshold) / EAGERNESS);
-        }
-      }
       int untraced = Tap.lastCompile();
       Sweep sweep = new Sweep(setup.instrumentation());
       int sweeps = 0;

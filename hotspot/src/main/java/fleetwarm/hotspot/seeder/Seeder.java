@@ -42,6 +42,7 @@ public final class Seeder implements Role {
   private final Reader reader;
   private final Thread thread;
   private final Maturity maturity = new Maturity();
+  private final Eagerness eagerness = new Eagerness();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
   private boolean gaveUp;
@@ -82,6 +83,7 @@ public final class Seeder implements Role {
         gaveUp = true;
         setup.unable().accept("the heap was full");
       }
+      eagerness.consider(Reader.isC2Busy(), maturity.cpuNs());
       maturity.compiled(VmCompilers.busyTicks(), maturity.cpuNs());
       sharing.reportSeeded(savedShare() * maturity.share(Reader.isC2Busy(), maturity.cpuNs()));
     }
