@@ -16,7 +16,7 @@ once. Two plain JVMs agreed within 2%.
 | --- | --- | --- |
 | Plain, with the heap above 4 GB | 95.5% | Every reference was shifted. The heap now starts at 256 MB. |
 | Plain, with AVX2 only, no escape analysis of callees, and long calls | 98.5% | Kept: the code is not portable or not sound without them. |
-| Plain, with a fifth of C2's thresholds | 100% | Seeders use them. |
+| Plain, with a fifth of C2's thresholds | 100% | Seeders used them, [for a while](#when-to-lower-the-thresholds). |
 | A seeder that never opens its tap | 96.7% | See the wrong guesses. |
 | It also takes records, and drops them | 95.9% | |
 | The same with escape analysis of callees | 95.1% | No gain, so no claim for it was built. |
@@ -57,4 +57,17 @@ Warm starts with an AOT cache ran at 85 to 86% of plain `java` on payments, and 
 | A seeder with a cache: usual thresholds; a fifth | 95.5%; 86.9% | 6 each |
 
 The seeders hid the same fields. We do not know why the two together are slow. A guess: the boot is so short that C2 compiles shared library methods on the boot's profiles.
-A seeder with an AOT cache now keeps the usual thresholds. A design that we did not build would lower them only once C2 has first gone quiet.
+A seeder with an AOT cache now keeps the usual thresholds. Payments then ran at 97.6%, but shop at only 91.1%, which is unexplained.
+
+## When to lower the thresholds
+
+That made us doubt them without a cache too. Each figure is one seeder's code, in percent of plain `java`, from five or fifteen pairs in the lab:
+
+| Thresholds | Payments, serial | Shop, serial | Shop, G1 |
+| --- | --- | --- | --- |
+| A fifth from the start (up to b4543c7) | 96.4, 94.9, 96.8 | 95.9, 93.6, 95.3, 93.0 | 98.6, 91.0 |
+| The usual ones, given as options | 96.2, 92.8 | 98.7 | 99.5 |
+| A fifth after five minutes of CPU time (ab1f415) | 97.0 | 96.6 | 101.7 |
+
+Seeders differ by several points, so this is evidence for shop and none for payments. We chose the last row, since slow code lasts for good. It costs the start: payments lost 5.8 s in place
+of 5.1 with the serial collector, though 5.6 in place of 5.9 with G1. Never lowering them would leave Lanternpay's tail to five times as much traffic. Lanternpay was not run again.
