@@ -1,8 +1,7 @@
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32;
+import sun.misc.Unsafe;
 
 /** The public methods' code holds each kind of address that differs between processes. */
 class Patches {
@@ -12,7 +11,7 @@ class Patches {
     Object value;
   }
 
-  static final MethodHandle NEW_PAIR = constructor();
+  static final Unsafe UNSAFE = unsafe();
 
   static Object kept;
   static boolean rare;
@@ -30,10 +29,11 @@ class Patches {
     System.gc();
   }
 
-  static MethodHandle constructor() {
+  static Unsafe unsafe() {
     try {
-      return MethodHandles.lookup()
-          .findConstructor(Pair.class, MethodType.methodType(void.class, int.class, int.class));
+      Field field = Unsafe.class.getDeclaredField("theUnsafe");
+      field.setAccessible(true);
+      return (Unsafe) field.get(null);
     } catch (ReflectiveOperationException e) {
       throw new AssertionError(e);
     }
@@ -140,7 +140,7 @@ class Patches {
 
   /** It asks a static of the VM whether an agent wants to hear of the allocation. */
   public static Object allocationFlag(int i) throws Throwable {
-    return (Pair) NEW_PAIR.invokeExact(i, 1);
+    return UNSAFE.allocateInstance(Pair.class);
   }
 
   public static int inlineCache(int i) {
