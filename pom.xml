@@ -269,7 +269,12 @@
               <java>
                 <includes>
                   <include>src/**/*.java</include>
+                  <include>faults/**/*.java</include>
                 </includes>
+                <excludes>
+                  <!-- The formatter cannot read a name with a letter past U+FFFF. -->
+                  <exclude>faults/name-beyond-the-bmp-skips-initializer/Rates.java</exclude>
+                </excludes>
                 <googleJavaFormat>
                   <version>${formatter.version}</version>
                 </googleJavaFormat>

@@ -1,0 +1,32 @@
+import os
+import subprocess
+import sys
+
+from rig import Rig, broken
+
+r = Rig(sys.argv[1])
+old = os.environ.get("OLD_LAUNCHER")  # Else it is built from the history of the launcher's checkout.
+if not old:
+    old = r.work + "/old/fleetwarm"
+    top = subprocess.getoutput("git -C '%s' rev-parse --show-toplevel" % os.path.dirname(r.launcher))
+    if os.system("mkdir %s/old && git -C '%s' archive d6c36f9 | tar -xC %s/old" % (r.work, top, r.work)):
+        broken("name d6c36f9's launcher in OLD_LAUNCHER")
+r.run("--help", launcher=old, timeout=600)[0] == 0 or broken("d6c36f9 does not build")
+r.up(launcher=old)
+for i in range(3):
+    r.stop(i)
+    r.start(i)
+    r.ready() or broken("the upgrade failed")
+r.seed(1, "v1")
+code, said = r.run("await", "--name", "v1", "--timeout", "0s", launcher=old)
+print("== control: the old await, on upgraded nodes, gives %d: %s" % (code, said))
+code == 0 or broken("the control failed")
+
+r.run("java", "--seed", "--name", "other", "--", "-XX:+UseZGC", *r.build(2)[1:], "4000")
+print("== a seeder of another service could not seed; expected: the old tools still give 0")
+results = [
+    r.run(*words, launcher=old) for words in (["status"], ["await", "--name", "v1", "--timeout", "0s"], ["pin", "v1"])
+]
+for result in results:
+    print("got:", *result)
+sys.exit(int(any(code for code, _ in results)))
