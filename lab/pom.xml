@@ -123,9 +123,13 @@
             <fleetwarm.launcher>${fleetwarm.home}/fleetwarm</fleetwarm.launcher>
             <fleetwarm.distribution>${fleetwarm.distribution}</fleetwarm.distribution>
             <fleetwarm.root>${fleetwarm.root}</fleetwarm.root>
-            <!-- Only for tests that ask for it, with four cores each. -->
+            <!-- Classes run side by side, and so do tests that are marked CONCURRENT: one for every four cores. -->
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
             <junit.jupiter.execution.parallel.config.dynamic.factor>0.25</junit.jupiter.execution.parallel.config.dynamic.factor>
+            <junit.jupiter.execution.parallel.mode.classes.default>concurrent</junit.jupiter.execution.parallel.mode.classes.default>
+            <!-- A fork-join pool would start more tests while others wait. -->
+            <junit.jupiter.execution.parallel.config.executor-service>worker_thread_pool</junit.jupiter.execution.parallel.config.executor-service>
+            <junit.jupiter.testclass.order.default>org.junit.jupiter.api.ClassOrderer$OrderAnnotation</junit.jupiter.testclass.order.default>
           </systemPropertyVariables>
         </configuration>
         <executions>

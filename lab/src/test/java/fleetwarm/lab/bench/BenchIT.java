@@ -3,6 +3,7 @@ package fleetwarm.lab.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import fleetwarm.lab.PinsCores;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.stock.Jdk;
 import fleetwarm.lab.support.Scratch;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The benchmark's own workings, on runs that are too short for its figures to mean anything. */
 @Timeout(900)
-final class BenchIT {
+final @PinsCores class BenchIT {
   private static final String BRIEF =
       " --service lanternpay --size small --warm-starts 1 --seconds 2 --least-seconds 2 --pair-seconds 1";
 

@@ -3,6 +3,7 @@ package fleetwarm.lab.faults;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import fleetwarm.lab.PinsCores;
 import fleetwarm.lab.measure.Launcher;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
  * A short run of the fault command. Six JVMs on two cores can be late through no fault of theirs,
  * so it checks every rule but the two deadlines. A failed run leaves its record in target/faults.
  */
+@PinsCores
 class FaultsIT {
   @Test
   void faults_threeNodesFailUnderLoad_keepTheirPromises(@TempDir Path folder) throws Exception {

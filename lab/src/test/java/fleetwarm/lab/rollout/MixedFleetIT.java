@@ -2,6 +2,7 @@ package fleetwarm.lab.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.lab.PinsCores;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.FixedRateLoad;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Real processes of two builds, three mixes and odd settings share one cache. */
 @Timeout(300)
-final class MixedFleetIT {
+final @PinsCores class MixedFleetIT {
   private static final int FLOWS = 100;
 
   private Launcher launcher;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import fleetwarm.lab.PinsCores;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.report.Life;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Rollouts of real processes. The command fails if any answer differs from the stock JVM's. */
 @Timeout(300)
-final class RolloutIT {
+final @PinsCores class RolloutIT {
   private static final String SMALL = "rollout --size small --streams 1 --least-seconds 2 ";
 
   @TempDir static Path folder;
