@@ -1,75 +1,87 @@
 # shellcheck shell=sh disable=SC2034,SC2154
 # Makes and checks the folder $aot, which holds a JDK AOT cache for one service. The JDK does not
-# notice every change to a jar, and would then run the old classes. So the folder has a key:
+# notice every change to the service's files, and would then run the old classes. So the folder has
+# a key, whose lines are:
 #
-#   the checksum of the ends of the files below, which is where a jar lists its files' checksums
-#   how many bytes such an end has
-#   the jars that the JVM's arguments name
-#   the extracted copy that runs in place of a Spring Boot jar, or an empty line
-#   the cache, and every jar of the service, one a line
+#   the checksum of the options that bear on classes
+#   the checksum of the cache
+#   the checksum of the service's files, as they were before the cache was made
+#   "extracted" if a copy runs in place of a Spring Boot jar, or "whole"
+#   the service's files, as AotSources lists them
 
-aot_cache=fleetwarm.aot
+sum_options() { printf '%s\n' "$class_options" "$jar" "${jar:-$class_path}" "$module_path" | cksum; }
 
-# Sets $named to the jars that the JVM's arguments name, with colons between them.
-name_jars() {
-  named=$jar rest=$module_path:
-  [ -n "$jar" ] || rest=$class_path:$rest
-  while [ -n "$rest" ]; do
-    entry=${rest%%:*} rest=${rest#*:}
-    case $entry in \* | */\*) entry=${entry%\*}. ;; esac
-    if [ -d "$entry" ]; then
-      for entry in "$entry"/*.[jJ][aA][rR]; do named=$named:$entry; done
-    else
-      named=$named${entry:+:$entry}
-    fi
+# Takes lines of AotSources. A jar's place counts too: beside a copy, its manifest names other jars.
+describe_files() {
+  lines=$1 IFS=$newline
+  set -f --
+  for line in $lines; do
+    path=${line#* }
+    case $line in
+    jar\ *) set -- "$@" "$path" ;;
+    link\ *) realpath -- "$path" || return ;;
+    absent\ *) [ ! -e "$path" ] || return ;;
+    folder\ *) ls -A -- "$path/" || return ;;
+    jars\ *) (set +f && printf '%s\n' "$path"/*.[jJ][aA][rR] "$path"/.*.[jJ][aA][rR]) || return ;;
+    ordered-jars\ *) find "$path/" -maxdepth 1 -iname '*.jar' || return ;;
+    *) return 1 ;;
+    esac
   done
+  [ $# -gt 0 ] && cksum -- "$@"
 }
 
-# Takes the number of bytes, and then the files. Their places count too: beside a copy of a jar, its
-# manifest names other jars.
-sum_ends() {
-  bytes=$1
-  shift
-  { realpath -- "$@" && tail -q -c "$bytes" -- "$@"; } 2>&1 | cksum
+sum_files() {
+  description=$(LC_ALL=C && export LC_ALL && describe_files "$1") && printf '%s\n' "$description" | cksum
 }
 
 # Leaves in $misfit why the folder does not fit this start.
 aot_fits() {
+  misfit="no AOT cache is known to be right with $unfit_option"
+  [ -z "$unfit_option" ] || return 1
   misfit="make it with 'fleetwarm prepare --aot'"
   [ -r "$aot/fleetwarm.key" ] || return 1
-  misfit="the JVM's options name an archive or a class path of their own"
-  [ -z "$has_archive$hidden_path" ] || return 1
-  name_jars
-  misfit="it was made for other jars, or in another place"
   {
-    read -r sum && read -r bytes && IFS= read -r made_for && IFS= read -r extracted || return 1
-    while IFS= read -r file; do set -- "$@" "$file"; done
-  } <"$aot/fleetwarm.key"
-  extracted=${extracted:+$aot/$extracted}
-  [ "$made_for" = "$named" ] && [ "$(sum_ends "$bytes" "$aot/$aot_cache" "$@")" = "$sum" ]
+    read -r options_sum && read -r cache_sum && read -r files_sum && read -r extracted && files=$(cat)
+  } <"$aot/fleetwarm.key" || return 1
+  case $extracted in whole) extracted='' ;; extracted) ;; *) return 1 ;; esac
+  misfit="checking it takes cksum"
+  sum=$(sum_options) && [ -n "$sum" ] || return 1
+  misfit="it was made for other options"
+  [ "$sum" = "$options_sum" ] || return 1
+  misfit="give -jar on the command line itself"
+  [ -z "$extracted" ] || [ -n "$jar_at" ] || return 1
+  misfit="it was made for other jars, or in another place"
+  sum=$(sum_files "$files") && [ "$sum" = "$files_sum" ] || return 1
+  misfit="the extracted jars have changed"
+  [ -z "$extracted" ] || { sum=$(sum_extracted) && [ "$sum" = "$(cat "$aot/$aot_jars.sum")" ]; } || return 1
+  misfit="it is damaged"
+  sum=$(cksum <"$aot/$aot_cache") && [ "$sum" = "$cache_sum" ]
+} 2>/dev/null
+
+# The cache knows these jars by their place.
+sum_extracted() {
+  description=$(cd "$aot/$aot_jars" && pwd -P && find . -type f -exec cksum {} +) &&
+    printf '%s\n' "$description" | LC_ALL=C sort | cksum
 }
 
-list_jars() {
+list_sources() {
   unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
-  "$java" --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED \
-    -cp "$home/lib/hotspot/hotspot.jar" fleetwarm.hotspot.fingerprint.JarListing "$1"
+  "$java" -cp "$home/lib/hotspot/hotspot.jar" fleetwarm.hotspot.aot.AotSources "=$jar" "=$class_path" "=$module_path"
 }
 
-# Runs the service, for as long as $traffic does if there is one. Recorded profiles would have the
-# JVM compile early what shared code is about to replace.
+# Runs the service, for as long as $traffic does if there is one.
 train() {
   set -- "@$home/conf/java.options" ${add_module:+"$add_module"} ${heap_base:+"$heap_base"} \
-    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining -Xlog:aot=error \
-    "-XX:AOTCacheOutput=$aot/$aot_cache" "$@"
+    "@$home/conf/aot.options" "-XX:AOTCacheOutput=$aot/$aot_cache" "$@"
   if [ -z "$traffic" ]; then
-    "$java" "$@" || fail "the service ended with the status $?, so no cache was made."
+    (become "$java" "$@") || fail "the service ended with the status $?, so no cache was made."
     return
   fi
-  "$java" "$@" &
+  become "$java" "$@" &
   service=$!
   trap 'kill "$service"; exit 1' HUP INT TERM
   status=0
-  sh -c "$traffic" || status=$?
+  (become /bin/sh -c "$traffic") || status=$?
   kill "$service" 2>/dev/null || true
   wait "$service" || true
   [ "$status" = 0 ] || fail "the command of --while ended with the status $status, so no cache was made."
@@ -84,51 +96,45 @@ prepare_aot() {
     --aot | --while) option=$1 value=${2---} && [ "$value" != -- ] && shift ;;
     *) fail "prepare --aot has no option $1; the JVM's own arguments go after --." ;;
     esac
-    case $option:$value in
-    *:-- | *:) fail "$option needs a value." ;;
-    --aot:*) aot=$value ;;
-    *) traffic=$value ;;
-    esac
+    case $value in -- | '') fail "$option needs a value." ;; esac
+    if [ "$option" = --aot ]; then aot=$value; else traffic=$value; fi
     shift
   done
   if [ -z "$aot" ] || [ $# -le 1 ]; then fail "give --aot FOLDER, and the JVM's arguments after --."; fi
   shift
+  mkdir -p "$aot"
+  rm -f "$aot/fleetwarm.key" "$aot/$aot_cache"
   read_jvm_arguments "$@"
   check_jdk
   [ -z "$obstacle" ] || fail "cannot make an AOT cache: $obstacle."
-  [ -z "$has_archive" ] || fail "the JVM's options name an archive already; leave that out."
-  name_jars
-  if [ -z "$named" ] || [ -n "$hidden_path" ]; then
-    fail "give -jar, -cp or -p on the command line itself, and not in a file or a variable."
-  fi
+  [ -z "$unfit_option" ] || fail "no AOT cache is known to be right with $unfit_option; leave that out."
 
-  mkdir -p "$aot"
-  rm -f "$aot/fleetwarm.key" "$aot/$aot_cache"
-  listing=$(list_jars "$named") || exit
-  extracted=''
+  sources=$(list_sources) || exit
+  form=${sources%%"$newline"*} files=${sources#*"$newline"}
+  if ! { options_sum=$(sum_options) && files_sum=$(sum_files "$files"); }; then
+    fail "cannot sum the service's files. That takes cksum, realpath, ls and find."
+  fi
   # The JDK caches only classes that its own loaders read, so none from a jar within a jar.
-  if [ -n "$jar" ] && [ "${listing%%[!a-z]*}" = nested ]; then
-    extracted=fleetwarm-jars/${jar##*/}
-    "$java" -Djarmode=tools -jar "$jar" extract --force --destination "$aot/fleetwarm-jars" >&2 ||
+  if [ "$form" = extracted ]; then
+    [ -n "$jar_at" ] || fail "give -jar on the command line itself, and not in a file."
+    rm -rf "${aot:?}/$aot_jars"
+    "$java" -Djarmode=tools -jar "$jar" extract --force --destination "$aot/$aot_jars" >&2 ||
       fail "cannot extract $jar. That takes Spring Boot 3.3 or later; else extract it yourself."
-    listing=$(list_jars "$named:$aot/$extracted") || exit
+    sum_extracted >"$aot/$aot_jars.sum" || fail "cannot sum the extracted jars. That takes cksum, find and sort."
     count=0
     for word; do
-      if [ $((count += 1)) = "$jar_at" ]; then word=$aot/$extracted; fi
+      if [ $((count += 1)) = "$jar_at" ]; then word=$aot/$aot_jars/${jar##*/}; fi
       shift
       set -- "$@" "$word"
     done
   fi
   train "$@" >&2
   [ -s "$aot/$aot_cache" ] || fail "the JVM made no cache; see its messages above."
-  printf '%s\n' "$listing" | write_key >"$aot/fleetwarm.key.new"
+  if [ "$(list_sources)" != "$sources" ] || [ "$(sum_files "$files")" != "$files_sum" ]; then
+    fail "the service's files changed meanwhile, so no cache was made."
+  fi
+  cache_sum=$(cksum <"$aot/$aot_cache")
+  printf '%s\n' "$options_sum" "$cache_sum" "$files_sum" "$sources" >"$aot/fleetwarm.key.new"
   mv "$aot/fleetwarm.key.new" "$aot/fleetwarm.key"
   printf '%s\n' "$aot"
-}
-
-# Takes the output of JarListing.
-write_key() {
-  read -r _ bytes
-  while IFS= read -r file; do set -- "$@" "$file"; done
-  printf '%s\n' "$(sum_ends "$bytes" "$aot/$aot_cache" "$@")" "$bytes" "$named" "$extracted" "$@"
 }

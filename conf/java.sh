@@ -15,7 +15,7 @@ set -f
 # shellcheck disable=SC2086
 set -- ${FLEETWARM_OPTIONS-} "$@"
 set +f
-unset FLEETWARM_OPTIONS
+took_options=yes
 
 options='' seeding='' aot=''
 while [ "${1---}" != -- ]; do
@@ -41,39 +41,62 @@ done
 [ $# -gt 1 ] || usage "give the JVM's arguments after --"
 shift
 
-read_jvm_arguments "$@"
-[ -z "$runs_nothing" ] || exec "$java" "$@"
-check_jdk
-if [ -n "$obstacle" ]; then
-  printf 'fleetwarm: running as plain java: %s\n' "$obstacle" >&2
+run_plain() {
+  say "running as plain java: $obstacle"
   if [ -n "$seeding" ]; then
     (
       unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
       "$java" -Xmx32m -cp "$home/lib/instance.jar" fleetwarm.sharing.cli.CannotSeed "$obstacle" "$options" &
-    ) </dev/null >/dev/null 2>&1
+    ) </dev/null >/dev/null 2>&1 || true
   fi
-  exec "$java" "$@"
+}
+
+# Prints "plain", or the assignments that say how the JVM starts with the agent.
+plan() {
+  set -e
+  read_jvm_arguments "$@"
+  if [ -n "$runs_nothing" ]; then echo plain && return; fi
+  check_jdk
+  if [ -n "$obstacle" ]; then run_plain && echo plain && return; fi
+  replaced_at=0
+  if [ -n "$aot" ]; then
+    # shellcheck source=/dev/null
+    . "$home/conf/aot.sh"
+    if ! aot_fits; then
+      say "starting without the AOT cache in $aot: $misfit"
+      echo "aot=''"
+    elif [ -n "$extracted" ]; then
+      replaced_at=$jar_at
+    fi
+  fi
+  echo "add_module=$add_module heap_base=$heap_base replaced_at=$replaced_at"
+}
+
+# In a shell of its own, so that whatever fails there ends in plain java.
+set +e
+planned=$(plan "$@") status=$?
+set -e
+if [ "$status" != 0 ]; then
+  obstacle="the launcher could not check this JVM"
+  run_plain
+  planned=plain
 fi
+[ "$planned" != plain ] || become "$java" "$@"
+eval "$planned"
 
 if [ -n "$aot" ]; then
-  # shellcheck source=/dev/null
-  . "$home/conf/aot.sh"
-  if aot_fits; then
-    count=0
-    for word; do
-      if [ $((count += 1)) = "$jar_at" ] && [ -n "$extracted" ]; then word=$extracted; fi
-      shift
-      set -- "$@" "$word"
-    done
-    # If the JVM finds that the cache is not for it, it says so and does without.
-    set -- "-XX:AOTCache=$aot/$aot_cache" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
-  else
-    printf 'fleetwarm: starting without the AOT cache in %s: %s\n' "$aot" "$misfit" >&2
-  fi
+  count=0
+  for word; do
+    if [ $((count += 1)) = "$replaced_at" ]; then word=$aot/$aot_jars/${word##*/}; fi
+    shift
+    set -- "$@" "$word"
+  done
+  # If the JVM finds that the cache is not for it, it says so and does without.
+  set -- "-XX:AOTCache=$aot/$aot_cache" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
 fi
 
 # Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
 # saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
 set -- "-agentlib:instrument=$agent=$options" ${add_module:+"$add_module"} ${heap_base:+"$heap_base"} "$@"
 if [ -n "$seeding" ]; then set -- "@$home/conf/seeder.options" "$@"; fi
-exec "$java" "@$home/conf/java.options" "$@"
+become "$java" "@$home/conf/java.options" "$@"

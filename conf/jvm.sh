@@ -2,27 +2,35 @@
 # Finds out, without starting it, whether a JVM would start with the agent. It leaves in $obstacle
 # why not. Whatever the JVM survives is for the agent to find.
 
-agent=$home/lib/hotspot/agent.jar
+# shellcheck source=/dev/null
+. "$home/conf/words.sh"
+
+agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot aot_jars=fleetwarm-jars
 obstacle='' runs_nothing='' add_module='' heap_base=''
 modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped=''
 
-# Where the code is: the values of -jar, -cp and -p, and the place of the first among the arguments.
-jar='' jar_at='' class_path=${CLASSPATH-} module_path='' hidden_path=''
+# Where the code is: the values of -jar, -cp and -p, and the jar's place if it is on the command line.
+jar='' jar_at='' class_path=${CLASSPATH-} module_path=''
+
+# For an AOT cache: the options that bear on which classes are loaded and how, one a line, and the
+# name of one that no cache is known to be right with.
+class_options='' unfit_option=''
 
 note_option() {
   case $1 in
-  @@*) ;;
-  @*) note_file "${1#@}" ;;
-  -XX:VMOptionsFile=* | -XX:Flags=*) note_file "${1#*=}" ;;
+  -XX:VMOptionsFile=*) read_file "${1#*=}" variable note_option ;;
+  -XX:Flags=*) read_file "${1#*=}" arguments note_flag ;;
   -m | --module | --module=* | --limit-modules*) modular=yes ;;
   -javaagent:*) has_agent=yes has_module=yes ;;
+  --add-modules=*) case ,${1#*=}, in *,java.instrument,*) has_module=yes ;; esac ;;
+  --class-path=* | -Djava.class.path=*) class_path=${1#*=} ;;
+  --module-path=*) module_path=${1#*=} ;;
   -Djava.system.class.loader=*) has_loader=yes ;;
-  -D*) ;;
-  *ArchiveClassesAtExit=* | *+AutoCreateSharedArchive | *+RecordDynamicDumpInfo | -Xshare:dump | \
-    *DumpLoadedClassList=* | *AOTCacheOutput=* | *AOTMode=record | *AOTMode=create)
+  -XX:ArchiveClassesAtExit=* | -XX:+AutoCreateSharedArchive | -XX:+RecordDynamicDumpInfo | -Xshare:dump | \
+    -XX:DumpLoadedClassList=* | -XX:AOTCacheOutput=* | -XX:AOTMode=record | -XX:AOTMode=create)
     obstacle="with $1 the JVM may write an archive of classes, which it cannot beside an agent"
     ;;
-  *SharedArchiveFile=* | *AOTCache=* | -Xshare:on) has_archive=yes ;;
+  -XX:SharedArchiveFile=* | -XX:AOTCache=* | -Xshare:on) has_archive=yes ;;
   -XX:ReservedCodeCacheSize=*)
     case ${1#*=} in
     [0-9][mM] | 1[0-5][mM] | ????[kK] | 1[0-5]???[kK]) cramped=yes ;;
@@ -31,59 +39,77 @@ note_option() {
     ;;
   -minimal | -zero | -XXaltjvm=* | --disable-@files) obstacle="the agent cannot start with $1" ;;
   # From a variable, it would come before conf/java.options, and lose.
-  -XX:HeapBaseMinAddress=*) heap_base=$1 ;;
+  -XX:HeapBaseMinAddress=*) case ${1#*=} in *[!0-9A-Za-z]*) ;; *) heap_base=$1 ;; esac ;;
   esac
-  case $previous=$1 in *--add-modules=*java.instrument*) has_module=yes ;; esac
-  previous=$1
+  case $1 in
+  -javaagent:* | -agentlib:* | -agentpath:* | -Xrun* | -Xshare:* | -Xbootclasspath* | --patch-module=* | \
+    --upgrade-module-path=* | --source=* | -Djava.system.class.loader=* | -XX:Shared*File=* | -XX:*AOT*=* | -XX:[+-]AOT*)
+    unfit_option=${1%%[=/]*}
+    ;;
+  -Djava.awt.* | -Djava.io.* | -Djava.library.* | -Djava.net.* | -Djava.security.egd=* | -Djava.util.logging.*) ;;
+  -Djava.* | -Djdk.* | -Dsun.* | -Djarmode*) class_options=$class_options$1$newline ;;
+  -D* | -XX:* | -Xm[nsx]* | -Xss* | -Xlog* | -verbose* | -server | --class-path=* | --module-path=*) ;;
+  *) class_options=$class_options$1$newline ;;
+  esac
 }
 
-# Words in quotes fall apart here, which can only make an obstacle of what is none.
-note_text() {
-  # shellcheck disable=SC2086
-  for text in $1; do
-    text=${text#[\"\']}
-    case $text in -jar | -cp | -classpath | --class-path* | -p | --module-path*) hidden_path=yes ;; esac
-    note_option "${text%[\"\']}"
-  done
+note_flag() { note_option "-XX:$1"; }
+
+# Takes the java command's next word. It sets $ended at the last one that is not the service's own.
+note_word() {
+  [ -z "$ended" ] || return 0
+  case $awaited:$1 in
+  *:-*) awaited='' ;;
+  :*)
+    ended=yes
+    [ -z "$runs_jar" ] || jar=$1 jar_at=$place
+    [ -z "$modular" ] || class_options=$class_options$1$newline
+    return 0
+    ;;
+  *)
+    set -- "$awaited=$1"
+    awaited=''
+    ;;
+  esac
+  case $1 in
+  -cp | -classpath | --class-path) awaited=--class-path ;;
+  -p | --module-path) awaited=--module-path ;;
+  --add-opens | --add-exports | --add-reads | --add-modules | --limit-modules | --patch-module | \
+    --upgrade-module-path | --enable-native-access | --source)
+    awaited=$1
+    ;;
+  -jar) runs_jar=yes ;;
+  -version | --version | -fullversion | --full-version | -h | -help | --help | --list-modules | -d | --describe-module*)
+    runs_nothing=yes
+    ;;
+  *) note_option "$1" ;;
+  esac
+  case $1 in --module=*) ended=yes ;; esac
 }
 
-note_file() {
-  if [ -f "$1" ] && [ $((files += 1)) -le 8 ]; then
-    note_text "$(sed '/^[[:space:]]*#/d; s/[[:space:]]*$//' <"$1")"
-  else
-    # A pipe can be read only once, so it may hold anything.
-    modular=yes hidden_path=yes
-  fi
+# A word of the command line or of JDK_JAVA_OPTIONS, where it may name a file of words.
+note_argument() {
+  case $1 in
+  @@*) note_word "${1#@}" ;;
+  @?*)
+    place=''
+    read_file "${1#@}" arguments note_word
+    ;;
+  *) note_word "$1" ;;
+  esac
 }
 
-# Reads the JVM's options from wherever it does, and stops where the service's arguments begin.
+# Reads the JVM's options in the JVM's order, and stops where the service's arguments begin.
 read_jvm_arguments() {
-  previous='' files=0 count=0
-  set -f
-  note_text "${JAVA_TOOL_OPTIONS-} ${JDK_JAVA_OPTIONS-} ${_JAVA_OPTIONS-}"
-  previous=''
+  awaited='' ended='' runs_jar='' place='' count=0
+  read_variable "${JAVA_TOOL_OPTIONS-}" note_option
+  read_variable "${JDK_JAVA_OPTIONS-}" note_argument
   for word; do
-    count=$((count + 1))
-    case $previous in
-    -jar) case $word in -*) ;; *) jar=$word jar_at=$count && break ;; esac ;;
-    -m | --module) break ;;
-    -cp | -classpath | --class-path) class_path=$word ;;
-    -p | --module-path) module_path=$word ;;
-    --add-opens | --add-exports | --add-reads | --add-modules | --limit-modules | --patch-module) ;;
-    --upgrade-module-path | --enable-native-access | --source) ;;
-    *) case $word in [!-@]*) break ;; esac ;;
-    esac
-    case $word in
-    --class-path=*) class_path=${word#*=} ;;
-    --module-path=*) module_path=${word#*=} ;;
-    --module=*) modular=yes && break ;;
-    -version | --version | -fullversion | --full-version | -h | -help | --help | --list-modules)
-      runs_nothing=yes
-      ;;
-    esac
-    note_option "$word"
+    count=$((count + 1)) place=$count
+    note_argument "$word"
+    [ -z "$ended" ] || break
   done
-  set +f
+  read_variable "${_JAVA_OPTIONS-}" note_option
 
   if [ -n "$modular" ] && [ -z "$has_module" ]; then add_module=--add-modules=java.instrument; fi
   if [ -n "$add_module" ] && [ -n "$has_archive" ]; then
@@ -107,13 +133,10 @@ find_jdk() {
 
 check_jdk() {
   find_jdk
-  version='' modules=''
+  version=''
   if [ -r "$jdk/release" ]; then
     while IFS='="' read -r key _ value _ || [ -n "$key" ]; do
-      case $key in
-      JAVA_VERSION) version=$value ;;
-      MODULES) modules=$value ;;
-      esac
+      if [ "$key" = JAVA_VERSION ]; then version=$value; fi
     done <"$jdk/release"
   fi
   platform=$(uname -sm)
@@ -128,7 +151,7 @@ check_jdk() {
   elif [ ! -f "$jdk/lib/libinstrument.so" ]; then
     obstacle="this JDK lacks the module java.instrument"
   elif [ ! -r "$agent" ]; then
-    obstacle="fleetwarm was built without a JDK 25"
+    obstacle="fleetwarm was not built, or was built without a JDK 25"
   fi
   case $agent in
   *=*) obstacle="the JVM takes no agent from a path with '=', such as $agent" ;;

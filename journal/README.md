@@ -86,3 +86,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Earlier figures of one start](figures-of-one-start.md)
 - [Earlier figures of rollouts on the small runtime](figures-of-rollouts.md)
 - [Earlier figures of the nodes](figures-of-the-nodes.md)
+
+## Bugs
+
+[`bugs/`](bugs) has a file for each bug that was fixed, or shown to have no fix.

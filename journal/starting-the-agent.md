@@ -64,9 +64,8 @@ need it. Both settings keep the archived module graph. Without `-Xmx` the JVM ra
 
 ## The AOT cache
 
-The JDK may run stale classes from its cache, and sizes and times do not tell the jars of reproducible images apart. The launcher is a shell
-script, so the key is one `cksum` over the end of each jar, where its index is. For shop's 60 extracted jars that reads 22 MB in 34 ms, as `tail` takes
-one length for all. The cache and the extraction save 12 s of that start (at 89f26b5):
+The JDK may run stale classes from its cache, and sizes and times do not tell the jars of reproducible images apart. The first key was one
+`cksum` over the end of each jar, where its index is; [it missed too much](bugs/aot-key-covers-other-jars.md). With that key, the cache and the extraction save 12 s of that start (at 89f26b5):
 
 | The shop sample, up to the end of Spring's refresh | CPU time |
 | --- | --- |

@@ -24,6 +24,8 @@ compile weaver Weaver.java
 echo 'Premain-Class: Weaver' >manifest && "$bin/jar" cfm weaver.jar manifest -C weaver .
 
 prepare -jar app1.jar
+start 'control: no agent' -jar app1.jar
+used_cache
 start 'control: class path, prepared without the agent' -javaagent:weaver.jar=v2/Fees.class -jar app1.jar
 end_of_control
 

@@ -18,7 +18,10 @@ for tool in /bin/* /usr/bin/*; do [ -e "tools/${tool##*/}" ] || ln -s "$tool" to
 all=$PATH PATH=$work/tools
 try 'control: with cksum'
 end_of_control
+# The launcher looks in /usr/bin too, so this stands for a cksum that is nowhere.
 rm tools/cksum
+printf '#!/bin/sh\nexit 127\n' >tools/cksum && chmod +x tools/cksum
+start 'prepared with cksum, and started without' -jar app.jar
 try 'without cksum'
 PATH=$all
 finish

@@ -3,6 +3,8 @@
 . "$(dirname "$0")/../common.sh"
 . "$here/../lib-launcher/aot.sh"
 prepare -jar app1.jar
+start 'control: the cache is whole' -jar app1.jar
+used_cache
 chmod u+w aot/fleetwarm.aot && cp aot/fleetwarm.aot whole
 try() {
   plain -jar app1.jar

@@ -22,9 +22,14 @@ start() {
   title=$1
   shift
   plain "$@"
-  timeout 60 "$launcher" java --aot aot -- $jvm "$@" </dev/null >got 2>got.err
+  timeout 60 "$launcher" java --aot aot -- $jvm -Xlog:class+load:file=loads.log::filecount=0 "$@" </dev/null >got 2>got.err
   echo "exit $?" >>got
   compare "$title"
+}
+
+# Whether the last start took the service's classes from the cache.
+used_cache() {
+  grep -Eq '(Main|Orders) source: shared objects file' loads.log || broken "the cache was not used: $(cat prepare.log got.err)"
 }
 
 end_of_control() {

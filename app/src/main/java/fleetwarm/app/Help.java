@@ -121,7 +121,7 @@ final class Help {
         --code PATH            A jar or folder with code that the service loads by itself, to be
                                part of the build's fingerprint. May be repeated.
         --aot FOLDER           Start from the AOT cache of 'fleetwarm prepare --aot', if the jars
-                               are still the same.
+                               and the options are still the same.
         --metrics HOST:PORT    Offer the statistics to Prometheus.
         --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
       More options may stand in FLEETWARM_OPTIONS, with spaces between them.

@@ -11,9 +11,14 @@ import java.util.Set;
 public final class Wire {
   private Wire() {}
 
+  /** Lets our classes, and only those, reach the JDK's Unsafe and class loaders. */
+  public static void openInternals(Instrumentation instrumentation) {
+    open(instrumentation, "jdk.internal.misc", "jdk.internal.loader");
+  }
+
   /** Call it before all else here. It is cheap, and fails if this JVM cannot call C. */
   public static void useSockets(Instrumentation instrumentation) {
-    open(instrumentation, "jdk.internal.misc", "jdk.internal.loader");
+    openInternals(instrumentation);
     var unused = Linux.pid();
     Sockets.use(new SystemSockets());
   }

@@ -1,0 +1,92 @@
+# shellcheck shell=sh disable=SC2154
+# Hands a service the environment that the launcher was given. The shell's own will not do: it has
+# the launcher's variables and the shell's, and dash drops names such as spring.profiles.active.
+
+# Sets $given to the environment of this process's start, with $separator after each entry.
+read_environment() {
+  for pair in '\002 \003' '\004 \005' '\006 \007' '\016 \017' '\020 \021' '\022 \023' '\024 \025'; do
+    # The second byte shows where the environment has the first, which then cannot separate.
+    # This shell must open the file: a child's would be empty once it has become tr.
+    [ -r /proc/self/environ ] || return 1
+    { given=$(LC_ALL=C tr "\\000${pair% *}" "${pair% *}${pair#* }"); } </proc/self/environ || return 1
+    # shellcheck disable=SC2059
+    pair=$(printf "$pair")
+    separator=${pair% *}
+    case $given in *"${pair#* }"*) ;; *) return 0 ;; esac
+  done
+  return 1
+} 2>/dev/null
+
+# Calls its argument with the entries that the service is to get.
+with_entries() {
+  action=$1 IFS=$separator LC_ALL=C
+  set -f
+  # shellcheck disable=SC2086
+  set -- $given
+  unset IFS
+  "$action" "$@"
+}
+
+# Exports each entry as the value of a numbered variable, and lists those in $references.
+number_entries() {
+  count=0 references=''
+  for entry in "$@" ${real_home:+"JAVA_HOME=$real_home"}; do
+    case $entry in
+    FLEETWARM_OPTIONS=*) [ -z "$took_options" ] || continue ;;
+    JAVA_HOME=*) [ -z "$hides_home" ] || [ "$entry" = "JAVA_HOME=$real_home" ] || continue ;;
+    [!=]*=*) ;;
+    *) continue ;;
+    esac
+    count=$((count + 1))
+    export "FLEETWARM_$count=$entry"
+    references="$references \${FLEETWARM_$count}"
+  done
+}
+
+# GNU's env expands the references itself, so that no value stands on a command line.
+exec_by_env() {
+  # env takes a program with "=" in its path for one more entry.
+  case ${1-} in *=*) set -- "$(command -v nice)" -n 0 "$@" ;; esac
+  with_entries number_entries
+  exec "$tool" -S "-i -- $references" "$@"
+}
+
+# Where there is no such env, as with BusyBox. This uses no variable, since it overwrites them all.
+export_entries() {
+  unset IFS LC_ALL OLDPWD PATH PWD SHLVL _
+  while [ $# -gt 0 ]; do
+    case $1 in [!=]*=*) command export "$1" || true ;; esac
+    shift
+  done
+} 2>/dev/null
+
+# Only Debian's shells drop names, and they come with GNU's env unless somebody has taken it away.
+tell_of_dropped() {
+  kept=$(env) || return 0
+  for entry; do
+    case ${entry%%=*} in
+    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: install GNU's env" ;; esac ;;
+    esac
+  done
+}
+
+# Becomes the command, in the given environment.
+become() {
+  if read_environment; then
+    for tool in /usr/bin/env env; do
+      if (exec_by_env) >/dev/null 2>&1; then exec_by_env "$@"; fi
+    done
+    (with_entries tell_of_dropped) || true
+    set -- "$took_options" "$hides_home" "$real_home" "$@"
+    with_entries export_entries
+  else
+    set -- "$took_options" "$hides_home" "$real_home" "$@"
+    unset PATH
+    command eval "$exported" 2>/dev/null || true
+  fi
+  [ -z "$1" ] || unset FLEETWARM_OPTIONS
+  [ -z "$2" ] || unset JAVA_HOME
+  [ -z "$3" ] || export JAVA_HOME="$3"
+  shift 3
+  exec "$@"
+}

@@ -1,0 +1,210 @@
+package fleetwarm.hotspot.aot;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringTokenizer;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+
+/**
+ * Tells conf/aot.sh every place that a service's classes may come from, so that it can do without
+ * an AOT cache once one has changed. Each line is a kind and a path:
+ *
+ * <ul>
+ *   <li>{@code jar}: its bytes count.
+ *   <li>{@code link}: where it really lies counts.
+ *   <li>{@code absent}: it must stay so.
+ *   <li>{@code folder}: the names in it count.
+ *   <li>{@code jars}: the names of the jars in it count.
+ *   <li>{@code ordered-jars}: their order in the folder does too, since a class is in two jars.
+ * </ul>
+ */
+public final class AotSources {
+  /** Spring Boot's launchers that do no more than the manifest of an extracted jar does. */
+  private static final Set<String> PLAIN_LAUNCHERS =
+      Set.of(
+          "org.springframework.boot.loader.launch.JarLauncher",
+          "org.springframework.boot.loader.launch.WarLauncher");
+
+  private final List<String> lines = new ArrayList<>();
+  private final List<File> wildcards = new ArrayList<>();
+  private final Set<File> seen = new HashSet<>();
+  private final Set<String> classes = new HashSet<>();
+  private boolean hasTwins;
+
+  /** Folders and absent entries count only if a jar follows, whose classes they could hide. */
+  private final List<String> pending = new ArrayList<>();
+
+  private AotSources() {}
+
+  /**
+   * Takes the values of -jar, -cp and -p, each after a "=", lest java expand a wildcard. The first
+   * line is "extracted" for a Spring Boot jar whose extracted copy may run, and otherwise "whole".
+   */
+  public static void main(String[] arguments) {
+    try {
+      list(arguments[0].substring(1), arguments[1].substring(1), arguments[2].substring(1))
+          .forEach(System.out::println);
+    } catch (IOException e) {
+      System.err.println("fleetwarm: cannot make an AOT cache: " + e.getMessage());
+      System.exit(1);
+    }
+  }
+
+  static List<String> list(String jar, String classPath, String modulePath) throws IOException {
+    AotSources sources = new AotSources();
+    sources.lines.add(jar.isEmpty() ? "whole" : formOf(new File(jar)));
+    for (String entry : modulePath.isEmpty() ? new String[0] : entriesOf(modulePath)) {
+      sources.addModules(new File(entry));
+    }
+    for (String entry : jar.isEmpty() ? entriesOf(classPath) : new String[] {jar}) {
+      sources.addClassPathEntry(entry);
+    }
+    if (sources.seen.isEmpty()) {
+      throw new IOException("it needs jars, named by -jar, -cp or -p");
+    }
+    for (File folder : sources.wildcards) {
+      sources.lines.add(line(sources.hasTwins ? "ordered-jars" : "jars", folder));
+    }
+    return sources.lines;
+  }
+
+  private static String[] entriesOf(String path) {
+    return Arrays.stream(path.split(File.pathSeparator, -1))
+        .map(entry -> entry.isEmpty() ? "." : entry)
+        .toArray(String[]::new);
+  }
+
+  private static String formOf(File file) throws IOException {
+    try (JarFile jar = open(file)) {
+      Attributes attributes = attributesOf(jar);
+      if (attributes.getValue("Launcher-Agent-Class") != null) {
+        throw new IOException(file + " starts an agent of its own");
+      }
+      String main = Objects.requireNonNullElse(attributes.getValue("Main-Class"), "");
+      return PLAIN_LAUNCHERS.contains(main) ? "extracted" : "whole";
+    }
+  }
+
+  private void addModules(File entry) throws IOException {
+    if (entry.isFile()) {
+      addJar(entry);
+    } else if (entry.isDirectory()) {
+      lines.add(line("folder", entry));
+      for (File file : filesIn(entry)) {
+        if (file.isDirectory() || file.getName().equals("module-info.class")) {
+          throw new IOException(entry + " is on the module path, and holds more than jars");
+        } else if (isJar(file)) {
+          addJar(file);
+        }
+      }
+    } else {
+      lines.add(line("absent", entry));
+    }
+  }
+
+  private void addClassPathEntry(String entry) throws IOException {
+    File file = new File(entry);
+    if (!file.getName().equals("*")) {
+      addNamed(file);
+      return;
+    }
+    File folder = Objects.requireNonNullElse(file.getParentFile(), new File("."));
+    wildcards.add(folder);
+    for (File each : filesIn(folder)) {
+      if (isJar(each)) {
+        addNamed(each);
+      }
+    }
+  }
+
+  /** The JVM follows links in what the class path names, and not in what a manifest does. */
+  private void addNamed(File file) throws IOException {
+    if (file.isFile()) {
+      lines.add(line("link", file));
+      file = file.getCanonicalFile();
+    }
+    addEntry(file);
+  }
+
+  private void addEntry(File file) throws IOException {
+    if (!file.isFile()) {
+      pending.add(line(file.isDirectory() ? "folder" : "absent", file));
+      return;
+    }
+    for (String place : pending) {
+      File folder = new File(place.substring(place.indexOf(' ') + 1));
+      if (!filesIn(folder).isEmpty()) {
+        throw new IOException(folder + " comes before a jar, and is not empty");
+      }
+    }
+    lines.addAll(pending);
+    pending.clear();
+    for (var urls = new StringTokenizer(addJar(file)); urls.hasMoreTokens(); ) {
+      addEntry(resolve(file, urls.nextToken()));
+    }
+  }
+
+  /** Returns its manifest's class path, if the jar is new. */
+  private String addJar(File file) throws IOException {
+    if (!seen.add(file.getAbsoluteFile())) {
+      return "";
+    }
+    lines.add(line("jar", file));
+    try (JarFile jar = open(file)) {
+      jar.stream()
+          .map(entry -> entry.getName())
+          .filter(name -> name.endsWith(".class") && !name.endsWith("module-info.class"))
+          .forEach(name -> hasTwins |= !classes.add(name));
+      return Objects.requireNonNullElse(attributesOf(jar).getValue("Class-Path"), "");
+    }
+  }
+
+  private static File resolve(File jar, String url) throws IOException {
+    try {
+      return new File(jar.toURI().resolve(new URI(url)));
+    } catch (URISyntaxException | IllegalArgumentException e) {
+      throw new MalformedURLException("the manifest of " + jar + " names " + url + ", no file");
+    }
+  }
+
+  private static JarFile open(File file) throws IOException {
+    try {
+      return new JarFile(file, false);
+    } catch (IOException e) {
+      throw new IOException("cannot read the jar " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Attributes attributesOf(JarFile jar) throws IOException {
+    return Objects.requireNonNullElseGet(jar.getManifest(), Manifest::new).getMainAttributes();
+  }
+
+  private static boolean isJar(File file) {
+    return file.getName().toLowerCase(Locale.ROOT).endsWith(".jar");
+  }
+
+  private static List<File> filesIn(File folder) {
+    return Arrays.stream(Objects.requireNonNullElse(folder.listFiles(), new File[0]))
+        .sorted()
+        .toList();
+  }
+
+  private static String line(String kind, File file) throws IOException {
+    if (file.getPath().contains("\n")) {
+      throw new IOException("a path has a line break: " + file);
+    }
+    return kind + " " + file;
+  }
+}
