@@ -27,7 +27,7 @@ final class SeededShop implements BeforeAllCallback {
   String fingerprint;
 
   @Override
-  public void beforeAll(ExtensionContext context) throws Exception {
+  public synchronized void beforeAll(ExtensionContext context) throws Exception {
     if (fingerprint != null) {
       return;
     }
