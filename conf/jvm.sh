@@ -7,7 +7,7 @@
 
 agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot aot_jars=fleetwarm-jars
 obstacle='' runs_nothing='' add_module='' heap_base=''
-modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped=''
+modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize=''
 
 # Where the code is: the values of -jar, -cp and -p, and the jar's place if it is on the command line.
 jar='' jar_at='' class_path=${CLASSPATH-} module_path=''
@@ -22,7 +22,7 @@ note_option() {
   -XX:Flags=*) read_file "${1#*=}" arguments note_flag ;;
   -m | --module | --module=* | --limit-modules*) modular=yes ;;
   -javaagent:*) has_agent=yes has_module=yes ;;
-  --add-modules=*) case ,${1#*=}, in *,java.instrument,*) has_module=yes ;; esac ;;
+  --add-modules=*) note_modules "${1#*=}," ;;
   --class-path=* | -Djava.class.path=*) class_path=${1#*=} ;;
   --module-path=*) module_path=${1#*=} ;;
   -Djava.system.class.loader=*) has_loader=yes ;;
@@ -51,6 +51,17 @@ note_option() {
   -D* | -XX:* | -Xm[nsx]* | -Xss* | -Xlog* | -verbose* | -server | --class-path=* | --module-path=*) ;;
   *) class_options=$class_options$1$newline ;;
   esac
+}
+
+# Takes names with a comma after each. A module of the service's may require the Vector API.
+note_modules() {
+  case ${1%%,*} in
+  java.instrument) has_module=yes ;;
+  jdk.incubator.vector) may_vectorize=yes ;;
+  java.* | jdk.* | '') ;;
+  *) may_vectorize=yes ;;
+  esac
+  [ -z "${1#*,}" ] || note_modules "${1#*,}"
 }
 
 note_flag() { note_option "-XX:$1"; }
