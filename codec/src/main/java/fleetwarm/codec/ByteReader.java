@@ -1,7 +1,5 @@
 package fleetwarm.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 import java.util.zip.CRC32;
 
@@ -91,7 +89,7 @@ public final class ByteReader {
 
   public String string() {
     int length = count();
-    return new String(buffer, skip(length), length, UTF_8);
+    return Text.decode(buffer, skip(length), length);
   }
 
   /** Steps over bytes, and returns the index in the buffer at which they start. */

@@ -1,7 +1,5 @@
 package fleetwarm.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 
 /** Appends values to a growing buffer, in the form that {@link ByteReader} reads. */
@@ -49,8 +47,9 @@ public final class ByteWriter {
     return unsigned(bytes.length).raw(bytes);
   }
 
+  /** Writes any text, with every character of it. */
   public ByteWriter string(String text) {
-    return bytes(text.getBytes(UTF_8));
+    return bytes(Text.encode(text));
   }
 
   public int size() {
