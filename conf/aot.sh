@@ -19,15 +19,15 @@ describe_files() {
     path=${line#* }
     case $line in
     jar\ *) set -- "$@" "$path" ;;
-    link\ *) realpath -- "$path" || return ;;
+    link\ *) readlink -f "$path" || return ;;
     absent\ *) [ ! -e "$path" ] || return ;;
-    folder\ *) ls -A -- "$path/" || return ;;
+    folder\ *) ls -A "$path/" || return ;;
     jars\ *) (set +f && printf '%s\n' "$path"/*.[jJ][aA][rR] "$path"/.*.[jJ][aA][rR]) || return ;;
     ordered-jars\ *) find "$path/" -maxdepth 1 -iname '*.jar' || return ;;
     *) return 1 ;;
     esac
   done
-  [ $# -gt 0 ] && cksum -- "$@"
+  [ $# -gt 0 ] && cksum "$@"
 }
 
 sum_files() {
@@ -112,7 +112,7 @@ prepare_aot() {
   sources=$(list_sources) || exit
   form=${sources%%"$newline"*} files=${sources#*"$newline"}
   if ! { options_sum=$(sum_options) && files_sum=$(sum_files "$files"); }; then
-    fail "cannot sum the service's files. That takes cksum, realpath, ls and find."
+    fail "cannot sum the service's files. That takes cksum, readlink, ls and find."
   fi
   # The JDK caches only classes that its own loaders read, so none from a jar within a jar.
   if [ "$form" = extracted ]; then

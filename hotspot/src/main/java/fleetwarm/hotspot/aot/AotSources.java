@@ -16,6 +16,7 @@ import java.util.StringTokenizer;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 
 /**
  * Tells conf/aot.sh every place that a service's classes may come from, so that it can do without
@@ -31,11 +32,13 @@ import java.util.jar.Manifest;
  * </ul>
  */
 public final class AotSources {
-  /** Spring Boot's launchers that do no more than the manifest of an extracted jar does. */
-  private static final Set<String> PLAIN_LAUNCHERS =
-      Set.of(
-          "org.springframework.boot.loader.launch.JarLauncher",
-          "org.springframework.boot.loader.launch.WarLauncher");
+  /** The one launcher of Spring Boot's that does no more than an extracted jar's manifest does. */
+  private static final String PLAIN_LAUNCHER = "org.springframework.boot.loader.launch.JarLauncher";
+
+  /** What an extracted copy keeps, or does not need. */
+  private static final Pattern EXTRACTABLE =
+      Pattern.compile(
+          ".*/|BOOT-INF/(classes/.*|lib/[^/]*\\.jar|\\w+\\.idx)|META-INF/.*|org/springframework/boot/loader/.*");
 
   private final List<String> lines = new ArrayList<>();
   private final List<File> wildcards = new ArrayList<>();
@@ -92,8 +95,10 @@ public final class AotSources {
       if (attributes.getValue("Launcher-Agent-Class") != null) {
         throw new IOException(file + " starts an agent of its own");
       }
-      String main = Objects.requireNonNullElse(attributes.getValue("Main-Class"), "");
-      return PLAIN_LAUNCHERS.contains(main) ? "extracted" : "whole";
+      boolean losesNothing =
+          PLAIN_LAUNCHER.equals(attributes.getValue("Main-Class"))
+              && jar.stream().allMatch(entry -> EXTRACTABLE.matcher(entry.getName()).matches());
+      return losesNothing ? "extracted" : "whole";
     }
   }
 
@@ -205,6 +210,7 @@ public final class AotSources {
     if (file.getPath().contains("\n")) {
       throw new IOException("a path has a line break: " + file);
     }
-    return kind + " " + file;
+    // No tool then takes the path for an option.
+    return kind + (file.isAbsolute() ? " " : " ./") + file;
   }
 }
