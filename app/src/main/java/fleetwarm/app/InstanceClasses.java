@@ -31,11 +31,7 @@ final class InstanceClasses implements ClassSource, Supplier<Hash> {
 
   @Override
   public byte @Nullable [] pluginClass(String internalName) {
-    try {
-      return plugins.classBytes(internalName);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
+    return plugins.classBytes(internalName);
   }
 
   /** Returns the fingerprint. The first caller computes it, so the guest need never wait for it. */

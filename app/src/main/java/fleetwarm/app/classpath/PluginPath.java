@@ -2,6 +2,7 @@ package fleetwarm.app.classpath;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,17 +12,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds plugins at the moment that the guest asks for them, so one may be put in place while the
- * instance runs. A jar is read whole when it is first searched.
+ * instance runs. A jar is read whole when it is first searched. What cannot be read is passed over,
+ * as under java, and tried again at the next search: it may be half copied.
  */
 public final class PluginPath {
   private final List<File> entries;
   private final Map<File, Place.Contents> jars = new HashMap<>();
+  private final Set<File> unreadable = new HashSet<>();
+  private final PrintStream log;
 
   public PluginPath(@Nullable String path) throws IOException {
+    this(path, System.err);
+  }
+
+  PluginPath(@Nullable String path, PrintStream log) throws IOException {
+    this.log = log;
     this.entries = path == null ? List.of() : SearchPath.entries(path);
   }
 
-  public byte @Nullable [] classBytes(String internalName) throws IOException {
+  public byte @Nullable [] classBytes(String internalName) {
     // No class has a dot in its internal name, and ".." would lead out of a folder.
     if (internalName.indexOf('.') >= 0) {
       return null;
@@ -30,7 +39,12 @@ public final class PluginPath {
     for (int i = 0; i < entries.size(); i++) {
       if (!jars.containsKey(entries.get(i))) {
         // A link that has appeared since the start is resolved once, like those that were there.
-        entries.set(i, entries.get(i).getCanonicalFile());
+        try {
+          entries.set(i, entries.get(i).getCanonicalFile());
+        } catch (IOException e) {
+          passOver(entries.get(i), e);
+          continue;
+        }
       }
       Place place = new Place(entries.get(i), Place.Origin.COMMAND_LINE);
       byte[] bytes = search(place, internalName, searched);
@@ -41,8 +55,7 @@ public final class PluginPath {
     return null;
   }
 
-  private byte @Nullable [] search(Place place, String internalName, Set<File> searched)
-      throws IOException {
+  private byte @Nullable [] search(Place place, String internalName, Set<File> searched) {
     Place.Contents jar = jars.get(place.file());
     try {
       if (jar == null && place.isJar()) {
@@ -54,8 +67,8 @@ public final class PluginPath {
         return place.isFolder() && file.isFile() ? ClassFolder.readClass(file) : null;
       }
     } catch (IOException e) {
-      String what = "cannot read " + place.file() + " on the plugin path: ";
-      throw new IOException(what + e.getMessage(), e);
+      passOver(place.file(), e);
+      return null;
     }
     if (!searched.add(place.file())) {
       return null; // Manifests may name each other.
@@ -65,5 +78,11 @@ public final class PluginPath {
       bytes = search(jar.next().get(i), internalName, searched);
     }
     return bytes;
+  }
+
+  private void passOver(File file, IOException why) {
+    if (unreadable.add(file)) {
+      log.println("fleetwarm: passing over " + file + " on the plugin path: " + why.getMessage());
+    }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -143,6 +144,24 @@ class BuildClassesTest {
     assertThat(plugins.classBytes("Late")).asString(UTF_8).isEqualTo("late");
     assertThat(plugins.classBytes("J")).asString(UTF_8).isEqualTo("jarred");
     assertThat(plugins.classBytes("../Outside")).isNull();
+  }
+
+  @Test
+  void pluginPath_jarCutShortAnywhere_isPassedOverUntilItIsWhole() throws IOException {
+    Path whole = Jars.write(temp.resolve("whole.jar"), "A.class", "whole");
+    byte[] bytes = Files.readAllBytes(whole);
+    Path copy = temp.resolve("copy.jar");
+    var log = new ByteArrayOutputStream();
+    PluginPath plugins = new PluginPath("" + copy, new PrintStream(log, true, UTF_8));
+
+    for (int length = 0; length < bytes.length; length++) {
+      Files.write(copy, Arrays.copyOf(bytes, length));
+      assertThat(plugins.classBytes("A")).isNull();
+    }
+    Files.write(copy, bytes);
+
+    assertThat(plugins.classBytes("A")).asString(UTF_8).isEqualTo("whole");
+    assertThat(log.toString(UTF_8)).contains("copy.jar on the plugin path").hasLineCount(1);
   }
 
   @ParameterizedTest

@@ -44,6 +44,9 @@ public final class ClassCheck extends ClassVisitor {
     } catch (LinkException e) {
       report.accept(String.valueOf(e.getMessage()), check.className);
     }
+    if (check.module != null && !check.module.is(ACC_ABSTRACT | ACC_INTERFACE)) {
+      check.module.dispatch.unimplemented().forEach(why -> report.accept(why, check.className));
+    }
     try {
       new ClassReader(classFile).accept(check, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
     } catch (RuntimeException e) {

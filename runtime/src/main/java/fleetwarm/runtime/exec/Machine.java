@@ -142,6 +142,8 @@ public final class Machine {
         throw e;
       } catch (LinkException e) {
         throw throwables.make(e);
+      } catch (HostError e) {
+        throw throwables.translate(e.error, routine);
       } catch (RuntimeException e) {
         throw throwables.translate(e, routine);
       } catch (OutOfMemoryError e) {

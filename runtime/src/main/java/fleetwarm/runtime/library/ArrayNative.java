@@ -40,11 +40,21 @@ final class ArrayNative implements Native {
             new GuestArray(
                 array.module, Arrays.copyOfRange(array.elements, (int) p[1], (int) p[2])));
       }
-      case "Arrays.make(LI)" ->
-          frame.answer(machine.heap.newArray((GuestModule) frame.receiver(), (int) p[1]));
+      case "Arrays.make(LI)" -> frame.answer(make((GuestModule) frame.receiver(), (int) p[1]));
       default -> throw StandardLibrary.unimplemented(key);
     }
     return 0;
+  }
+
+  /** Raw types let a guest name any class here. */
+  private GuestArray make(GuestModule type, int length) {
+    if (!type.isArray()) {
+      throw machine.throwables.make("NullPointerException", null);
+    }
+    if (machine.heap.newArray(type, length) instanceof GuestArray array) {
+      return array;
+    }
+    throw machine.throwables.make("ClassCastException", null);
   }
 
   private void sort(GuestArray array, int from, int to, Frame frame) {

@@ -2,6 +2,7 @@ package fleetwarm.runtime.library;
 
 import static org.objectweb.asm.Opcodes.*;
 
+import fleetwarm.runtime.exec.HostError;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.LinkException;
@@ -25,10 +26,13 @@ final class HostBridge implements Native {
   private final Executable member;
   private final @Nullable Primitive[] parameters;
   private final @Nullable Primitive result;
+  private final boolean runsPattern;
 
   private HostBridge(Routine routine, Executable member) {
     this.routine = routine;
     this.member = member;
+    this.runsPattern =
+        isAmong(routine.name, " matches replaceAll replaceFirst split splitWithDelimiters ");
     Class<?>[] types = member.getParameterTypes();
     this.parameters = new Primitive[types.length];
     for (int i = 0; i < types.length; i++) {
@@ -151,6 +155,9 @@ final class HostBridge implements Native {
 
   private @Nullable Object invoke(@Nullable Object receiver, @Nullable Object[] arguments) {
     try {
+      if (runsPattern && receiver instanceof String text && text.length() > ShortStack.LONG_TEXT) {
+        return ShortStack.invoke((Method) member, text, arguments);
+      }
       return member instanceof Method method
           ? method.invoke(receiver, arguments)
           : ((Constructor<?>) member).newInstance(arguments);
@@ -159,7 +166,11 @@ final class HostBridge implements Native {
         throw thrown;
       }
       // No bridged member declares a checked exception.
-      throw (Error) Objects.requireNonNull(e.getCause());
+      Error error = (Error) Objects.requireNonNull(e.getCause());
+      if (error instanceof OutOfMemoryError) {
+        throw error;
+      }
+      throw new HostError(error);
     } catch (ReflectiveOperationException e) {
       throw new LinkException("the host refuses to run " + routine);
     }

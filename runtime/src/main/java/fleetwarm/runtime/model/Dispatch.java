@@ -85,6 +85,22 @@ public final class Dispatch {
     return resolved.module.isInterface() && !override.is(ACC_PUBLIC) ? null : override;
   }
 
+  /** Says what is wrong with each abstract method of a supertype that selects nothing to run. */
+  public List<String> unimplemented() {
+    List<String> problems = new ArrayList<>();
+    for (GuestModule ancestor : module.ancestors) {
+      for (Routine declared : ancestor.routines) {
+        Routine target = declared.is(ACC_ABSTRACT) ? select(declared) : declared;
+        if (target == null) {
+          problems.add(String.valueOf(refusal(declared).getMessage()));
+        } else if (target.is(ACC_ABSTRACT)) {
+          problems.add("the class " + module + " does not implement " + target);
+        }
+      }
+    }
+    return problems;
+  }
+
   /** Says why {@link #select} found nothing. */
   public LinkException refusal(Routine resolved) {
     Routine override = module.isSubtypeOf(resolved.module) ? override(resolved) : null;

@@ -1,5 +1,7 @@
 package fleetwarm.runtime.model;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,11 @@ public final class LinkException extends RuntimeException {
 
   /** The internal name of the class that was found nowhere, if that is the problem. */
   public final @Nullable String missingClass;
+
+  /**
+   * The plugins that could not be defined for it. A reference may name only a subtype of theirs.
+   */
+  final List<String> failedPlugins = new ArrayList<>(0);
 
   /** Makes a failure that stops the guest. */
   public LinkException(String message) {

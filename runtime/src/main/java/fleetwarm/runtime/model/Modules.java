@@ -107,6 +107,7 @@ public final class Modules {
     if (!peeking && !loaded.containsKey(elementName(name))) {
       unresolved.add(elementName(name));
       unresolved.add(failure.missingClass);
+      unresolved.addAll(failure.failedPlugins);
     }
     return !peeking;
   }
@@ -217,9 +218,14 @@ public final class Modules {
     if (bytes == null) {
       return null;
     }
-    GuestModule plugin = ModuleReader.read(this, name, Origin.PLUGIN, bytes);
-    plugin.dependOn(List.of(new GuestModule.Plugin(name, sha256(bytes))));
-    return plugin;
+    try {
+      GuestModule plugin = ModuleReader.read(this, name, Origin.PLUGIN, bytes);
+      plugin.dependOn(List.of(new GuestModule.Plugin(name, sha256(bytes))));
+      return plugin;
+    } catch (LinkException e) {
+      e.failedPlugins.add(name);
+      throw e;
+    }
   }
 
   private @Nullable GuestModule defineSite(String name) {
