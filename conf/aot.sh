@@ -6,7 +6,6 @@
 #   the checksum of the options that bear on classes
 #   the checksum of the cache
 #   the checksum of the service's files, as they were before the cache was made
-#   "extracted" if a copy runs in place of a Spring Boot jar, or "whole"
 #   the service's files, as AotSources lists them
 
 sum_options() { printf '%s\n' "$class_options" "$jar" "${jar:-$class_path}" "$module_path" | cksum; }
@@ -41,28 +40,17 @@ aot_fits() {
   misfit="make it with 'fleetwarm prepare --aot'"
   [ -r "$aot/fleetwarm.key" ] || return 1
   {
-    read -r options_sum && read -r cache_sum && read -r files_sum && read -r extracted && files=$(cat)
+    read -r options_sum && read -r cache_sum && read -r files_sum && files=$(cat)
   } <"$aot/fleetwarm.key" || return 1
-  case $extracted in whole) extracted='' ;; extracted) ;; *) return 1 ;; esac
   misfit="checking it takes cksum"
   sum=$(sum_options) && [ -n "$sum" ] || return 1
   misfit="it was made for other options"
   [ "$sum" = "$options_sum" ] || return 1
-  misfit="give -jar on the command line itself"
-  [ -z "$extracted" ] || [ -n "$jar_at" ] || return 1
   misfit="it was made for other jars, or in another place"
   sum=$(sum_files "$files") && [ "$sum" = "$files_sum" ] || return 1
-  misfit="the extracted jars have changed"
-  [ -z "$extracted" ] || { sum=$(sum_extracted) && [ "$sum" = "$(cat "$aot/$aot_jars.sum")" ]; } || return 1
   misfit="it is damaged"
   sum=$(cksum <"$aot/$aot_cache") && [ "$sum" = "$cache_sum" ]
 } 2>/dev/null
-
-# The cache knows these jars by their place.
-sum_extracted() {
-  description=$(cd "$aot/$aot_jars" && pwd -P && find . -type f -exec cksum {} +) &&
-    printf '%s\n' "$description" | LC_ALL=C sort | cksum
-}
 
 list_sources() {
   unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
@@ -109,32 +97,17 @@ prepare_aot() {
   [ -z "$obstacle" ] || fail "cannot make an AOT cache: $obstacle."
   [ -z "$unfit_option" ] || fail "no AOT cache is known to be right with $unfit_option; leave that out."
 
-  sources=$(list_sources) || exit
-  form=${sources%%"$newline"*} files=${sources#*"$newline"}
+  files=$(list_sources) || exit
   if ! { options_sum=$(sum_options) && files_sum=$(sum_files "$files"); }; then
     fail "cannot sum the service's files. That takes cksum, readlink, ls and find."
   fi
-  # The JDK caches only classes that its own loaders read, so none from a jar within a jar.
-  if [ "$form" = extracted ]; then
-    [ -n "$jar_at" ] || fail "give -jar on the command line itself, and not in a file."
-    rm -rf "${aot:?}/$aot_jars"
-    "$java" -Djarmode=tools -jar "$jar" extract --force --destination "$aot/$aot_jars" >&2 ||
-      fail "cannot extract $jar. That takes Spring Boot 3.3 or later; else extract it yourself."
-    sum_extracted >"$aot/$aot_jars.sum" || fail "cannot sum the extracted jars. That takes cksum, find and sort."
-    count=0
-    for word; do
-      if [ $((count += 1)) = "$jar_at" ]; then word=$aot/$aot_jars/${jar##*/}; fi
-      shift
-      set -- "$@" "$word"
-    done
-  fi
   train "$@" >&2
   [ -s "$aot/$aot_cache" ] || fail "the JVM made no cache; see its messages above."
-  if [ "$(list_sources)" != "$sources" ] || [ "$(sum_files "$files")" != "$files_sum" ]; then
+  if [ "$(list_sources)" != "$files" ] || [ "$(sum_files "$files")" != "$files_sum" ]; then
     fail "the service's files changed meanwhile, so no cache was made."
   fi
   cache_sum=$(cksum <"$aot/$aot_cache")
-  printf '%s\n' "$options_sum" "$cache_sum" "$files_sum" "$sources" >"$aot/fleetwarm.key.new"
+  printf '%s\n' "$options_sum" "$cache_sum" "$files_sum" "$files" >"$aot/fleetwarm.key.new"
   mv "$aot/fleetwarm.key.new" "$aot/fleetwarm.key"
   printf '%s\n' "$aot"
 }

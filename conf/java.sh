@@ -58,18 +58,15 @@ plan() {
   if [ -n "$runs_nothing" ]; then echo plain && return; fi
   check_jdk
   if [ -n "$obstacle" ]; then run_plain && echo plain && return; fi
-  replaced_at=0
   if [ -n "$aot" ]; then
     # shellcheck source=/dev/null
     . "$home/conf/aot.sh"
     if ! aot_fits; then
       say "starting without the AOT cache in $aot: $misfit"
       echo "aot=''"
-    elif [ -n "$extracted" ]; then
-      replaced_at=$jar_at
     fi
   fi
-  echo "add_module=$add_module heap_base=$heap_base replaced_at=$replaced_at may_vectorize=$may_vectorize$modular"
+  echo "add_module=$add_module heap_base=$heap_base may_vectorize=$may_vectorize$modular"
 }
 
 # In a shell of its own, so that whatever fails there ends in plain java.
@@ -85,12 +82,6 @@ fi
 eval "$planned"
 
 if [ -n "$aot" ]; then
-  count=0
-  for word; do
-    if [ $((count += 1)) = "$replaced_at" ]; then word=$aot/$aot_jars/${word##*/}; fi
-    shift
-    set -- "$@" "$word"
-  done
   # If the JVM finds that the cache is not for it, it says so and does without.
   set -- "-XX:AOTCache=$aot/$aot_cache" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
 fi

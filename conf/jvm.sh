@@ -5,12 +5,12 @@
 # shellcheck source=/dev/null
 . "$home/conf/words.sh"
 
-agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot aot_jars=fleetwarm-jars
+agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot
 obstacle='' runs_nothing='' add_module='' heap_base=''
 modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize=''
 
-# Where the code is: the values of -jar, -cp and -p, and the jar's place if it is on the command line.
-jar='' jar_at='' class_path=${CLASSPATH-} module_path=''
+# Where the code is: the values of -jar, -cp and -p.
+jar='' class_path=${CLASSPATH-} module_path=''
 
 # For an AOT cache: the options that bear on which classes are loaded and how, one a line, and the
 # name of one that no cache is known to be right with.
@@ -73,7 +73,7 @@ note_word() {
   *:-*) awaited='' ;;
   :*)
     ended=yes
-    [ -z "$runs_jar" ] || jar=$1 jar_at=$place
+    [ -z "$runs_jar" ] || jar=$1
     [ -z "$modular" ] || class_options=$class_options$1$newline
     return 0
     ;;
@@ -102,21 +102,17 @@ note_word() {
 note_argument() {
   case $1 in
   @@*) note_word "${1#@}" ;;
-  @?*)
-    place=''
-    read_file "${1#@}" arguments note_word
-    ;;
+  @?*) read_file "${1#@}" arguments note_word ;;
   *) note_word "$1" ;;
   esac
 }
 
 # Reads the JVM's options in the JVM's order, and stops where the service's arguments begin.
 read_jvm_arguments() {
-  awaited='' ended='' runs_jar='' place='' count=0
+  awaited='' ended='' runs_jar=''
   read_variable "${JAVA_TOOL_OPTIONS-}" note_option
   read_variable "${JDK_JAVA_OPTIONS-}" note_argument
   for word; do
-    count=$((count + 1)) place=$count
     note_argument "$word"
     [ -z "$ended" ] || break
   done

@@ -7,6 +7,7 @@ ARG JAR
 COPY ${JAR} /app/service.jar
 WORKDIR /app
 
+# A Spring Boot jar gains much more from the cache if this image has its extracted copy instead.
 # Runs the service once, and keeps its classes in a JDK AOT cache. A Spring Boot service exits by
 # itself with this property; stop any other with --while. The heap is named because a share of a
 # large build machine could pass 32 GB, and the cache would then not fit the instances.

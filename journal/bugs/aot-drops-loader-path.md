@@ -6,7 +6,7 @@
 
 **Cause.** Every Spring Boot jar was extracted, and the copy starts its class without the launcher that reads those.
 
-**Fix.** `AotSources` extracts only jars that start with `JarLauncher`.
+**Fix.** The launcher [extracts nothing](aot-drops-boot-jars-class-path.md).
 
 **Cost.** For the `ZIP` layout the cache holds only the JDK's and the launcher's classes.
 

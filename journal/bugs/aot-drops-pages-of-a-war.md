@@ -6,7 +6,7 @@
 
 **Cause.** Spring Boot's extraction keeps only classes, libraries and `META-INF`, and the copy ran in place of the war.
 
-**Fix.** `AotSources` has a jar extracted only if every file in it is of a kind that the copy keeps.
+**Fix.** The launcher [extracts nothing](aot-drops-boot-jars-class-path.md).
 
 **Cost.** For a war the cache holds only the JDK's and the launcher's classes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The jars were summed after the training run.
 
-**Fix.** They are summed before the extraction, and `prepare` fails if they differ at its end.
+**Fix.** They are summed before it, and `prepare` fails if they differ at its end.
 
 **Cost.** None measured.
 

@@ -198,8 +198,8 @@ final class Help {
         -cp PATH               Also read and fingerprint this build, and print where it is kept.
                                An instance with the same -cp then reads only the classes it uses.
         --aot FOLDER           Instead, run a service once on JDK 25, and keep a JDK AOT cache of
-                               its classes for 'fleetwarm java --aot'. A Spring Boot jar is
-                               extracted there too. The service must exit by itself, or else:
+                               its classes for 'fleetwarm java --aot'. Extract a Spring Boot jar
+                               first. The service must exit by itself, or else:
         --while COMMAND        Stop the service when this shell command ends. Let it send requests.
 
       Examples:

@@ -15,6 +15,10 @@ public final class Agent {
 
   /** The options are those of {@code fleetwarm java}, with semicolons between the words. */
   public static void premain(String options, Instrumentation instrumentation) {
+    // Our own tools inherit a variable that names the agent, and are not the service that it means.
+    if (System.getProperty("fleetwarm.launcher") != null) {
+      return;
+    }
     if (started) {
       System.err.println("fleetwarm: the agent is named twice; only the first one's options count");
       return;

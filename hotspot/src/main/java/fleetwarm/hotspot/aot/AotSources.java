@@ -16,7 +16,6 @@ import java.util.StringTokenizer;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
-import java.util.regex.Pattern;
 
 /**
  * Tells conf/aot.sh every place that a service's classes may come from, so that it can do without
@@ -32,14 +31,6 @@ import java.util.regex.Pattern;
  * </ul>
  */
 public final class AotSources {
-  /** The one launcher of Spring Boot's that does no more than an extracted jar's manifest does. */
-  private static final String PLAIN_LAUNCHER = "org.springframework.boot.loader.launch.JarLauncher";
-
-  /** What an extracted copy keeps, or does not need. */
-  private static final Pattern EXTRACTABLE =
-      Pattern.compile(
-          ".*/|BOOT-INF/(classes/.*|lib/[^/]*\\.jar|\\w+\\.idx)|META-INF/.*|org/springframework/boot/loader/.*");
-
   private final List<String> lines = new ArrayList<>();
   private final List<File> wildcards = new ArrayList<>();
   private final Set<File> seen = new HashSet<>();
@@ -51,10 +42,7 @@ public final class AotSources {
 
   private AotSources() {}
 
-  /**
-   * Takes the values of -jar, -cp and -p, each after a "=", lest java expand a wildcard. The first
-   * line is "extracted" for a Spring Boot jar whose extracted copy may run, and otherwise "whole".
-   */
+  /** Takes the values of -jar, -cp and -p, each after a "=", lest java expand a wildcard. */
   public static void main(String[] arguments) {
     try {
       list(arguments[0].substring(1), arguments[1].substring(1), arguments[2].substring(1))
@@ -67,7 +55,9 @@ public final class AotSources {
 
   static List<String> list(String jar, String classPath, String modulePath) throws IOException {
     AotSources sources = new AotSources();
-    sources.lines.add(jar.isEmpty() ? "whole" : formOf(new File(jar)));
+    if (!jar.isEmpty()) {
+      refuseAgent(new File(jar));
+    }
     for (String entry : modulePath.isEmpty() ? new String[0] : entriesOf(modulePath)) {
       sources.addModules(new File(entry));
     }
@@ -89,16 +79,11 @@ public final class AotSources {
         .toArray(String[]::new);
   }
 
-  private static String formOf(File file) throws IOException {
+  private static void refuseAgent(File file) throws IOException {
     try (JarFile jar = open(file)) {
-      Attributes attributes = attributesOf(jar);
-      if (attributes.getValue("Launcher-Agent-Class") != null) {
+      if (attributesOf(jar).getValue("Launcher-Agent-Class") != null) {
         throw new IOException(file + " starts an agent of its own");
       }
-      boolean losesNothing =
-          PLAIN_LAUNCHER.equals(attributes.getValue("Main-Class"))
-              && jar.stream().allMatch(entry -> EXTRACTABLE.matcher(entry.getName()).matches());
-      return losesNothing ? "extracted" : "whole";
     }
   }
 

@@ -192,7 +192,9 @@ final class JavaBenchCommand implements Callable<Integer> {
 
     private StockSubject prepared(StockSubject subject) throws IOException, InterruptedException {
       Jvm trainer = subject.jvm().on(spare.pinToAll());
-      return subject.withFleetwarmOptions(AotCache.prepare(trainer, subject.training(), notebook));
+      StockSubject extracted = subject.extracted();
+      return extracted.withFleetwarmOptions(
+          AotCache.prepare(trainer, extracted.training(), notebook));
     }
 
     private StockSubject trained(StockSubject subject) throws IOException, InterruptedException {
