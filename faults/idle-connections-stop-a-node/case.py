@@ -20,13 +20,14 @@ def survives(offset, spare):
     count = LIMIT - len(os.listdir("/proc/%d/fd" % node.pid)) - spare
     idle = [socket.create_connection((host, int(port))) for _ in range(count)]
     time.sleep(0.5)
-    r.run("retire", "v1")
+    status, said = r.run("retire", "v1")
     time.sleep(2)
     print(
         "%d idle connections; expected: the node runs; got:" % len(idle),
         "it runs" if node.poll() is None else "it exited with %d" % node.returncode,
     )
-    return node.poll() is None
+    print("  and retire gets through:", status, said)
+    return node.poll() is None and status == 0
 
 
 survives(0, 500) or broken("the control failed")

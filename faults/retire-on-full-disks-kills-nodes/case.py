@@ -1,10 +1,11 @@
 import atexit
 import os
+import shutil
 import subprocess
 import sys
 import time
 
-from rig import Rig, broken
+from rig import Rig, broken, until
 
 r = Rig(sys.argv[1])
 for i in range(3):
@@ -43,7 +44,8 @@ if code or supervise(16):
     broken("the control failed: " + said)
 print("== control, 300 MiB free: retire gave 0, and no node exited")
 
-leave_free(int(os.environ.get("FREE", 16)))
+free = int(os.environ.get("FREE", 16))
+leave_free(free)
 if supervise(12) or not r.ready(seconds=1):
     broken("the nodes failed without a retire")
 print(
@@ -54,6 +56,8 @@ print("== retire b:", *r.run("retire", "b"))
 first, later = supervise(12), supervise(12)
 print("expected: the nodes stay up, and the disks gain room")
 print("got:      %d exits in the first 12 s, %d in the next 12 s" % (first, later))
+gained = until(lambda: all(shutil.disk_usage(r.data(i)).free >> 20 >= free + 16 for i in range(3)), 30)
+print("          MiB free:", [shutil.disk_usage(r.data(i)).free >> 20 for i in range(3)])
 print("\n".join(r.log("node0").splitlines()[-4:]))
 print("retire c:", *r.run("retire", "c"))
-sys.exit(int(first + later > 0 or not r.ready(seconds=10)))
+sys.exit(int(first + later > 0 or not gained or not r.ready(seconds=10)))

@@ -1,5 +1,6 @@
 package fleetwarm.node;
 
+import fleetwarm.node.disk.Descriptors;
 import fleetwarm.node.disk.DiskException;
 import fleetwarm.node.disk.RocksDisk;
 import fleetwarm.node.http.PeerNetwork;
@@ -58,6 +59,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void open(Settings settings) throws IOException {
+    Descriptors descriptors = Descriptors.ofThisProcess();
     Sealer sealer = new Sealer(settings.key().answeringReaders());
     disk = new RocksDisk(settings.data(), threads.replica, log::warn);
     Store store = new Store(disk);
@@ -76,7 +78,9 @@ public final class Node implements AutoCloseable {
         new Replica(settings.members(), store, host, settings.acceptLoss(), settings.quotas());
     standing = replica.standing();
     ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
-    spool = new Spool(settings.data(), settings.quotas(), disk::freeBytes, Node::nowMs);
+    spool =
+        new Spool(
+            settings.data(), settings.quotas(), descriptors.packs(), disk::freeBytes, Node::nowMs);
     Storeroom room = new Storeroom(settings.quotas(), Budgets.STANDARD, spool);
     Workshop shop =
         new Workshop(
@@ -90,8 +94,10 @@ public final class Node implements AutoCloseable {
             log);
     Service service = new Service(shop, this::standing, InstantSource.system());
     listener =
-        new Server(service, shop, this::onBug).listen(settings.listen(), threads.serverLoops);
+        new Server(service, shop, descriptors.connections(), this::onBug)
+            .listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
+    threads.watchEvery(1_000, disk::watch);
     threads.every(Service.BEAT_MS, service::beat);
   }
 

@@ -37,6 +37,7 @@ final class Threads {
   private final ExecutorService pressPool = pool("press", 2);
   private final ExecutorService lookupPool = pool("lookup", Members.MAX_COUNT);
   private final ScheduledExecutorService timer = scheduler("timer");
+  private final ScheduledExecutorService watchdog = scheduler("watchdog");
   private volatile boolean stopped;
 
   final Executor replica = guarded(replicaPool);
@@ -91,6 +92,11 @@ final class Threads {
     var unused = timer.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
   }
 
+  /** On a thread that never waits for the disk. */
+  void watchEvery(long periodMs, Runnable task) {
+    var unused = watchdog.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
+  }
+
   void onReplicaEvery(long periodMs, Runnable task) {
     var unused = replicaPool.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
   }
@@ -103,7 +109,7 @@ final class Threads {
     for (EventLoopGroup loops : List.of(serverLoops, peerLoop)) {
       ended &= loops.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS).await(STOP_TIMEOUT_MS);
     }
-    for (ExecutorService pool : List.of(timer, replicaPool, workerPool, pressPool)) {
+    for (ExecutorService pool : List.of(watchdog, timer, replicaPool, workerPool, pressPool)) {
       pool.shutdown();
       ended &= pool.awaitTermination(STOP_TIMEOUT_MS, MILLISECONDS);
     }

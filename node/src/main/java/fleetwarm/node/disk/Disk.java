@@ -36,4 +36,9 @@ public interface Disk {
 
   /** The room that the file system has left. */
   long freeBytes();
+
+  /** Whether a commit of this size would leave the store what it needs to go on. */
+  default boolean hasRoomFor(long bytes) {
+    return bytes < freeBytes();
+  }
 }

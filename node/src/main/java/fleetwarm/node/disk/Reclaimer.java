@@ -2,6 +2,7 @@ package fleetwarm.node.disk;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -42,6 +43,15 @@ final class Reclaimer implements AutoCloseable {
     return ByteBuffer.allocate(REMINDERS.length + from.length).put(REMINDERS).put(from).array();
   }
 
+  /** Deletes the tables that hold nothing else, which takes no room. */
+  void dropTables(Batch.DeleteRange range) throws RocksDBException {
+    // One of them may hold the deletion itself, which the other tables still need.
+    db.deleteRange(range.from(), range.to());
+    db.deleteFilesInRanges(
+        db.getDefaultColumnFamily(), List.of(range.from(), range.to()), /* includeEnd= */ false);
+  }
+
+  /** Rewrites the other tables without the range, which takes room first. */
   void reclaim(Batch.DeleteRange range) throws RocksDBException {
     db.compactRange(db.getDefaultColumnFamily(), range.from(), range.to(), options);
     db.delete(key(range));

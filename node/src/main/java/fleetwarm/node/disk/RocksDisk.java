@@ -12,12 +12,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -30,6 +32,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private static final long SCRUB_AT_START_MS = 500;
 
   private static final int SCRUB_PAUSES_PER_READ = 4;
+  private static final long TENDING_INTERVAL_NS = 250_000_000;
+  private static final long RECLAIM_RETRY_NS = 2_000_000_000;
+  private static final int COMMIT_LIMIT_SECONDS = 60;
   private static final byte[] NO_ROOM = new byte[0];
 
   private final DataFolder folder;
@@ -39,7 +44,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final RocksDB db;
   private final Scrubber scrubber;
   private final Reclaimer reclaimer;
+  private final Headroom headroom;
   private final CommitMark mark;
+  private final AtomicInteger commitSeconds = new AtomicInteger(-1);
   private final long placeId;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "disk"));
@@ -47,10 +54,13 @@ public final class RocksDisk implements Disk, AutoCloseable {
       new ScheduledThreadPoolExecutor(
           1, task -> new Thread(task, "upkeep"), new ThreadPoolExecutor.DiscardPolicy());
 
+  /** The upkeep thread's: whether it will try again to compact deleted ranges. */
+  private boolean isRetryDue;
+
   private record Opened(RocksDB db, Scrubber scrubber) {}
 
   private interface Chore {
-    void run() throws RocksDBException;
+    void run() throws RocksDBException, IOException;
   }
 
   /** Opens the store in a data folder. One that is damaged is set aside for an empty one. */
@@ -66,9 +76,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
       NativeLibrary.load();
       tuning = new Tuning();
       synced = new WriteOptions().setSync(true);
+      Ballast ballast = new Ballast(folder.store().resolveSibling("ballast"));
+      Headroom.prepareOpening(folder.store(), tuning.options, ballast);
       Opened opened = openOrReplace(folder, tuning.options, scrubMs, log);
       db = opened.db();
       scrubber = opened.scrubber();
+      headroom = new Headroom(db, tuning.options, ballast);
       mark = new CommitMark(db, folder.store());
       placeId = folder.placeId();
     } catch (RocksDBException | IOException e) {
@@ -77,6 +90,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
     reclaimer = new Reclaimer(db);
     upkeep.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    keepUp(0, this::tend);
     keepUp(0, this::reclaim);
     keepUp(0, this::scrub);
   }
@@ -115,7 +129,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
         () -> {
           try {
             chore.run();
-          } catch (RocksDBException e) {
+          } catch (RocksDBException | IOException e) {
             if (!upkeep.isShutdown()) {
               stop(failure("upkeep of the store failed", e));
             }
@@ -134,15 +148,56 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
   }
 
-  private void reclaim() throws RocksDBException {
+  private void tend() throws RocksDBException, IOException {
+    ifThereIsRoom(headroom::adjust);
+    keepUp(TENDING_INTERVAL_NS, this::tend);
+  }
+
+  private void reclaim() throws RocksDBException, IOException {
+    for (Batch.DeleteRange range : deletedRanges()) {
+      headroom.lendForWriting(0);
+      ifThereIsRoom(() -> reclaimer.dropTables(range));
+    }
+    compactDeleted();
+  }
+
+  private void compactDeleted() throws RocksDBException, IOException {
+    boolean isDone = true;
+    for (Batch.DeleteRange range : deletedRanges()) {
+      isDone &= headroom.lendForCompacting() && ifThereIsRoom(() -> reclaimer.reclaim(range));
+    }
+    if (!isDone && !isRetryDue) {
+      isRetryDue = true;
+      keepUp(
+          RECLAIM_RETRY_NS,
+          () -> {
+            isRetryDue = false;
+            compactDeleted();
+          });
+    }
+  }
+
+  /** Upkeep that runs out of room loses nothing, and can wait. Returns whether it was done. */
+  private static boolean ifThereIsRoom(Chore chore) throws RocksDBException, IOException {
+    try {
+      chore.run();
+      return true;
+    } catch (RocksDBException e) {
+      Status status = e.getStatus();
+      if (status == null || status.getSubCode() != Status.SubCode.NoSpace) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private List<Batch.DeleteRange> deletedRanges() {
     List<Batch.DeleteRange> ranges = new ArrayList<>();
     scan(
         Reclaimer.REMINDERS,
         Reclaimer.REMINDERS,
         (key, value) -> ranges.add(Reclaimer.rangeOf(key, value)));
-    for (Batch.DeleteRange range : ranges) {
-      reclaimer.reclaim(range);
-    }
+    return ranges;
   }
 
   private DiskException failure(String what, Exception cause) {
@@ -204,10 +259,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   @Override
   public void commit(Batch batch, Runnable whenDurable) {
+    commitSeconds.set(0);
     writer.execute(
         () -> {
           try {
             write(batch);
+            commitSeconds.set(-1);
             replicaThread.execute(whenDurable);
           } catch (RocksDBException | IOException e) {
             stop(failure("a write failed", e));
@@ -215,7 +272,19 @@ public final class RocksDisk implements Disk, AutoCloseable {
         });
   }
 
+  /**
+   * Throws once a commit has taken a minute. Call it every second, from a thread that never waits
+   * for the disk. It counts the calls, so a pause of the whole process is no fault.
+   */
+  public void watch() {
+    if (commitSeconds.updateAndGet(seconds -> seconds < 0 ? -1 : seconds + 1)
+        > COMMIT_LIMIT_SECONDS) {
+      throw new DiskException("a write failed: it has not ended in " + COMMIT_LIMIT_SECONDS + " s");
+    }
+  }
+
   private void write(Batch batch) throws RocksDBException, IOException {
+    headroom.lendForWriting(batch.bytes());
     try (WriteBatch rocks = new WriteBatch()) {
       for (Batch.Change change : batch.changes()) {
         if (change instanceof Batch.Put put) {
@@ -249,6 +318,15 @@ public final class RocksDisk implements Disk, AutoCloseable {
   @Override
   public long freeBytes() {
     return folder.freeBytes();
+  }
+
+  @Override
+  public boolean hasRoomFor(long bytes) {
+    try {
+      return headroom.hasRoomFor(bytes);
+    } catch (RocksDBException e) {
+      throw failure("a read failed", e);
+    }
   }
 
   /** The caller must have stopped every thread that reads: RocksDB crashes on a closed handle. */

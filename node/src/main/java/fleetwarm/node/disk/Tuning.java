@@ -10,7 +10,7 @@ import org.rocksdb.WALRecoveryMode;
 
 /** RocksDB's options, and the native objects that they refer to. */
 final class Tuning implements AutoCloseable {
-  private static final long WRITE_BUFFER_BYTES = 32 << 20;
+  static final long WRITE_BUFFER_BYTES = 32 << 20;
   private static final long BLOCK_CACHE_BYTES = 64 << 20;
 
   private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
@@ -28,7 +28,7 @@ final class Tuning implements AutoCloseable {
           .setMemtablePrefixBloomSizeRatio(0.05)
           .setMemtableWholeKeyFiltering(true)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setMaxOpenFiles(512)
+          .setMaxOpenFiles(Descriptors.ofThisProcess().tables())
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           .setKeepLogFileNum(2)
           .setTableFormatConfig(

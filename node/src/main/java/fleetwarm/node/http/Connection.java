@@ -45,6 +45,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   private final SocketChannel socket;
   private final Deadline deadline;
+  private final Admission admission;
   private final BodyBudget budget;
   private final Routes routes;
   private final Consumer<Throwable> onBug;
@@ -56,6 +57,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private volatile int reserved;
   private boolean answering;
   private boolean closing;
+  private boolean hasShownKey;
 
   // Guarded by this.
   private @Nullable AtomicInteger countedIn;
@@ -64,11 +66,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   Connection(
       SocketChannel socket,
       Deadline deadline,
+      Admission admission,
       BodyBudget budget,
       Routes routes,
       Consumer<Throwable> onBug) {
     this.socket = socket;
     this.deadline = deadline;
+    this.admission = admission;
     this.budget = budget;
     this.routes = routes;
     this.onBug = onBug;
@@ -131,6 +135,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     body = EMPTY;
     routes.countRefusal();
     text(status, why + "\n");
+  }
+
+  @Override
+  public void noteKey() {
+    if (!hasShownKey) {
+      hasShownKey = true;
+      admission.spare(socket);
+    }
   }
 
   @Override

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends one exchange. Send one answer, from any thread. */
 interface Responder {
+  /** Notes, on the event loop, that the request has opened under a key. */
+  void noteKey();
+
   /** Before a large answer: takes memory for it until it is written, or returns false. */
   boolean reserve(int bytes);
 

@@ -74,6 +74,7 @@ final class Routes {
 
   private void servePeer(byte[] frame, Responder responder) {
     PeerMessage request = peerFrames.openRequest(frame);
+    responder.noteKey();
     shop.replica()
         .withReplica(
             replica -> {
@@ -87,6 +88,7 @@ final class Routes {
   }
 
   private void serveClient(Incoming incoming, Responder responder) {
+    responder.noteKey();
     service.handle(incoming.request(), new ClientReply(incoming, responder, metrics));
   }
 }

@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 
 /** Accepts connections, until its event loops are shut down. */
 public final class Server extends ChannelInitializer<SocketChannel> {
-  private static final int MAX_CONNECTIONS = 50_000;
   private static final int MAX_REQUEST_LINE_BYTES = 512;
   private static final int MAX_HEADER_BYTES = 3_584;
 
@@ -27,11 +26,13 @@ public final class Server extends ChannelInitializer<SocketChannel> {
 
   private final Metrics metrics = new Metrics();
   private final BodyBudget budget = new BodyBudget();
+  private final Admission admission;
   private final Routes routes;
   private final Consumer<Throwable> onBug;
 
   /** {@code onBug} gets what a handler throws, other than the errors of a socket. */
-  public Server(Service service, Workshop shop, Consumer<Throwable> onBug) {
+  public Server(Service service, Workshop shop, int maxConnections, Consumer<Throwable> onBug) {
+    admission = new Admission(maxConnections, metrics.connections, shop.log());
     this.onBug = onBug;
     routes = new Routes(service, shop, metrics);
   }
@@ -44,6 +45,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(admission)
             .childHandler(this)
             .bind(address)
             .awaitUninterruptibly();
@@ -57,11 +59,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
 
   @Override
   protected void initChannel(SocketChannel socket) {
-    var unused = socket.closeFuture().addListener(closed -> metrics.connections.decrementAndGet());
-    if (metrics.connections.incrementAndGet() > MAX_CONNECTIONS) {
-      unused = socket.close();
-      return;
-    }
+    admission.register(socket);
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
@@ -73,6 +71,6 @@ public final class Server extends ChannelInitializer<SocketChannel> {
         .addLast(
             deadline,
             new HttpServerCodec(limits),
-            new Connection(socket, deadline, budget, routes, onBug));
+            new Connection(socket, deadline, admission, budget, routes, onBug));
   }
 }

@@ -58,7 +58,7 @@ final class Barriers {
     if (hasHeard(waiter, Standing.READY::equals)) {
       return Outcome.COMPLETE;
     }
-    if (hasHeard(waiter, Standing::serves) && !isInTouch(Standing.READY::equals)) {
+    if (hasHeard(waiter, Standing::serves) && !isConfirmedMajorityKeepingUp()) {
       return Outcome.UNCONFIRMED;
     }
     long patienceMs = isInTouch(Standing::serves) ? SLOW_PATIENCE_MS : PATIENCE_MS;
@@ -67,6 +67,17 @@ final class Barriers {
 
   private boolean hasHeard(Waiter waiter, Predicate<Standing> counts) {
     return isMajority(rounds.since(waiter.ticket()).map(Round::standing), counts);
+  }
+
+  /** A peer that trickles is in touch, but no more worth waiting for than a dead one. */
+  private boolean isConfirmedMajorityKeepingUp() {
+    Stream<Standing> keepingUp =
+        rounds.peers().stream()
+            .filter(Peer::isInTouch)
+            .filter(peer -> peer.drainedAtMs > host.nowMs() - PATIENCE_MS - 2 * peer.roundTripMs)
+            .flatMap(peer -> Stream.ofNullable(peer.greeting))
+            .map(Greeting::standing);
+    return isMajority(keepingUp, Standing.READY::equals);
   }
 
   private boolean isInTouch(Predicate<Standing> counts) {

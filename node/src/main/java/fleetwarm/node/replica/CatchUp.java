@@ -18,6 +18,9 @@ final class CatchUp {
   /** How long a majority waits for more members, before it serves unconfirmed. */
   private static final long GRACE_MS = 1_000;
 
+  /** How much longer it waits for a member that answers, but whose log is slow to come. */
+  private static final long SLOW_GRACE_MS = 2_000;
+
   private final Self self;
   private final Rounds rounds;
   private final Host host;
@@ -95,7 +98,8 @@ final class CatchUp {
       return false;
     }
     graceEndMs = Math.min(graceEndMs, host.nowMs() + GRACE_MS);
-    return host.nowMs() >= graceEndMs
-        && rounds.peers().stream().noneMatch(peer -> peer.isInTouch() && peer.lastRound == null);
+    boolean isReading =
+        rounds.peers().stream().anyMatch(peer -> peer.isInTouch() && peer.lastRound == null);
+    return host.nowMs() >= graceEndMs + (isReading ? SLOW_GRACE_MS : 0);
   }
 }

@@ -27,6 +27,12 @@ final class Intake {
   private static final long FREE_SPACE_INTERVAL_MS = 200;
   private static final long NOTE_RESERVE_BYTES = Quotas.RESERVE_BYTES / 8;
 
+  /**
+   * A full node still pulls what a peer with room has taken. So far past a limit it acknowledges
+   * that too. Further on it refuses, or one such peer would keep publishers going for ever.
+   */
+  private static final long PULLED_SLACK_BYTES = 16 << 20;
+
   private final Store store;
   private final Quotas quotas;
   private final Host host;
@@ -50,7 +56,7 @@ final class Intake {
     }
     List<Entry> lacking = new ArrayList<>(publish.entries());
     lacking.removeIf(entry -> store.hasEntry(id, entry.name()));
-    Refused refusal = lacking.isEmpty() ? null : refusal(build, lacking);
+    Refused refusal = refusal(build, publish.entries(), lacking);
     if (refusal != null) {
       reply.accept(refusal);
       return;
@@ -74,19 +80,25 @@ final class Intake {
     store.whenDurable(answer);
   }
 
-  private @Nullable Refused refusal(Holding build, List<Entry> entries) {
+  private @Nullable Refused refusal(Holding build, List<Entry> entries, List<Entry> lacking) {
     if (host.nowMs() >= nextLookMs) {
       freeBytes = store.freeBytes();
       nextLookMs = host.nowMs() + FREE_SPACE_INTERVAL_MS;
     }
-    String why = quotas.whyBuildIsFull(build);
-    why = why != null ? why : quotas.whyNodeIsFull(store.bytes(), freeBytes);
+    long slack = lacking.isEmpty() ? PULLED_SLACK_BYTES : 0;
+    String why = quotas.whyBuildIsFull(build.bytes() - slack, build.id());
+    long free = Math.min(freeBytes, Quotas.RESERVE_BYTES) + slack;
+    why = why != null ? why : quotas.whyNodeIsFull(store.bytes() - slack, free);
     // A build must be pinned or named when the cache is full too, and notes are few and tiny.
-    boolean exempt = freeBytes > NOTE_RESERVE_BYTES && entries.stream().allMatch(Note::isNote);
+    boolean exempt =
+        (lacking.isEmpty() || freeBytes > NOTE_RESERVE_BYTES)
+            && entries.stream().allMatch(Note::isNote);
     if (why != null && !exempt) {
       return full(why);
     }
-    return store.isBacklogged() ? new Refused(Reason.BUSY, "the disk is behind") : null;
+    return !lacking.isEmpty() && store.isBacklogged()
+        ? new Refused(Reason.BUSY, "the disk is behind")
+        : null;
   }
 
   private static Refused full(String why) {

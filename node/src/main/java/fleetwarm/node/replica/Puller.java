@@ -12,12 +12,14 @@ import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Note;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Copies one peer's log, a page at a time: the names in the page, then the entries that this node
@@ -142,18 +144,53 @@ final class Puller {
     }
     List<Hash> missing = store.missingChunks(build, entries);
     if (missing.isEmpty()) {
-      store.putEntries(build, entries);
-      store.whenDurable(() -> getEntries(work));
+      if (hasRoom(entries, entries.stream().map(Entry::encoded))) {
+        store.putEntries(build, entries);
+        store.whenDurable(() -> getEntries(work));
+      } else {
+        skimAfter(work.page());
+      }
       return;
     }
     get(
         new GetChunks(
             build, missing.subList(0, Math.min(missing.size(), CHUNKS_PER_ENTRY * entriesPerCall))),
         values -> {
+          if (!hasRoom(entries, values.stream())) {
+            skimAfter(work.page());
+            return;
+          }
           if (store.isCurrent(build)) {
             values.forEach(chunk -> store.putChunk(build, Chunk.of(chunk)));
           }
           store.whenRoom(() -> getChunks(work, build, entries));
+        });
+  }
+
+  /** Notes are few and tiny, and an operator needs them to make room. */
+  private boolean hasRoom(List<Entry> entries, Stream<byte[]> values) {
+    return entries.stream().allMatch(Note::isNote)
+        || store.hasRoomFor(values.mapToLong(value -> value.length).sum());
+  }
+
+  /**
+   * With no room for a page, it reads the rest of the log only for the retirements that make some.
+   * That is no round, so the node does not pass for complete.
+   */
+  private void skimAfter(LogPage page) {
+    if (page.isLast()) {
+      endRound(IDLE_INTERVAL_MS, IDLE_INTERVAL_MS);
+      return;
+    }
+    line.call(
+        new ReadLog(page.end()),
+        (greeting, reply) -> {
+          if (reply instanceof LogPage next) {
+            next.records().forEach(record -> store.raiseEpoch(record.build()));
+            skimAfter(next);
+          } else {
+            retryLater();
+          }
         });
   }
 

@@ -1,5 +1,6 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,13 @@ public record Quotas(long buildBytes, long diskBytes) {
 
   /** Why the build takes no more entries, or null if it has room. */
   public @Nullable String whyBuildIsFull(Holding build) {
-    return build.bytes() < buildBytes
+    return whyBuildIsFull(build.bytes(), build.id());
+  }
+
+  @Nullable String whyBuildIsFull(long storedBytes, BuildId build) {
+    return storedBytes < buildBytes
         ? null
         : "the build %.16s has reached its quota of %s bytes"
-            .formatted(build.id().fingerprint(), buildBytes);
+            .formatted(build.fingerprint(), buildBytes);
   }
 }

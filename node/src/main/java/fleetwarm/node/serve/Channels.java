@@ -101,6 +101,12 @@ final class Channels {
             close(channel);
           }
         });
+    if (shop.room().spool.isShortOfFiles()) {
+      channels.values().stream()
+          .filter(channel -> channel.fileBytes() > 0)
+          .min(Comparator.comparingLong(channel -> channel.usedAtMs))
+          .ifPresent(this::close);
+    }
     while (channels.size() > MAX_CHANNELS || heapBytes() > shop.room().budgets.channelsBytes()) {
       channels.values().stream()
           .min(Comparator.comparingLong(channel -> channel.usedAtMs))

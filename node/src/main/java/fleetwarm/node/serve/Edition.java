@@ -46,6 +46,8 @@ final class Edition {
   /** The record after which it starts; 0 if it starts with a pack. */
   final long from;
 
+  final boolean hasPack;
+
   private final Workshop shop;
   private final BuildId build;
   private final Scribe scribe;
@@ -57,7 +59,22 @@ final class Edition {
   private volatile boolean closed;
   private volatile State state;
 
+  /** The record after which it leaves out no variant. It only ever falls. */
+  private volatile long completeAfter;
+
+  /** One that starts with a pack, which is to be planned for the view. */
+  Edition(Workshop shop, BuildId build, View view) {
+    this(shop, build, 0, true, view.end());
+  }
+
+  /** One that holds the log after a record. */
   Edition(Workshop shop, BuildId build, long from) {
+    this(shop, build, from, false, from);
+  }
+
+  private Edition(Workshop shop, BuildId build, long from, boolean hasPack, long completeAfter) {
+    this.hasPack = hasPack;
+    this.completeAfter = completeAfter;
     this.shop = shop;
     this.build = build;
     this.from = from;
@@ -68,6 +85,7 @@ final class Edition {
   /** The plan must have been made after the view was taken. */
   synchronized void beginPack(PackPlan plan, View view) {
     long rest = plan.hasEveryRoutine() ? view.end() : 0;
+    completeAfter = plan.hasEveryEntry() ? 0 : rest;
     errand = new Errand(new Names(plan.names(), shop.shelf(), build, rest, view.end()), view);
   }
 
@@ -125,6 +143,11 @@ final class Edition {
 
   State state() {
     return state;
+  }
+
+  /** Whether it has every variant after a record. A pack has only the best of those before it. */
+  boolean hasAllAfter(long record) {
+    return completeAfter <= record;
   }
 
   boolean knows(long chain) {

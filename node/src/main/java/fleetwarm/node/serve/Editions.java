@@ -70,16 +70,22 @@ final class Editions {
     }
   }
 
+  /** The pack that a booting follower has begun to read. */
+  @Nullable Edition begun(long chain) {
+    return find(edition -> edition.from == 0 && edition.knows(chain));
+  }
+
   /**
    * The edition that goes on from a chain, for a follower that needs the log after {@code reached}.
    * Equal chains on two nodes can stand for different stretches of log, so both must fit.
    */
   @Nullable Edition continuing(long chain, long reached) {
+    return find(edition -> edition.hasAllAfter(reached) && edition.knows(chain));
+  }
+
+  private @Nullable Edition find(Predicate<Edition> fits) {
     Edition pack = current;
-    if (pack != null && pack.knows(chain)) {
-      return pack;
-    }
-    return use(side -> side.edition.from <= reached && side.edition.knows(chain));
+    return pack != null && fits.test(pack) ? pack : use(side -> fits.test(side.edition));
   }
 
   /**
@@ -98,7 +104,7 @@ final class Editions {
             || shop.nowMs() - side.sinceMs < JOINABLE_MS
             || edition.bytes() < JOINABLE_BYTES
             || !edition.state().isWhole();
-    return edition.from > 0 && edition.from <= reached && wastesLittle;
+    return !edition.hasPack && edition.hasAllAfter(reached) && wastesLittle;
   }
 
   private @Nullable Edition use(Predicate<Side> fits) {

@@ -15,8 +15,9 @@ import java.util.Queue;
  *
  * @param hasEveryRoutine if not, there were more than a plan has places, and the pack must go on
  *     with all that the build has
+ * @param hasEveryEntry whether the ranking and the places left nothing out
  */
-record PackPlan(List<Hash> names, boolean hasEveryRoutine) {
+record PackPlan(List<Hash> names, boolean hasEveryRoutine, boolean hasEveryEntry) {
   private record Place(int choice, long hotness, Hash name) {}
 
   private static final Comparator<Place> ORDER =
@@ -27,10 +28,12 @@ record PackPlan(List<Hash> names, boolean hasEveryRoutine) {
   static PackPlan of(Shelf shelf, BuildId build, Ranking ranking, int maxPlaces) {
     Queue<Place> lastFirst = new PriorityQueue<>(ORDER.reversed());
     long[] routines = {0};
+    long[] entries = {0};
     shelf.forEachRoutine(
         build,
         routine -> {
           routines[0]++;
+          entries[0] += routine.size();
           long hotness = hotness(routine, ranking);
           List<Ranking.Variant> chosen = ranking.choose(routine);
           for (int choice = 0; choice < chosen.size(); choice++) {
@@ -41,7 +44,9 @@ record PackPlan(List<Hash> names, boolean hasEveryRoutine) {
           }
         });
     return new PackPlan(
-        lastFirst.stream().sorted(ORDER).map(Place::name).toList(), routines[0] <= maxPlaces);
+        lastFirst.stream().sorted(ORDER).map(Place::name).toList(),
+        routines[0] <= maxPlaces,
+        lastFirst.size() == entries[0]);
   }
 
   /** Most likely differs for another plan. If not, an older ranking stays in use. */

@@ -116,12 +116,12 @@ final class Press {
     }
     hasPermit = isLarge;
     begun = new Basis(build.entries(), tallies.version());
-    running = new Printing(shop, build.id(), afterSlice);
+    running = new Printing(shop, build.id(), view, afterSlice);
     boolean mayBeSame = editions.current() != null && build.entries() == last.entries();
     if (editions.current() == null) {
       editions.install(running.edition);
     }
-    running.start(ranking, view, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+    running.start(ranking, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
   }
 
   void close() {

@@ -14,6 +14,7 @@ final class Printing {
 
   private final Workshop shop;
   private final BuildId build;
+  private final View view;
   private final Runnable afterSlice;
   private volatile Progress progress = Progress.MORE;
 
@@ -21,15 +22,16 @@ final class Printing {
   private long digest;
   private long costMs;
 
-  Printing(Workshop shop, BuildId build, Runnable afterSlice) {
+  Printing(Workshop shop, BuildId build, View view, Runnable afterSlice) {
+    this.view = view;
     this.shop = shop;
     this.build = build;
     this.afterSlice = afterSlice;
-    edition = new Edition(shop, build, 0);
+    edition = new Edition(shop, build, view);
   }
 
   /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
-  void start(Ranking ranking, View view, OptionalLong served) {
+  void start(Ranking ranking, OptionalLong served) {
     later(
         () -> {
           int places = shop.room().budgets.planPlaces();

@@ -1,6 +1,8 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Store;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Keeps one channel's tallies across restarts, and sets how thinly instances sample for them. */
@@ -9,6 +11,11 @@ final class Reports {
 
   /** Of the instances that boot in one interval, about so many report on each variant. */
   private static final int REPORTS_WANTED = 16;
+
+  /** A reader can name any number of cohorts. The tallies of further ones are not stored. */
+  private static final int STORED_COHORTS = 8;
+
+  private static final String NOTES = "tallies ";
 
   final Tallies tallies;
 
@@ -23,7 +30,7 @@ final class Reports {
   Reports(Workshop shop, BuildId build, String cohort) {
     this.shop = shop;
     this.build = build;
-    note = "tallies " + cohort;
+    note = NOTES + cohort;
     tallies = new Tallies(shop.shelf().note(build, note));
     savedAtMs = shop.nowMs();
   }
@@ -61,7 +68,17 @@ final class Reports {
     if (version != savedVersion) {
       savedVersion = version;
       byte[] bytes = tallies.encode();
-      shop.replica().withStore(store -> store.writeNote(build, note, bytes));
+      shop.replica().withStore(store -> write(store, bytes));
+    }
+  }
+
+  /** No quota counts them, so a full node takes none. */
+  private void write(Store store, byte[] bytes) {
+    if (shop.room().quotas.whyNodeIsFull(store.bytes(), store.freeBytes()) == null) {
+      Set<String> stored = store.noteNames(build, NOTES, STORED_COHORTS);
+      if (stored.contains(note) || stored.size() < STORED_COHORTS) {
+        store.writeNote(build, note, bytes);
+      }
     }
   }
 }

@@ -171,12 +171,14 @@ public final class Service {
   }
 
   private void report(Request.Report report, Reply reply) {
-    Channel channel = channels.of(report.fingerprint(), report.cohort());
-    channel.reports.tallies.add(report.outcomes());
+    Holding build = shop.shelf().build(report.fingerprint());
+    if (build.entries() > 0 && !report.outcomes().isEmpty()) {
+      Channel channel = channels.of(report.fingerprint(), report.cohort());
+      channel.reports.tallies.add(report.outcomes(), build.entries());
+    }
     shop.replica()
         .withReplica(
-            replica ->
-                reply.answer(new Answer.Acknowledged(replica.member(), channel.build.epoch())));
+            replica -> reply.answer(new Answer.Acknowledged(replica.member(), build.id().epoch())));
   }
 
   /** It is a hint, so it waits for no peer. */

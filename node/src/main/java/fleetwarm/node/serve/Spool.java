@@ -33,6 +33,7 @@ public final class Spool implements AutoCloseable {
 
   private final Path path;
   private final long limitBytes;
+  private final int maxFiles;
   private final LongSupplier freeBytes;
   private final LongSupplier clockMs;
   private final Set<FileChannel> files = new HashSet<>();
@@ -40,7 +41,9 @@ public final class Spool implements AutoCloseable {
   private long pausedUntilMs;
   private long starvedUntilMs;
 
-  public Spool(Path folder, Quotas quotas, LongSupplier freeBytes, LongSupplier clockMs) {
+  public Spool(
+      Path folder, Quotas quotas, int maxFiles, LongSupplier freeBytes, LongSupplier clockMs) {
+    this.maxFiles = maxFiles;
     this.freeBytes = freeBytes;
     this.clockMs = clockMs;
     path = folder.resolve("pack");
@@ -73,6 +76,10 @@ public final class Spool implements AutoCloseable {
     return bytes > limitBytes / 2 || freeBytes() < Quotas.RESERVE_BYTES;
   }
 
+  synchronized boolean isShortOfFiles() {
+    return files.size() > maxFiles / 4 * 3;
+  }
+
   synchronized void noteFailure() {
     pausedUntilMs = clockMs.getAsLong() + PAUSE_AFTER_FAILURE_MS;
   }
@@ -88,6 +95,9 @@ public final class Spool implements AutoCloseable {
   }
 
   synchronized FileChannel open() throws IOException {
+    if (files.size() >= maxFiles) {
+      throw new IOException("packs have all " + maxFiles + " files that ulimit -n leaves them");
+    }
     FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
     files.add(file);
     Files.delete(path);

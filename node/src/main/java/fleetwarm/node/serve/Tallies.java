@@ -3,9 +3,11 @@ package fleetwarm.node.serve;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.protocol.Request.Outcome;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** How often one cohort's instances could install each variant of a build. Any thread may call. */
@@ -30,7 +32,7 @@ final class Tallies {
     }
   }
 
-  private final Map<Long, Tally> byVariant = new HashMap<>();
+  private final Map<Long, Tally> byVariant = new LinkedHashMap<>();
   private long version;
 
   /** Starts from what {@link #encode} gave, or from nothing. */
@@ -43,11 +45,19 @@ final class Tallies {
     }
   }
 
-  synchronized void add(List<Outcome> outcomes) {
+  /**
+   * Keeps no more variants than the build has entries, since a report can name any number. Those
+   * that were reported on longest ago make way.
+   */
+  synchronized void add(List<Outcome> outcomes, long entries) {
     for (Outcome outcome : outcomes) {
-      if (byVariant.size() < MAX_VARIANTS || byVariant.containsKey(outcome.variant())) {
-        byVariant.put(outcome.variant(), of(outcome.variant()).plus(outcome.installed()));
-      }
+      Tally before = Objects.requireNonNullElse(byVariant.remove(outcome.variant()), Tally.NONE);
+      byVariant.put(outcome.variant(), before.plus(outcome.installed()));
+    }
+    Iterator<Long> oldestFirst = byVariant.keySet().iterator();
+    while (byVariant.size() > Math.min(entries, MAX_VARIANTS)) {
+      oldestFirst.next();
+      oldestFirst.remove();
     }
     version++;
   }

@@ -51,7 +51,7 @@ final class Turn {
   }
 
   private boolean boot(Poll poll) {
-    Edition begun = editions.continuing(poll.chain(), 0);
+    Edition begun = editions.begun(poll.chain());
     Edition pack = begun != null ? begun : pack();
     if (pack == null) {
       return false;
@@ -77,7 +77,10 @@ final class Turn {
       return isDue;
     }
     if (edition == null) {
-      edition = poll.chain() != 0 && reached > 0 ? editions.startingBy(reached) : pack();
+      Edition pack = editions.current();
+      boolean startsOver = poll.chain() == 0 || reached == 0;
+      boolean packWillDo = startsOver && pack != null && pack.hasAllAfter(reached);
+      edition = packWillDo ? pack : editions.startingBy(reached);
     }
     if (edition == null) {
       return false;

@@ -3,6 +3,7 @@ package fleetwarm.node.store;
 import fleetwarm.node.disk.Batch;
 import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ final class Commit {
 
   /** Which build each new record of the log is of; filled when the commit starts. */
   final Map<Long, BuildId> records = new LinkedHashMap<>();
+
+  /** The names of the notes that it writes for each build. */
+  final Map<BuildId, Set<String>> notes = new HashMap<>();
 
   List<Hash> namesOf(BuildId build) {
     return names.computeIfAbsent(build, changed -> new ArrayList<>());

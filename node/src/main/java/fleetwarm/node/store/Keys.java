@@ -76,6 +76,11 @@ final class Keys {
     return within(build, 'n', name.getBytes(UTF_8));
   }
 
+  static String nameOfNote(BuildId build, byte[] key) {
+    int start = note(build, "").length;
+    return new String(key, start, key.length - start, UTF_8);
+  }
+
   /** The number at the end of a key of the log or of a build's records. */
   static long sequenceOf(byte[] key) {
     return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);

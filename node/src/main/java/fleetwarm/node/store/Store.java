@@ -8,6 +8,7 @@ import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -198,7 +199,32 @@ public final class Store {
   public void writeNote(BuildId build, String name, byte[] value) {
     if (isCurrent(build)) {
       open.batch.put(Keys.note(build, name), value);
+      open.notes.computeIfAbsent(build, first -> new HashSet<>()).add(name);
     }
+  }
+
+  /** The names of a build's notes that start so: all, or at least {@code enough} of them. */
+  public Set<String> noteNames(BuildId build, String start, int enough) {
+    Set<String> names = new HashSet<>(open.notes.getOrDefault(build, Set.of()));
+    if (syncing != null) {
+      names.addAll(syncing.notes.getOrDefault(build, Set.of()));
+    }
+    names.removeIf(name -> !name.startsWith(start));
+    byte[] prefix = Keys.note(build, start);
+    disk.scan(
+        prefix,
+        prefix,
+        (key, value) -> {
+          names.add(Keys.nameOfNote(build, key));
+          return names.size() < enough;
+        });
+    return names;
+  }
+
+  /** Whether the disk could take so much more, beside what is on its way there. */
+  public boolean hasRoomFor(long moreBytes) {
+    return disk.hasRoomFor(
+        moreBytes + open.batch.bytes() + (syncing == null ? 0 : syncing.batch.bytes()));
   }
 
   /** Whether changes are coming faster than the disk takes them. */

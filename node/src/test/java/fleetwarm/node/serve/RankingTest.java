@@ -73,6 +73,16 @@ class RankingTest {
     assertThat(new Tallies(tallies.encode()).of(-7)).isEqualTo(new Tallies.Tally(3, 2));
   }
 
+  @Test
+  void tallies_moreVariantsThanEntries_keepTheLatest() {
+    for (long variant = 0; variant < 100; variant++) {
+      tallies.add(List.of(new Outcome(variant, true), new Outcome(-1, true)), /* entries= */ 2);
+    }
+    assertThat(tallies.of(98)).isEqualTo(Tallies.Tally.NONE);
+    assertThat(tallies.of(99).installs()).isOne();
+    assertThat(tallies.of(-1).installs()).isGreaterThan(30);
+  }
+
   private void publish(long variant, String cohort, int publishers) {
     for (int i = 0; i < publishers; i++) {
       Hash name = Hash.of(new byte[] {(byte) variant, (byte) i});
@@ -81,7 +91,7 @@ class RankingTest {
   }
 
   private void report(long variant, boolean installed, int times) {
-    tallies.add(Collections.nCopies(times, new Outcome(variant, installed)));
+    tallies.add(Collections.nCopies(times, new Outcome(variant, installed)), /* entries= */ 1_000);
   }
 
   private List<Long> chosen() {

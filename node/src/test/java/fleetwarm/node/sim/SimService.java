@@ -34,7 +34,7 @@ final class SimService implements AutoCloseable {
     life = node.life();
     World world = setup.world();
     Replica replica = node.replica;
-    spool = new Spool(setup.folder(), Quotas.STANDARD, node.disk::freeBytes, world::nowMs);
+    spool = new Spool(setup.folder(), Quotas.STANDARD, 4_096, node.disk::freeBytes, world::nowMs);
     Workshop shop =
         new Workshop(
             node.store.shelf(),

@@ -1,0 +1,99 @@
+package fleetwarm.node.disk;
+
+import fleetwarm.node.replica.Quotas;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Keeps RocksDB from work that the disk has no room for. It would retry a compaction for ever while
+ * writes wait for it, and a flush that fails ends all writing.
+ */
+final class Headroom {
+  /** For the manifest, the options and small commits. */
+  private static final long MARGIN_BYTES = 1 << 20;
+
+  /** What a compaction may write beyond level 0's size. */
+  private static final long COMPACTION_BYTES = 128 << 20;
+
+  private static final long MAX_BALLAST_BYTES = 192 << 20;
+
+  /** RocksDB may flush a write buffer somewhat before it is full. */
+  private static final long FLUSH_DUE_BYTES = Tuning.WRITE_BUFFER_BYTES / 4 * 3;
+
+  private final RocksDB db;
+  private final Ballast ballast;
+  private boolean compacts;
+
+  Headroom(RocksDB db, Options options, Ballast ballast) {
+    compacts = !options.disableAutoCompactions();
+    this.db = db;
+    this.ballast = ballast;
+  }
+
+  /** Opening a store writes its logs out as tables, and may begin a compaction. */
+  static void prepareOpening(Path store, Options options, Ballast ballast) throws IOException {
+    options.setDisableAutoCompactions(ballast.freeBytes() < Quotas.RESERVE_BYTES);
+    File[] logs = store.toFile().listFiles((folder, name) -> name.endsWith(".log"));
+    long bytes = logs == null ? 0 : Stream.of(logs).mapToLong(File::length).sum();
+    ballast.lend(bytes + MARGIN_BYTES);
+  }
+
+  /** Any thread may call this, and the next. Such a commit needs none of the ballast. */
+  boolean hasRoomFor(long bytes) throws RocksDBException {
+    return ballast.freeBytes() >= neededToWrite(bytes) + MARGIN_BYTES;
+  }
+
+  void lendForWriting(long bytes) throws RocksDBException, IOException {
+    ballast.lend(neededToWrite(bytes));
+  }
+
+  /** Returns false, and lends nothing, if even all the ballast would not do. */
+  boolean lendForCompacting() throws RocksDBException, IOException {
+    long needed = neededToCompact();
+    boolean fits = ballast.roomBytes() >= needed;
+    if (fits) {
+      ballast.lend(needed);
+    }
+    return fits;
+  }
+
+  /** Call a few times a second. With compactions off, no number of tables holds up a write. */
+  void adjust() throws RocksDBException, IOException {
+    long wantedBytes = Math.min(tableBytes() + unflushedBytes() + MARGIN_BYTES, MAX_BALLAST_BYTES);
+    ballast.approach(wantedBytes, neededToWrite(0));
+    long freeBytes = ballast.freeBytes();
+    // Listing the tables is work, and level 0 is never larger than all of them.
+    boolean fits = freeBytes >= tableBytes() + COMPACTION_BYTES || freeBytes >= neededToCompact();
+    if (fits != compacts) {
+      ballast.lend(MARGIN_BYTES);
+      db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!fits).build());
+      compacts = fits;
+    }
+  }
+
+  private long neededToWrite(long bytes) throws RocksDBException {
+    long buffered = unflushedBytes() + bytes;
+    return MARGIN_BYTES + bytes + (buffered >= FLUSH_DUE_BYTES ? buffered : 0);
+  }
+
+  private long neededToCompact() throws RocksDBException {
+    long levelZeroBytes = db.getColumnFamilyMetaData().levels().get(0).size();
+    return MARGIN_BYTES
+        + unflushedBytes()
+        + Math.min(tableBytes(), levelZeroBytes + COMPACTION_BYTES);
+  }
+
+  private long unflushedBytes() throws RocksDBException {
+    return db.getLongProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  private long tableBytes() throws RocksDBException {
+    return db.getLongProperty("rocksdb.live-sst-files-size");
+  }
+}

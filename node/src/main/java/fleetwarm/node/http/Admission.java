@@ -1,0 +1,81 @@
+package fleetwarm.node.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+
+/**
+ * Bounds the connections as they are accepted. Near the bound each new one displaces the oldest
+ * that has shown no key, so callers without one can keep out neither instances nor peers.
+ */
+final class Admission extends ChannelInboundHandlerAdapter {
+  private static final long LOG_INTERVAL_NS = 60_000_000_000L;
+
+  private final int limit;
+  private final AtomicInteger open;
+  private final Logger log;
+  private final Set<Channel> strangers = new LinkedHashSet<>();
+  private long loggedNs = System.nanoTime() - LOG_INTERVAL_NS;
+
+  Admission(int limit, AtomicInteger open, Logger log) {
+    this.limit = limit;
+    this.open = open;
+    this.log = log;
+  }
+
+  /** It stands in the listener's pipeline, so what it reads are connections. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel socket = (Channel) accepted;
+    // Closing takes a moment, in which the last places take those who come.
+    if (open.get() >= limit - limit / 8) {
+      warn();
+      closeOldestStranger();
+    }
+    if (open.get() >= limit) {
+      socket.unsafe().closeForcibly(); // It has no event loop yet that could close it.
+      return;
+    }
+    open.incrementAndGet();
+    context.fireChannelRead(socket);
+  }
+
+  /** Call once the connection is on its event loop. */
+  synchronized void register(Channel socket) {
+    strangers.add(socket);
+    var unused =
+        socket
+            .closeFuture()
+            .addListener(
+                closed -> {
+                  spare(socket);
+                  open.decrementAndGet();
+                });
+  }
+
+  /** Call when the connection has brought a request under a key. */
+  synchronized void spare(Channel socket) {
+    strangers.remove(socket);
+  }
+
+  private synchronized void closeOldestStranger() {
+    Iterator<Channel> oldestFirst = strangers.iterator();
+    if (oldestFirst.hasNext()) {
+      Channel oldest = oldestFirst.next();
+      oldestFirst.remove();
+      var unused = oldest.close();
+    }
+  }
+
+  private void warn() {
+    if (System.nanoTime() - loggedNs >= LOG_INTERVAL_NS) {
+      loggedNs = System.nanoTime();
+      log.warn("near its limit of {} connections, which depends on ulimit -n", limit);
+    }
+  }
+}
