@@ -44,14 +44,14 @@ Each was reproduced again in a few lines on Temurin 25.0.3, without the agent, b
 
 | Difference | Seen | What the harness does |
 | --- | --- | --- |
-| A call goes through on a receiver that has lost the interface | The interpreter throws. C1's code returns if it knows the receiver's class, and C2's if the class is in the call's profile. | Skips that request, for the one receiver that the generator makes so, in any tier |
+| A call goes through on a receiver that has lost the interface | The interpreter throws. C1's code returns if it knows the receiver's class, and C2's if the class is in the call's profile. | Skips that request, for the one receiver that the generator makes so, where the JVM's own compilers run |
 | A bad call of an interface has a message, or has none | `IllegalAccessError` has none in the interpreter, and one in both compilers' code. We did not reproduce it for `IncompatibleClassChangeError`. | Compares the class and the frames |
 | A failed cast to `int[]` does not name the array's module | In C1's code, if the interpreter never ran the cast | Cuts the message there |
 | Which of two faults in a plugin the verifier reports | Under `-Xint`, it follows the order in which an earlier class brought the methods' names | Compares only that it fails |
 | Which of two final methods a plugin is said to override | The same | The same |
 
 All five are justified, but the first was described wrongly: we had believed that C2 makes the check. Seed 114 showed that it does not, so
-**cached code has this fault of HotSpot's too**. The exception was also wider than its cause, since it ended the comparison of the whole program.
+cached code had this fault of HotSpot's too, [until a hook kept C2 from it](bugs/call-through-a-lost-interface.md). The exception was also wider than its cause, since it ended the comparison of the whole program.
 
 Our next guess was that C2 only follows C1 here, so cached code was excused only where the seeder's own answers showed the fault. Seeds 4815, 11740 and
 200705 broke that rule, all in `((Wide) new Impl()).m(x)`. C1's code puts the receiver into the profile before its call throws, and C2 inlines by the

@@ -94,8 +94,6 @@ marker means, and in the VM's state around the install: its queue, its flags and
 ### Known and not fixed
 
 - **The profile shows.** Code tells which branches and cases of a switch the seeder took, whatever decided them.
-- **Exceptions lose their traces early.** Code that throws the VM's shared exceptions does so from its first call, where
-  plain java would give thousands a message and a trace first.
 - **`CompileCommand=BackgroundCompilation`** for a method of the JDK that the reader calls could still stall a seeder.
 
 ### Unproven
@@ -104,7 +102,6 @@ marker means, and in the VM's state around the install: its queue, its flags and
   on one machine, and not on Intel's, nor with APX.
 - A hook changes four bytes of a call that other threads may be running. One that spans two cache lines may not be
   fetched whole.
-- A class's nest host has no claim of its own. It matters only if the host and its members come from different builds.
 - An entry of the constant pool that fails to resolve after its method's claim has held fails for good under plain java.
   Shared code would still run, if the class became loadable later.
 - A class can have a private or static method beside one of the same name and descriptor that the VM adds to throw

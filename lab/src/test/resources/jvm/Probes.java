@@ -278,6 +278,19 @@ public class Probes {
     }
   }
 
+  static class Nestmates {
+    static class Vault {
+      private int kept = 7;
+    }
+
+    static Vault vault = new Vault();
+    static boolean shut = OTHER;
+
+    static int run(int i) {
+      return shut ? 0 : vault.kept + i;
+    }
+  }
+
   static class IsNull {
     static final Object HOOK = OTHER ? new Object() : null;
 

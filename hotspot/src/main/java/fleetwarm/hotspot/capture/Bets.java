@@ -5,10 +5,10 @@ import fleetwarm.hotspot.claims.Linked;
 import fleetwarm.hotspot.code.Dependency;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Jdk;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Claims what C2 relies on beyond parsed instructions: its intrinsics, and its dependencies. */
+/** Claims what C2 relies on beyond parsed instructions: classes, intrinsics and dependencies. */
 final class Bets {
   /** The one that C2 records for each method that it starts to parse. */
   private static final int UNCHANGED_METHOD = 1;
@@ -27,16 +27,19 @@ final class Bets {
 
   private final Compilation compilation;
   private final Naming naming;
+  private final Resolution resolution;
 
   private Bets(Compilation compilation, Naming naming) {
     this.compilation = compilation;
     this.naming = naming;
+    resolution = new Resolution(naming);
   }
 
   /** Returns the methods that C2 may have replaced by code of its own. */
   static List<VmMethod> claim(Compilation compilation, Naming naming, Constants constants)
       throws Refusal {
     Bets bets = new Bets(compilation, naming);
+    bets.claimClasses();
     bets.claimDependencies();
     List<VmMethod> replaced = new ArrayList<>();
     for (VmMethod method : compilation.methods()) {
@@ -89,20 +92,34 @@ final class Bets {
     }
   }
 
-  /** At a constant offset C2 finds the field, and trusts its type. No instruction names that. */
-  private void claimFieldTypes() throws Refusal {
-    // The object's class may be known only from a profile or a bet, and so have no name yet.
-    byte[] blob = compilation.parts()[Image.BLOB];
-    int listed = Raw.UNSAFE.getChar(blob, Raw.BYTES + Unpublished.CODE_METADATA_SIZE) / Long.BYTES;
-    for (int index = 1; index <= listed; index++) {
-      if (metadataAt(compilation, index) instanceof Class<?> type) {
+  /**
+   * C2 may trust the supertypes of any class that it has looked at, with no instruction that names
+   * it. So each is claimed, and so is what the descriptors of the methods mean. No descriptor can
+   * name a hidden class or one of ours: C2 relies on those only as a constant's class, behind a
+   * check or by a bet, and each of these claims it.
+   */
+  private void claimClasses() throws Refusal {
+    for (Compilation.Seen seen : compilation.classes()) {
+      Class<?> type = seen.type();
+      while (type.isArray()) {
+        type = type.componentType();
+      }
+      if (!Origins.isOfTheJdk(type) && !type.isHidden() && !OwnCode.has(type)) {
         naming.of(type);
       }
     }
-    Resolution resolution = new Resolution(naming);
+    for (VmMethod method : compilation.methods()) {
+      if (!Origins.isOfTheJdk(method.holder.mirror())) {
+        resolution.types(method.descriptor(), method.holder.loader());
+      }
+    }
+  }
+
+  /** At a constant offset C2 finds the field, and trusts its type. No instruction names that. */
+  private void claimFieldTypes() throws Refusal {
     for (Class<?> named : List.copyOf(naming.named())) {
       for (Class<?> type = named;
-          type != null && type.getClassLoader() != null;
+          type != null && !Origins.isOfTheJdk(type);
           type = type.getSuperclass()) {
         VmClass holder = naming.vm.classOf(type);
         for (VmField field : holder.fields()) {

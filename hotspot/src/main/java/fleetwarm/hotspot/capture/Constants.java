@@ -14,7 +14,6 @@ import fleetwarm.hotspot.names.FieldOf;
 import fleetwarm.hotspot.names.Literal;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.TargetOf;
-import fleetwarm.hotspot.names.VmException;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Compilation.Constant;
 import fleetwarm.hotspot.record.Compilation.Read;
@@ -241,11 +240,6 @@ final class Constants {
     for (String literal : VM_LITERALS) {
       if (literal == object) {
         return new Literal(literal);
-      }
-    }
-    for (int kind = 0; object instanceof RuntimeException && kind < VmException.COUNT; kind++) {
-      if (new VmException(kind).object() == object) {
-        return new VmException(kind);
       }
     }
     for (int i = 0; object instanceof ClassLoader && i < naming.named().size(); i++) {

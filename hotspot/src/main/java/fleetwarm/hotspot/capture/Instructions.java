@@ -113,7 +113,7 @@ final class Instructions {
     }
     resolution.types(method.descriptor(), method.holder.loader());
     for (String caught : code.caught()) {
-      resolution.type(caught, method.holder, false);
+      resolution.type(caught, method.holder, true);
     }
     for (VmSite site : code.sites()) {
       if (parsed.instructions().get(site.bci)) {
@@ -145,7 +145,7 @@ final class Instructions {
         site.opcode == Bytecode.GETSTATIC
             || site.opcode == Bytecode.PUTSTATIC
             || site.opcode == Bytecode.INVOKESTATIC;
-    if (declarer != null && isStatic) {
+    if (isStatic) {
       naming.initialized(declarer.mirror());
       if (site.opcode == Bytecode.GETSTATIC) {
         constants.readStatics(declarer.mirror());

@@ -74,6 +74,13 @@ final class Origins {
             Reason.GENERATED, "it needs a class or method that was generated at run time", mended);
   }
 
+  /** Tells whether a class comes with the JVM's build, as does all that it refers to. */
+  static boolean isOfTheJdk(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return type.getModule().getLayer() == ModuleLayer.boot()
+        && (loader == null || loader == ClassLoader.getPlatformClassLoader());
+  }
+
   static boolean isLambdaForm(Class<?> type) {
     return type.isHidden()
         && type.getClassLoader() == null

@@ -1,22 +1,25 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.claims.Exported;
+import fleetwarm.hotspot.claims.Nestmates;
 import fleetwarm.hotspot.claims.Visible;
 import fleetwarm.hotspot.names.AtSite;
 import fleetwarm.hotspot.names.Name;
-import fleetwarm.hotspot.vm.Digest;
 import fleetwarm.hotspot.vm.VmClass;
-import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmSite;
+import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Claims that names in a class file stand for the same classes in an instance, and that resolving
- * them would succeed there: loaders give them, modules export them, and two loaders agree on them.
- * A class that C2 never looked at needs no claim, as it took that one for not loaded.
+ * them would succeed there: loaders give them, modules export them, nests admit them, and two
+ * loaders agree on them. A class that C2 never looked at needs no claim, as it took that one for
+ * not loaded.
  */
 final class Resolution {
   private final Naming naming;
@@ -61,12 +64,14 @@ final class Resolution {
    * Claims what a reference to a member needs beyond its class, and returns the class that declares
    * it. Which that is follows from the shape of the class that is named.
    */
-  @Nullable VmClass member(VmSite site, Class<?> type, VmClass user, Name method) throws Refusal {
+  VmClass member(VmSite site, Class<?> type, VmClass user, Name method) throws Refusal {
     String descriptor = site.descriptor();
-    VmClass declarer =
-        declarerOf(naming.vm.classOf(type), site.memberName(), descriptor, site.isFieldAccess());
+    VmClass declarer = declarerOf(site, type);
     types(descriptor, user.loader());
-    if (declarer != null && declarer.loader() != user.loader()) {
+    if (needsNest(site, declarer, user)) {
+      naming.claim(new Nestmates(naming.of(user.mirror()), naming.of(declarer.mirror())));
+    }
+    if (declarer.loader() != user.loader()) {
       types(descriptor, declarer.loader());
       for (String name : namesIn(descriptor)) {
         if (!isTheJdks(name) && !agree(name, user.loader(), declarer.loader())) {
@@ -110,28 +115,53 @@ final class Resolution {
     return name.startsWith("java/");
   }
 
+  private static boolean needsNest(VmSite site, VmClass declarer, VmClass user) {
+    // Had the VM not found the two to be nestmates, C2 would have made the access a trap.
+    if (declarer == user
+        || user.nestHost() == 0
+        || user.nestHost() != declarer.nestHost()
+        || Origins.isOfTheJdk(user.mirror())) {
+      return false;
+    }
+    String name = site.memberName();
+    return site.isFieldAccess()
+        ? Objects.requireNonNull(declarer.field(name, site.descriptor())).isPrivate()
+        : Objects.requireNonNull(declarer.method(name, site.descriptor())).isPrivate();
+  }
+
   private static boolean needsExport(Class<?> type, Class<?> user) {
     Module from = type.getModule();
     Module to = user.getModule();
-    if (from == to || (isOfTheJdk(type) && isOfTheJdk(user))) {
+    if (from == to || (Origins.isOfTheJdk(type) && Origins.isOfTheJdk(user))) {
       return false;
     }
-    if (isOfTheJdk(type) && type.getName().startsWith("java.")) {
+    if (Origins.isOfTheJdk(type) && type.getName().startsWith("java.")) {
       return to.isNamed() && from != Object.class.getModule();
     }
     return to.isNamed() || from.isNamed();
   }
 
-  private static boolean isOfTheJdk(Class<?> type) {
-    ClassLoader loader = type.getClassLoader();
-    return type.getModule().getLayer() == ModuleLayer.boot()
-        && (loader == null || loader == ClassLoader.getPlatformClassLoader());
+  private VmClass declarerOf(VmSite site, Class<?> type) throws Refusal {
+    String name = site.memberName();
+    VmClass named = naming.vm.classOf(type);
+    VmClass declarer = declarerOf(named, name, site.descriptor(), site.isFieldAccess());
+    if (declarer == null && site.isCall() && type.isInterface()) {
+      declarer = declarerOf(naming.vm.classOf(Object.class), name, site.descriptor(), false);
+    }
+    if (declarer != null) {
+      return declarer;
+    }
+    // The VM's adapters, which only lambda forms can call, take any descriptor.
+    if (type == MethodHandle.class && name.startsWith("linkTo")) {
+      return named;
+    }
+    throw new Refusal(Reason.UNTRACED, "it refers to a member that no class declares");
   }
 
   /** A field is looked for in interfaces before the superclass, and a method after it. */
   private static @Nullable VmClass declarerOf(
       VmClass type, String name, String descriptor, boolean isField) {
-    if (isField ? declaresField(type, name, descriptor) : type.method(name, descriptor) != null) {
+    if (isField ? type.field(name, descriptor) != null : type.method(name, descriptor) != null) {
       return type;
     }
     List<VmClass> supertypes = type.supertypes();
@@ -145,16 +175,6 @@ final class Resolution {
       }
     }
     return null;
-  }
-
-  private static boolean declaresField(VmClass type, String name, String descriptor) {
-    long nameDigest = Digest.of(name);
-    for (VmField field : type.fields()) {
-      if (field.hasName(nameDigest) && field.descriptor().equals(descriptor)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static List<String> namesIn(String descriptor) {

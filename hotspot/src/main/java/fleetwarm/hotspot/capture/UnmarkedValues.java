@@ -12,13 +12,11 @@ import fleetwarm.hotspot.vm.VmFlags;
 import java.util.Objects;
 
 /**
- * Cuts holes for the seeder's values that C2 writes with no relocation: the card table, statics of
- * the VM, and compact headers. Each is 64 bits that a program's own number cannot plausibly equal.
+ * Cuts holes for the seeder's values that C2 writes with no relocation: the card table and statics
+ * of the VM. It refuses code in which one of the program's own numbers could pass for these.
  */
 final class UnmarkedValues {
   private static final boolean HAS_REGIONS = VmFlags.isOn("UseG1GC");
-  private static final boolean HAS_COMPACT_HEADERS = VmFlags.isOn("UseCompactObjectHeaders");
-  private static final int CLASS_IN_HEADER = 42;
 
   /** G1's barrier tests for another region at most so many bytes before it loads the card table. */
   private static final int BARRIER_BYTES = 40;
@@ -39,6 +37,9 @@ final class UnmarkedValues {
 
   /** Call it once the relocations' holes are cut. */
   void cut() throws Refusal {
+    if (compilation.hasLookalike()) {
+      throw new Refusal(Reason.ADDRESS, "it holds a number that looks like an address of the VM's");
+    }
     long cards = VmEncodings.cardTable();
     for (int at = blob.codeStart; at < blob.codeEnd - 1; at++) {
       if (!blob.isWideMove(at)) {
@@ -46,25 +47,18 @@ final class UnmarkedValues {
       }
       long value = blob.word(at + 2);
       if (value == cards) {
-        cut(at + 2, naming.present(new VmValue(VmValue.Kind.CARD_TABLE)), Image.ADDRESS);
+        cut(at + 2, naming.present(new VmValue(VmValue.Kind.CARD_TABLE)));
         if (HAS_REGIONS) {
           cutRegionShift(at);
         }
       } else if (Libjvm.contains(value)) {
-        cut(at + 2, naming.present(Objects.requireNonNull(places.of(value)).name()), Image.ADDRESS);
-      } else if (HAS_COMPACT_HEADERS) {
-        long klass =
-            (value >>> CLASS_IN_HEADER << VmEncodings.CLASS_SHIFT) + VmEncodings.CLASS_BASE;
-        if (compilation.metadata().get(klass) instanceof Class<?> type
-            && VmEncodings.headerOf(klass) == value) {
-          cut(at + 2, naming.of(type), Image.HEADER);
-        }
+        cut(at + 2, naming.present(Objects.requireNonNull(places.of(value)).name()));
       }
     }
   }
 
-  private void cut(int hole, Name name, byte form) throws Refusal {
-    holes.patch(hole, holes.symbol(name, form), Patch.WORD);
+  private void cut(int hole, Name name) throws Refusal {
+    holes.patch(hole, holes.symbol(name, Image.ADDRESS), Patch.WORD);
     blob.putWord(hole, 0);
   }
 

@@ -23,6 +23,7 @@ public final class JvmClaims implements ClaimDecoder<World> {
   static final int CPU_FEATURES = 12;
   static final int LINKED = 13;
   static final int EXPORTED = 14;
+  static final int NESTMATES = 15;
 
   @Override
   public Claim<World> read(ByteReader in) {
@@ -42,6 +43,7 @@ public final class JvmClaims implements ClaimDecoder<World> {
       case CPU_FEATURES -> new CpuFeatures(in.unsigned(), in.string());
       case LINKED -> new Linked(Name.read(in));
       case EXPORTED -> new Exported(Name.read(in), Name.read(in));
+      case NESTMATES -> new Nestmates(Name.read(in), Name.read(in));
       default -> throw new MalformedException("there is no kind of claim " + kind);
     };
   }

@@ -35,11 +35,8 @@ public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, b
 
   public static final byte NARROW_CLASS = 1;
 
-  /** The first header of a class's objects. */
-  public static final byte HEADER = 2;
-
   /** An object, which must be none of the other objects: C2 has taken them for different. */
-  public static final byte OBJECT = 3;
+  public static final byte OBJECT = 2;
 
   /** Where a part starts in the body. */
   public int start(int part) {

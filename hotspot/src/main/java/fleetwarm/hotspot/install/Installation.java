@@ -97,9 +97,7 @@ public final class Installation {
   private static long valueOf(Object symbol, byte form) {
     if (symbol instanceof Class<?> type) {
       long klass = VmClass.addressOf(type);
-      return form == Image.ADDRESS
-          ? klass
-          : form == Image.HEADER ? VmEncodings.headerOf(klass) : VmEncodings.narrowClass(klass);
+      return form == Image.ADDRESS ? klass : VmEncodings.narrowClass(klass);
     }
     if (symbol instanceof VmMethod method) {
       return method.address;

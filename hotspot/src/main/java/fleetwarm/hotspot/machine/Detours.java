@@ -18,6 +18,19 @@ public final class Detours {
   private final long page = pageNearLibjvm();
   private int used;
 
+  /** Redirects in all functions whose names start so. At least one must have such a call. */
+  public void redirectIn(long callee, long replacement, String... callers) {
+    int calls = 0;
+    for (String prefix : callers) {
+      for (Symbol caller : Symbols.startingWith(prefix)) {
+        calls += redirect(caller, callee, replacement);
+      }
+    }
+    if (calls == 0) {
+      throw new UnsupportedJvm("its " + callers[0] + " is not built as expected");
+    }
+  }
+
   /** Has each call of {@code callee} in {@code caller} go to other code, and returns how many. */
   public int redirect(Symbol caller, long callee, long replacement) {
     long trampoline = page + (long) TRAMPOLINE * used++;

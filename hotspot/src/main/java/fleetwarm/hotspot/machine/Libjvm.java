@@ -20,7 +20,7 @@ public final class Libjvm {
   /** Its file's name, in C's form. */
   static final long PATH;
 
-  private static final long END;
+  public static final long END;
 
   static {
     long info = Raw.allocate(4L * Long.BYTES);

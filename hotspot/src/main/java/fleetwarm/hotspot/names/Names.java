@@ -20,9 +20,7 @@ final class Names {
   static final int STUB = 13;
   static final int ENTRY_POINT = 14;
   static final int VM_VALUE = 15;
-  static final int VM_EXCEPTION = 16;
-
-  static final int ADAPTER = 17;
+  static final int ADAPTER = 16;
 
   private Names() {}
 
@@ -50,7 +48,6 @@ final class Names {
       case STUB -> new Stub(in.string(), index(in), index(in));
       case ENTRY_POINT -> new EntryPoint(in.string(), index(in), in.u8() != 0);
       case VM_VALUE -> new VmValue(choice(VmValue.Kind.values(), in));
-      case VM_EXCEPTION -> new VmException(in.below(VmException.COUNT));
       case ADAPTER -> new Adapter(index(in), in.string());
       default -> throw new MalformedException("there is no kind of name " + kind);
     };

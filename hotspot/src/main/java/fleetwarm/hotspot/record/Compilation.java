@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isWhole false if the trace overflowed, or a class has been redefined since. Then nothing
  *     below the method and its number is filled in.
+ * @param hasLookalike whether a number of the program's in it equals an address of the VM's
  * @param address where the code was put
  * @param parts a copy of each of an {@link Image}'s parts, as it was there
  * @param parsed each method whose instructions C2 parsed, in the order that it met them
@@ -28,6 +29,7 @@ public record Compilation(
     VmMethod method,
     int id,
     boolean isWhole,
+    boolean hasLookalike,
     long address,
     byte[][] parts,
     List<Parsed> parsed,

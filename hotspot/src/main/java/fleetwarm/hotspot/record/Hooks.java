@@ -16,6 +16,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmProcedure;
 
 /**
@@ -40,7 +41,7 @@ final class Hooks {
   /** {@code mov rax, [rdi + OFFSET]}, but for its last byte. */
   private static final int LOAD_FIELD = 0x478B48;
 
-  private static final long GET = Native.function("pthread_getspecific");
+  static final long GET = Native.function("pthread_getspecific");
 
   private final Detours detours = new Detours();
   private final Word key = Word.of(newKey());
@@ -67,21 +68,23 @@ final class Hooks {
     requireUse(Symbols.find("_ZN15ciObjectFactory3getEP7oopDesc"), Unpublished.FACTORY_OBJECTS);
 
     requireUse(Symbols.find("_ZN5ciEnv10compile_idEv"), LOAD_FIELD | Unpublished.ENV_TASK << 24);
+    new Corrections(detours, key).install();
     markClassBases();
+    noteLookalikes();
     long allocate = Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
-    redirect(
+    detours.redirectIn(
         allocate,
         zeroing(allocate),
         "_ZN22ImmutableOopMapBuilder5build",
         "_ZN18ImmutableOopMapSet10build_from");
     long malloc = Libjvm.symbol("_ZN2os6mallocEm6MemTag");
-    redirect(malloc, zeroing(malloc), "_ZN7nmethod11new_nmethod");
+    detours.redirectIn(malloc, zeroing(malloc), "_ZN7nmethod11new_nmethod");
     long finish = Libjvm.symbol("_ZN7nmethod20finalize_relocationsEv");
-    redirect(finish, copying(finish), "_ZN7nmethodC1E", "_ZN7nmethod9post_init");
+    detours.redirectIn(finish, copying(finish), "_ZN7nmethodC1E", "_ZN7nmethod9post_init");
     long announce = Libjvm.symbol("_ZN7nmethod20post_compiled_methodEP11CompileTask");
-    redirect(announce, offering(announce), "_ZN5ciEnv15register_method");
+    detours.redirectIn(announce, offering(announce), "_ZN5ciEnv15register_method");
     long step = Libjvm.symbol("_ZN5Parse15do_one_bytecodeEv");
-    redirect(step, tracing(step), parse.name());
+    detours.redirectIn(step, tracing(step), parse.name());
   }
 
   /** Notes each instruction that C2 parses. It leaves out those that the profile never saw. */
@@ -115,6 +118,7 @@ final class Hooks {
     p.store(trace, Trace.COMPILE_ID, id);
     p.store(trace, Trace.ENVIRONMENT, environment);
     p.store(trace, Trace.STEP_COUNT, Word.ZERO);
+    p.store(trace, Trace.HAS_LOOKALIKE, Word.ZERO);
     p.mark(same);
 
     Word method = p.load(p.load(parser, Unpublished.PARSE_METHOD), Unpublished.CI_SUBJECT);
@@ -260,9 +264,31 @@ final class Hooks {
       p.give(p.call(original, p.argument(0), p.argument(1), given));
       long hook = p.finish();
       for (String coder : coders) {
-        redirect(original, hook, coder);
+        detours.redirectIn(original, hook, coder);
       }
     }
+  }
+
+  /**
+   * The card table and the VM's statics are known in code by their values alone. C2 emits a
+   * program's own 64-bit numbers in one place, where this notes any that has such a value.
+   */
+  private void noteLookalikes() {
+    long original = Libjvm.symbol("_ZN9Assembler5mov64E8Registerl");
+    Procedure p = new Procedure();
+    Word number = p.argument(2);
+    Label alike = p.label();
+    Label go = p.label();
+    Word trace = p.call(GET, key);
+    p.jumpIfZero(trace, go);
+    p.jumpIf(number, Test.EQUAL, Word.of(VmEncodings.cardTable()), alike);
+    p.jumpIf(number, Test.BELOW, Word.of(Libjvm.BASE), go);
+    p.jumpIf(number, Test.NOT_BELOW, Word.of(Libjvm.END), go);
+    p.mark(alike);
+    p.store(trace, Trace.HAS_LOOKALIKE, Word.ONE);
+    p.mark(go);
+    p.give(p.call(original, p.argument(0), p.argument(1), number));
+    detours.redirectIn(original, p.finish(), "_ZNK12loadConLNode4emit");
   }
 
   /** The gaps between tables would otherwise carry what the memory held before. */
@@ -312,21 +338,8 @@ final class Hooks {
     p.mark(failed);
   }
 
-  /** In all functions whose names start so. */
-  private void redirect(long callee, long hook, String... callers) {
-    int calls = 0;
-    for (String prefix : callers) {
-      for (Symbol caller : Symbols.startingWith(prefix)) {
-        calls += detours.redirect(caller, callee, hook);
-      }
-    }
-    if (calls == 0) {
-      throw new UnsupportedJvm("its " + callers[0] + " is not built as expected");
-    }
-  }
-
   /** A wrong offset would crash a hook before the probe could tell. */
-  private static void requireUse(Symbol function, int offset) {
+  static void requireUse(Symbol function, int offset) {
     for (long at = function.address(); at < function.address() + function.size(); at++) {
       if (Raw.i4(at) == offset) {
         return;

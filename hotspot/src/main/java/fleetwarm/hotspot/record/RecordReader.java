@@ -78,6 +78,7 @@ final class RecordReader {
         method,
         id,
         whole,
+        Raw.word(trace + Trace.HAS_LOOKALIKE) != 0,
         address,
         parts,
         parsed,

@@ -16,6 +16,14 @@ final class Trace {
   /** The start of a copy of each of the method's parts, or 0 before it is finished. */
   static final int COPIES = 64;
 
+  /** The call whose target C2 is choosing: its view of the calling method, and the offset. */
+  static final int CALLER = 96;
+
+  static final int CALL_BCI = 104;
+
+  /** Not 0 if the code has a number of the program's that could pass for one of the VM's. */
+  static final int HAS_LOOKALIKE = 112;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
   static final int REFERENCES = 128;
 

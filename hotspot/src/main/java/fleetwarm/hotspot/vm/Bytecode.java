@@ -103,6 +103,21 @@ public final class Bytecode {
     return names;
   }
 
+  boolean hasFailed() {
+    for (VmSite site : sites()) {
+      if (site.hasFailed()) {
+        return true;
+      }
+    }
+    long end = handlersEnd();
+    for (long handler = handlersStart(end); handler < end; handler += 8) {
+      if (method.holder.pool.hasFailedAt(Raw.u2(handler + 6))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * The digest of the method as it was loaded, after any agent, with what each operand means. Its
    * number counts too, and its class's, as a trap can name them; but not in a generated class,

@@ -5,14 +5,22 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 
-/** The methods that the user keeps C2 off, by {@code CompileCommand} or a compiler directive. */
+/**
+ * The methods that C2 would never compile in this JVM: huge ones, and those that the user keeps it
+ * off by {@code CompileCommand} or a compiler directive.
+ */
 public final class Exclusions {
+  /** HotSpot's {@code HugeMethodLimit}, which only its debug builds let change. */
+  private static final int MOST_BYTES =
+      VmFlags.isOn("DontCompileHugeMethods") ? 8000 : Integer.MAX_VALUE;
+
   private static final long IS_EXCLUDED = isExcluded();
 
   private Exclusions() {}
 
   public static boolean has(VmMethod method) {
-    return Native.run(IS_EXCLUDED, null, null, method.address, 0) != 0;
+    return method.codeSize() > MOST_BYTES
+        || Native.run(IS_EXCLUDED, null, null, method.address, 0) != 0;
   }
 
   private static long isExcluded() {

@@ -6,8 +6,8 @@ import java.util.List;
 
 /**
  * A class's shape is the digest of all that code relies on without running its methods: its loader,
- * module, flags, layout, nest, members and supertypes, and theirs. Members count in any order, as
- * the VM sorts them differently in each process.
+ * module, version, flags, layout, nest, members and supertypes, and theirs. Members count in any
+ * order, as the VM sorts them differently in each process.
  */
 final class Shapes {
   private static final long ACCESS = VmTables.offset("Klass::_access_flags");
@@ -28,7 +28,7 @@ final class Shapes {
   static long of(VmClass type) {
     Class<?> mirror = type.mirror();
     long klass = type.klass;
-    long digest = type.loader().labelDigest;
+    long digest = Digest.mix(type.loader().labelDigest, type.pool.classFileVersion());
     if (VmClass.hasStableName(mirror)) {
       String module = mirror.getModule().getName();
       digest = Digest.mix(digest, VmSymbol.digest(Raw.word(klass + VmClass.NAME)));

@@ -20,6 +20,7 @@ public final class Unpublished {
   /** Of {@code JavaThread::_suspend_flags}. */
   public static final int THREAD_DEOPTIMIZES_OBJECTS = 8;
 
+  public static final int CLASS_NEST_HOST = 0xF8;
   public static final int CLASS_FIELD_STATUS = 0x1D0;
   public static final int FIELD_FINAL_IS_WRITTEN_LATER = 4;
 
@@ -89,6 +90,7 @@ public final class Unpublished {
   public static final int COMPILE_ENV = 0x168;
   public static final int ENV_FACTORY = 0x38;
   public static final int ENV_TASK = 0x70;
+  public static final int ENV_RETAINS_LOCALS = 0xA1;
   public static final int FACTORY_METADATA = 0x8;
   public static final int FACTORY_OBJECTS = 0xA0;
   public static final int FACTORY_BUCKETS = 61;
@@ -125,6 +127,7 @@ public final class Unpublished {
   static void check() {
     expect("Thread::_osthread", 0x3F8);
     expect("JavaThread::_stack_base", 0x418);
+    expect("InstanceKlass::_nest_members", 0xF0);
     expect("InstanceKlass::_fieldinfo_stream", 0x1C0);
     expect("MethodData::_arg_returned", 0x88);
     expect("ResolvedMethodEntry::_cpool_index", 0x10);

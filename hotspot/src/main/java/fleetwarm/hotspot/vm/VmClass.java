@@ -140,6 +140,11 @@ public final class VmClass extends WeakReference<Class<?>> {
     return supertypes;
   }
 
+  /** The address of its nest's host, or 0 until the VM has needed that. It then never changes. */
+  public long nestHost() {
+    return Raw.UNSAFE.getLongVolatile(null, klass + Unpublished.CLASS_NEST_HOST);
+  }
+
   /** See {@link Shapes}. */
   public long shape() {
     if (shape == 0) {
@@ -157,7 +162,17 @@ public final class VmClass extends WeakReference<Class<?>> {
 
   /** Null if it declares none of that name, or more than one. */
   public @Nullable VmField field(String name) {
-    return VmField.named(this, Digest.of(name));
+    return VmField.named(this, VmSymbol.digestOf(name));
+  }
+
+  public @Nullable VmField field(String name, String descriptor) {
+    long nameDigest = VmSymbol.digestOf(name);
+    for (VmField field : fields()) {
+      if (field.hasName(nameDigest) && field.descriptor().equals(descriptor)) {
+        return field;
+      }
+    }
+    return null;
   }
 
   /** Linking replaces and frees some methods that use {@code jsr}, which old class files allow. */
@@ -174,7 +189,7 @@ public final class VmClass extends WeakReference<Class<?>> {
   }
 
   public @Nullable VmMethod method(String name, String descriptor) {
-    long key = Digest.mix(Digest.of(name), Digest.of(descriptor));
+    long key = Digest.mix(VmSymbol.digestOf(name), VmSymbol.digestOf(descriptor));
     int[] keys = methodKeys();
     for (int i = 0; i < keys.length; i++) {
       if (keys[i] == (int) key && VmMethod.keyOf(methodAddress(i), pool) == key) {

@@ -9,17 +9,11 @@ public final class VmEncodings {
   public static final int CLASS_SHIFT = Raw.i4(VmTables.offset("CompressedKlassPointers::_shift"));
   public static final long OBJECT_BASE = Raw.word(VmTables.offset("CompressedOops::_base"));
   public static final int OBJECT_SHIFT = Raw.i4(VmTables.offset("CompressedOops::_shift"));
-  private static final long FIRST_HEADER = VmTables.offset("Klass::_prototype_header");
 
   private VmEncodings() {}
 
   public static long narrowClass(long klass) {
     return (klass - CLASS_BASE) >>> CLASS_SHIFT;
-  }
-
-  /** The header of a new object. A compact one holds its class. */
-  public static long headerOf(long klass) {
-    return Raw.word(klass + FIRST_HEADER);
   }
 
   public static long cardTable() {

@@ -96,6 +96,10 @@ public final class VmField {
     return Modifier.isStatic(access);
   }
 
+  public boolean isPrivate() {
+    return Modifier.isPrivate(access);
+  }
+
   public boolean isFinal() {
     return Modifier.isFinal(access);
   }

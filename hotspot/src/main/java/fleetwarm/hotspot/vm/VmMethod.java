@@ -70,6 +70,10 @@ public final class VmMethod {
     return Modifier.isStatic(accessOf(address));
   }
 
+  public boolean isPrivate() {
+    return Modifier.isPrivate(accessOf(address));
+  }
+
   /** Tells whether C2 may put code of its own in place of a call. */
   public boolean hasIntrinsic() {
     return intrinsic() != 0;
@@ -96,21 +100,16 @@ public final class VmMethod {
   }
 
   /**
-   * Tells whether one of its instructions has failed to resolve a class. It then fails for good,
-   * even if that class comes or is exported later. Those of {@code java.base} need no other.
+   * Tells whether one of its instructions or handlers has failed to resolve a class. It then fails
+   * for good, even if that class comes or is exported later. Those of {@code java.base} need no
+   * other.
    */
   public boolean hasFailedToLink() {
     Class<?> type = holder.mirror();
-    if (type.getModule() != Object.class.getModule()
+    return type.getModule() != Object.class.getModule()
         && holder.pool.hasFailed()
-        && VmClass.isLinked(type)) {
-      for (VmSite site : bytecode().sites()) {
-        if (site.hasFailed()) {
-          return true;
-        }
-      }
-    }
-    return false;
+        && VmClass.isLinked(type)
+        && bytecode().hasFailed();
   }
 
   /** A word that leads to the method's newest version, and to 0 once its class is unloaded. */

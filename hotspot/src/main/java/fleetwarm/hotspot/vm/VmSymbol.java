@@ -1,17 +1,26 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.codec.MalformedException;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
 
-/** The VM's own form of a name, by its address. */
+/** The VM's own form of a name, by its address. It is in modified UTF-8, as in a class file. */
 public final class VmSymbol {
   private static final long LENGTH = VmTables.offset("Symbol::_length");
   private static final long BODY = VmTables.offset("Symbol::_body");
+
+  /** Data streams put the length before the bytes. */
+  private static final int FRAME = Short.BYTES;
 
   private static final long INTERN = intern();
 
@@ -19,19 +28,43 @@ public final class VmSymbol {
 
   /** The VM keeps it for good. */
   public static long intern(String text) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    byte[] bytes = bytesOf(text);
     return Native.run(INTERN, bytes, null, bytes.length, 0);
   }
 
   static String text(long symbol) {
-    return new String(Raw.bytes(symbol + BODY, Raw.u2(symbol + LENGTH)), StandardCharsets.UTF_8);
+    int length = Raw.u2(symbol + LENGTH);
+    byte[] framed = new byte[FRAME + length];
+    framed[0] = (byte) (length >> Byte.SIZE);
+    framed[1] = (byte) length;
+    Raw.UNSAFE.copyMemory(null, symbol + BODY, framed, Raw.BYTES + FRAME, length);
+    try {
+      return new DataInputStream(new ByteArrayInputStream(framed)).readUTF();
+    } catch (IOException e) {
+      throw new MalformedException("a class file has a name that is no text");
+    }
+  }
+
+  /** The bytes of the symbol for a text. */
+  static byte[] bytesOf(String text) {
+    ByteArrayOutputStream framed = new ByteArrayOutputStream(FRAME + text.length());
+    try {
+      new DataOutputStream(framed).writeUTF(text);
+    } catch (IOException e) {
+      throw new MalformedException("a name is longer than a class file allows");
+    }
+    return Arrays.copyOfRange(framed.toByteArray(), FRAME, framed.size());
+  }
+
+  /** The {@link Digest} of the symbol for a text. */
+  static long digestOf(String text) {
+    return Digest.of(bytesOf(text));
   }
 
   static char first(long symbol) {
     return (char) Raw.u1(symbol + BODY);
   }
 
-  /** Equals the digest of its text. */
   static long digest(long symbol) {
     int length = Raw.u2(symbol + LENGTH);
     // Eight bytes are read at least, and a symbol's header has only six.

@@ -27,6 +27,7 @@ class JvmClaimsTest {
           new Visible(CART, "my.Loader of Plugin", true),
           new Linked(CART),
           new Exported(CART, ITEMS),
+          new Nestmates(CART, ITEMS),
           new Initialized(CART),
           new Present(CART),
           new ExactClass(ITEMS, CART),

@@ -180,7 +180,7 @@ final class Copy {
       case Patch.OBJECT -> "object";
       case Patch.NARROW_OBJECT -> "narrow_object";
       case Patch.INT -> name.endsWith("region shift") ? REGION_SHIFT : "narrow_class";
-      default -> image.forms()[hole.symbol] == Image.HEADER ? "object_header" : kindOfWord(name);
+      default -> kindOfWord(name);
     };
   }
 

@@ -50,9 +50,7 @@ class NamesTest {
           new VmValue(VmValue.Kind.CARD_TABLE),
           new VmValue(VmValue.Kind.CLASS_BASE),
           new Adapter(1, "(I)V"),
-          new Adapter(2, "(I)V"),
-          new VmException(0),
-          new VmException(VmException.COUNT - 1));
+          new Adapter(2, "(I)V"));
 
   @Test
   void names_coverEveryKind() throws Exception {

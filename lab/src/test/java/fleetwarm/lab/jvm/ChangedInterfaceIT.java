@@ -10,30 +10,58 @@ class ChangedInterfaceIT {
   private static final String CALLER =
       """
       class Caller {
+        static Wide held = new Box();
+
         static int size(int i) {
           Wide wide = new Box();
           return i % 2 == 0 ? 0 : wide.size();
+        }
+        static int sizeOfHeld(int i) {
+          return i % 2 == 0 ? 0 : held.size();
         }
       }
       """;
   private static final String FACE = "interface Face { int size(); }";
   private static final String WIDE = "interface Wide extends Face {}";
   private static final String BOX = "class Box implements %s { public int size() { return 3; } }";
+  private static final String[] CALLS = {"Caller.size", "Caller.sizeOfHeld"};
+  private static final String THROWN = "java.lang.IncompatibleClassChangeError";
 
-  /** HotSpot's compilers make the call where its interpreter throws, so the entry must stay out. */
+  /** Not compared with plain java, because the code of its compilers makes those calls. */
   @Test
-  void java_receiverLacksTheNamedInterface_refusesTheCodeAndThrows() throws Exception {
+  void java_receiverLackedTheInterfaceInTheSeederToo_throwsAsTheInterpreterDoes() throws Exception {
     try (Stage stage = new Stage()) {
       Guest guest = stage.compile("classes", CALLER, FACE, WIDE, BOX.formatted("Wide"));
-      String fingerprint = guest.seed("Caller.size").fingerprint();
-      stage.javac(List.of("-d", "classes", "-cp", "classes"), List.of(BOX.formatted("Face")));
+      takeInterfaceAway(stage);
+      guest.seed(CALLS);
+
+      Jvm instance = guest.instance();
+
+      for (String method : CALLS) {
+        instance.awaitCachedCode(method);
+        assertThat(instance.callCached(method, 2)).startsWith(THROWN);
+      }
+    }
+  }
+
+  @Test
+  void java_receiverHadTheInterfaceInTheSeeder_refusesTheCodeAndThrows() throws Exception {
+    try (Stage stage = new Stage()) {
+      Guest guest = stage.compile("classes", CALLER, FACE, WIDE, BOX.formatted("Wide"));
+      String fingerprint = guest.seed(CALLS).fingerprint();
+      takeInterfaceAway(stage);
       guest.copyFrom(fingerprint, List.of("Caller."));
 
       Jvm instance = guest.instance();
-      instance.awaitExplanation("Caller.size", "it expected that Box has the shape");
 
-      assertThat(instance.call("Caller.size", 2))
-          .startsWith("java.lang.IncompatibleClassChangeError");
+      for (String method : CALLS) {
+        instance.awaitExplanation(method, "it expected that Box has the shape");
+        assertThat(instance.call(method, 2)).startsWith(THROWN);
+      }
     }
+  }
+
+  private static void takeInterfaceAway(Stage stage) throws Exception {
+    stage.javac(List.of("-d", "classes", "-cp", "classes"), List.of(BOX.formatted("Face")));
   }
 }

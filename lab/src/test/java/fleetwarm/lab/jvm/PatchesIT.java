@@ -25,7 +25,7 @@ class PatchesIT {
       new TreeMap<>(
           Map.ofEntries(
               Map.entry("codeHeader", "code_header"),
-              Map.entry("allocation", "object_header"),
+              Map.entry("allocation", "metadata"),
               Map.entry("exactClass", "narrow_class"),
               Map.entry("metadata", "metadata"),
               Map.entry("metadataTable", "metadata_table"),
@@ -109,7 +109,7 @@ class PatchesIT {
         .isInstanceOfAny(AssertionError.class, IOException.class);
   }
 
-  /** Compact headers need one more kind of patch than the default. */
+  /** Under compact headers, an allocation loads the header from its class. */
   private static Guest guest(String classPath) {
     return stage
         .guest("-cp", classPath, "Driver")

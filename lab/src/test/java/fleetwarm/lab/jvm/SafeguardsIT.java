@@ -43,6 +43,8 @@ class SafeguardsIT {
   private static final Probe EXPORTED =
       new Probe("Exported", "Exported", "ArraysSupport is exported to");
   private static final Probe LINKED = new Probe("Linked", "Linked", "it is not linked yet");
+  private static final Probe NESTMATES =
+      new Probe("Nestmates", "Nestmates", "has not looked for their host");
   private static final Probe PRESENT = new Probe("Present", "Present", "");
   private static final Probe FEATURES = new Probe("CpuFeatures", "CpuFeatures", "it lacks");
   private static final Probe IMPLEMENTOR =
@@ -79,7 +81,8 @@ class SafeguardsIT {
           new Probe("CallSite", "call_site_target_value", "Steps.plus"));
 
   /** Without one of these the answer stays right, but the code gets in or stays in. */
-  private static final List<Probe> HARMLESS_HERE = List.of(LINKED, PRESENT, FEATURES, IMPLEMENTOR);
+  private static final List<Probe> HARMLESS_HERE =
+      List.of(LINKED, NESTMATES, PRESENT, FEATURES, IMPLEMENTOR);
 
   private static final List<Probe> ALL = join(CLAIMS, join(DEPENDENCIES, HARMLESS_HERE));
   private static final String EXPORT = "--add-exports=java.base/jdk.internal.util=ALL-UNNAMED";
@@ -156,7 +159,7 @@ class SafeguardsIT {
   @Execution(CONCURRENT)
   void claimsKept_keepTheCodeOutAndSayWhy() throws Exception {
     Jvm instance = honest.instance();
-    for (Probe probe : join(CLAIMS, List.of(LINKED))) {
+    for (Probe probe : join(CLAIMS, List.of(LINKED, NESTMATES))) {
       instance.awaitExplanation(probe.run(), probe.objection);
       assertThat(instance.runsCachedCode(probe.run())).as(probe.name).isFalse();
       spring(instance, probe);
@@ -209,6 +212,7 @@ class SafeguardsIT {
     Jvm instance = forged.instance();
 
     instance.awaitCachedCode(LINKED.run());
+    instance.awaitCachedCode(NESTMATES.run());
     instance.awaitExplanation(PRESENT.run(), "an entry fits, but");
     warm(instance, IMPLEMENTOR);
     spring(instance, IMPLEMENTOR);

@@ -87,14 +87,14 @@ class UnclaimedIT {
 
   @Test
   @Execution(CONCURRENT)
-  void java_exceptionsThatTheVmKeeps_throwsItsOwn() throws Exception {
+  void java_faultsThatTheSeederMetOften_haveTraces() throws Exception {
     Jvm instance = other.instance();
     Jvm plain = other.plain();
     instance.call("Unclaimed.preallocated", Jvm.IN_USE);
     instance.awaitInstall(THROWN);
 
     for (int kinds = 1; kinds <= 5; kinds++) {
-      assertThat(instance.call("Unclaimed.hasTrace", kinds)).startsWith("false");
+      assertThat(instance.call("Unclaimed.hasTrace", kinds)).startsWith("true");
       assertThat(instance.call("Unclaimed.preallocated", kinds))
           .isEqualTo(plain.call("Unclaimed.preallocated", kinds));
     }

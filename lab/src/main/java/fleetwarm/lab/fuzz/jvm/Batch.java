@@ -127,7 +127,7 @@ public final class Batch {
         add("lines_compared", 1);
         line++;
         expectedLine++;
-      } else if (wanted.startsWith(Host.MISSED_BY_HOTSPOT)) {
+      } else if (wanted.startsWith(Host.MISSED_BY_HOTSPOT) && !role.compilesNoProgram()) {
         add("requests_excused", 1);
         line = nextRequest(got, line);
         expectedLine = nextRequest(expected, expectedLine);

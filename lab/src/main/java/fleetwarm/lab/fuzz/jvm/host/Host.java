@@ -33,7 +33,8 @@ public final class Host {
 
   /**
    * Stands for the error of calling an upgrade's {@code Impl} through an interface that it has
-   * lost. Under plain java, the code of both C1 and C2 may let that call through.
+   * lost. Under plain java, the code of both C1 and C2 may let that call through. Cached code must
+   * not.
    */
   public static final String MISSED_BY_HOTSPOT = "Impl has lost the interface";
 

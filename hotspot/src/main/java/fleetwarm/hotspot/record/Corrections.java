@@ -1,0 +1,140 @@
+package fleetwarm.hotspot.record;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.VmFlags;
+import java.lang.reflect.Modifier;
+
+/**
+ * The hooks that keep C2 from shortcuts which would not do for shared code. That runs from a
+ * method's first calls, so it must answer as the interpreter does.
+ */
+final class Corrections {
+  /** No header has these bits. */
+  private static final Word UNKNOWN_HEADER = Word.of(0x5EED_5EED_5EED_5EECL);
+
+  private final Detours detours;
+  private final Word key;
+
+  /** The key is that of each thread's {@link Trace}. */
+  Corrections(Detours detours, Word key) {
+    this.detours = detours;
+    this.key = key;
+  }
+
+  void install() {
+    throwAfresh();
+    retainLocals();
+    checkReceivers();
+    if (VmFlags.isOn("UseCompactObjectHeaders")) {
+      loadHeaders();
+    }
+  }
+
+  /** C2 leaves each fault to the interpreter, which gives its exception a message and a trace. */
+  private void throwAfresh() {
+    Procedure p = new Procedure();
+    p.give(Word.ZERO);
+    detours.redirectIn(
+        Libjvm.symbol("_ZNK8ciMethod20can_omit_stack_traceEv"),
+        p.finish(),
+        "_ZN8GraphKit13builtin_throw",
+        "_ZN8GraphKit28builtin_throw_too_many_traps");
+  }
+
+  /** As for a debugger, a local keeps its object alive even if it is not read again. */
+  private void retainLocals() {
+    Hooks.requireUse(
+        Symbols.find("_ZN8ciMethod15liveness_at_bciEi"), Unpublished.ENV_RETAINS_LOCALS);
+    long original = Libjvm.symbol("_ZN5ciEnv17cache_jvmti_stateEv");
+    Procedure p = new Procedure();
+    Word environment = p.argument(0);
+    Label done = p.label();
+    Word result = p.call(original, environment);
+    Word task = p.load(environment, Unpublished.ENV_TASK);
+    Word level = p.load(task, VmTables.offset("CompileTask::_comp_level"), 4);
+    p.jumpIf(level, Test.UNEQUAL, Word.of(Header.TOP_LEVEL), done);
+    p.store(environment, Unpublished.ENV_RETAINS_LOCALS, Word.ONE, 1);
+    p.mark(done);
+    p.give(result);
+    detours.redirectIn(original, p.finish(), "_ZN13CompileBroker25invoke_compiler_on_method");
+  }
+
+  /**
+   * C2 binds a call to the method of a class that it guesses from a profile, and never asks whether
+   * that class has the interface which the call names. If it has not, this makes C2 find no method.
+   * The call is then left to the VM, which throws as its interpreter does.
+   */
+  private void checkReceivers() {
+    String caller = "_ZN7Compile14call_generator";
+    long profile = Libjvm.symbol("_ZN8ciMethod19call_profile_at_bciEi");
+    detours.redirectIn(profile, notingCall(profile), caller);
+    long select = Libjvm.symbol("_ZN8ciMethod14resolve_invokeEP7ciKlassS1_bb");
+    detours.redirectIn(select, selecting(select), caller);
+  }
+
+  /** C2 fetches a call's profile before it guesses. The first argument is room for the result. */
+  private long notingCall(long original) {
+    Procedure p = new Procedure();
+    Label go = p.label();
+    Word trace = p.call(Hooks.GET, key);
+    p.jumpIfZero(trace, go);
+    p.store(trace, Trace.CALLER, p.argument(1));
+    p.store(trace, Trace.CALL_BCI, p.argument(2));
+    p.mark(go);
+    p.give(p.call(original, p.argument(0), p.argument(1), p.argument(2)));
+    return p.finish();
+  }
+
+  private long selecting(long original) {
+    Procedure p = new Procedure();
+    Label go = p.label();
+    Word receiver = p.argument(2);
+    Word trace = p.call(Hooks.GET, key);
+    p.jumpIfZero(trace, go);
+    Word named =
+        p.call(
+            Libjvm.symbol("_ZN8ciMethod33get_declared_method_holder_at_bciEi"),
+            p.load(trace, Trace.CALLER),
+            p.load(trace, Trace.CALL_BCI));
+    Word klass = p.load(named, Unpublished.CI_SUBJECT);
+    p.jumpIfZero(klass, go);
+    Word access = p.load(klass, VmTables.offset("Klass::_access_flags"), 2);
+    p.jumpIfZero(p.and(access, Modifier.INTERFACE), go);
+    p.jumpUnlessZero(
+        p.low(p.call(Libjvm.symbol("_ZN7ciKlass13is_subtype_ofEPS_"), receiver, named), 1), go);
+    p.give(Word.ZERO);
+    p.mark(go);
+    p.give(p.call(original, p.argument(0), p.argument(1), receiver, p.argument(3), p.argument(4)));
+    return p.finish();
+  }
+
+  /**
+   * A compact header holds its class's number in this process, and in code it would look like any
+   * other number. So where C2 would fold the load of one from its class, it learns only that the
+   * value is a long. The hook that understands the answer goes in before the one that gives it.
+   */
+  private void loadHeaders() {
+    String folder = "_ZNK8LoadNode5ValueE";
+    long constant = Libjvm.symbol("_ZN8TypeLong4makeEl");
+    Procedure typing = new Procedure();
+    Label known = typing.label();
+    typing.jumpIf(typing.argument(0), Test.UNEQUAL, UNKNOWN_HEADER, known);
+    typing.give(typing.load(Word.of(Libjvm.symbol("_ZN8TypeLong4LONGE")), 0));
+    typing.mark(known);
+    typing.give(typing.call(constant, typing.argument(0)));
+    detours.redirectIn(constant, typing.finish(), folder);
+
+    Procedure asking = new Procedure();
+    asking.give(UNKNOWN_HEADER);
+    detours.redirectIn(Libjvm.symbol("_ZN7ciKlass16prototype_headerEv"), asking.finish(), folder);
+  }
+}
