@@ -59,7 +59,7 @@ list_sources() {
 
 # Runs the service, for as long as $traffic does if there is one.
 train() {
-  set -- "@$home/conf/java.options" ${add_module:+"$add_module"} ${heap_base:+"$heap_base"} \
+  set -- "@$home/conf/java.options" ${add_module:+"$add_module"} \
     "@$home/conf/aot.options" "-XX:AOTCacheOutput=$aot/$aot_cache" "$@"
   if [ -z "$traffic" ]; then
     (become "$java" "$@") || fail "the service ended with the status $?, so no cache was made."

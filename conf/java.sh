@@ -66,7 +66,7 @@ plan() {
       echo "aot=''"
     fi
   fi
-  echo "add_module=$add_module heap_base=$heap_base may_vectorize=$may_vectorize$modular"
+  echo "add_module=$add_module may_vectorize=$may_vectorize$modular"
 }
 
 # In a shell of its own, so that whatever fails there ends in plain java.
@@ -88,7 +88,7 @@ fi
 
 # Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
 # saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
-set -- "-agentlib:instrument=$agent=$options" ${add_module:+"$add_module"} ${heap_base:+"$heap_base"} "$@"
+set -- "-agentlib:instrument=$agent=$options" ${add_module:+"$add_module"} "$@"
 # Those options would halve the lanes of the Vector API, and so change the seeder's results.
 if [ -n "$seeding" ] && [ -z "$may_vectorize" ]; then set -- "@$home/conf/seeder.options" "$@"; fi
 become "$java" "@$home/conf/java.options" "$@"

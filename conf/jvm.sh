@@ -6,7 +6,7 @@
 . "$home/conf/words.sh"
 
 agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot
-obstacle='' runs_nothing='' add_module='' heap_base=''
+obstacle='' runs_nothing='' add_module=''
 modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize=''
 
 # Where the code is: the values of -jar, -cp and -p.
@@ -38,8 +38,6 @@ note_option() {
     esac
     ;;
   -minimal | -zero | -XXaltjvm=* | --disable-@files) obstacle="the agent cannot start with $1" ;;
-  # From a variable, it would come before conf/java.options, and lose.
-  -XX:HeapBaseMinAddress=*) case ${1#*=} in *[!0-9A-Za-z]*) ;; *) heap_base=$1 ;; esac ;;
   esac
   case $1 in
   -javaagent:* | -agentlib:* | -agentpath:* | -Xrun* | -Xshare:* | -Xbootclasspath* | --patch-module=* | \
@@ -117,7 +115,9 @@ read_jvm_arguments() {
     [ -z "$ended" ] || break
   done
   read_variable "${_JAVA_OPTIONS-}" note_option
+}
 
+check_options() {
   if [ -n "$modular" ] && [ -z "$has_module" ]; then add_module=--add-modules=java.instrument; fi
   if [ -n "$add_module" ] && [ -n "$has_archive" ]; then
     obstacle="the agent needs $add_module, and its archive of classes was made without"
@@ -138,12 +138,29 @@ find_jdk() {
   )
 }
 
+# jlink can build options into a runtime. Only its JVM can tell them, which here stops at once.
+read_built_in_options() {
+  flags=$(
+    unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
+    "$java" -XX:+PrintCommandLineFlags -agentpath:/dev/null 2>/dev/null </dev/null
+  ) || true
+  read_variable "${flags%%"$newline"*}" note_built_in
+}
+
+# The others may be the JVM's own choices.
+note_built_in() {
+  case $1 in -XX:*Archive* | -XX:Dump* | -XX:AOT*) note_option "$1" ;; esac
+}
+
 check_jdk() {
   find_jdk
-  version=''
+  version='' is_linked=yes
   if [ -r "$jdk/release" ]; then
     while IFS='="' read -r key _ value _ || [ -n "$key" ]; do
-      if [ "$key" = JAVA_VERSION ]; then version=$value; fi
+      case $key in
+      JAVA_VERSION) version=$value ;;
+      OS_NAME) is_linked='' ;;
+      esac
     done <"$jdk/release"
   fi
   platform=$(uname -sm)
@@ -151,6 +168,8 @@ check_jdk() {
   25 | 25.*) ;;
   *) obstacle="shared code needs JDK 25, and this is ${version:-one with no release file}" && return ;;
   esac
+  [ -z "$is_linked" ] || read_built_in_options
+  check_options
   if [ "$platform" != "Linux x86_64" ]; then
     obstacle="shared code needs Linux x86_64, and this is $platform"
   elif [ ! -f "$jdk/lib/server/libjvm.so" ] || [ -d "$jdk/lib/j9vm" ]; then

@@ -56,7 +56,7 @@ The JVM leaves references unshifted if the heap ends below 4 GB, and starts it a
 | `HeapBaseMinAddress` | One encoding for | Steady speed of a 512 MB heap |
 | --- | --- | --- |
 | 4g (commit e3ed0f9) | All heaps up to 28 GB | 97.2% of the default's |
-| 256m (chosen) | `-Xmx` up to 3840m, and from there to 31 GB | The default's encoding |
+| 256m ([no longer the default](bugs/heap-takes-the-low-addresses.md)) | `-Xmx` up to 3840m, and from there to 31 GB | The default's encoding |
 
 The figure is the mean of ten pairs of plain JVMs that shared a core, five each of payments and documents, with the serial collector; they lay between
 92.7 and 102.1%. We had expected the shift to be free. Three points are more than shared code may lose in all, so 4g is only advice for fleets that

@@ -1,0 +1,16 @@
+# Through JDK_JAVA_OPTIONS, some services do not start
+
+**Found by** a model tester, at e0f0cbc. **It has no fix in Java, and stays open.**
+
+**Showed as.** With the agent named in the variable, the JVM stops if it is to write an archive of classes, or if its system class loader takes no agents.
+
+**Cause.** The JVM refuses a Java agent in both cases, before any code of ours runs. The launcher checks for them, and a variable cannot.
+
+**What failed.** On Temurin 25.0.3:
+
+- `-XX:+AllowArchivingWithJavaAgent` lets the run go on, but a later JVM without that flag refuses the archive, and stops under `-Xshare:on`.
+- With the agent's jar on the boot class path, the JVM still asks the system class loader to take it, and stops.
+
+An agent in C would be free of the second refusal, and the JVM refuses that too when it writes an archive.
+
+**Test.** `faults/variable-stops-the-start`, which is expected to fail.
