@@ -18,8 +18,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -29,9 +31,12 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(900)
 final class RedeployIT {
   private static final int SEEDER_CYCLES = 10;
-  private static final int SEEDED_ENTRIES = 2_000;
   private static final int INSTALLS = 50;
-  private static final Pattern INSTALL = Pattern.compile("\\) (\\S+)\\.[^.(]+\\(.*entry point");
+  private static final String METHOD = "(\\S+)\\.([^.(]+\\(\\S*)";
+  private static final Pattern COMPILE = Pattern.compile("\\(4\\) " + METHOD);
+
+  /** HotSpot logs an entry point only for cached code. */
+  private static final Pattern INSTALL = Pattern.compile("\\) " + METHOD + ".*entry point");
 
   @Test
   void parcels_redeployedUnderLoad_isWarmAgainAndAnswersAsPlainJava() throws Exception {
@@ -54,25 +59,24 @@ final class RedeployIT {
           .isNotEqualTo(steady.responses().get(0).cycle());
 
       Cache cache = Nodes.start(scratch, 1).cache();
-      Instance seeder = jvm.cached(steady, cache, List.of("--seed"));
-      // Tomcat's boot alone saves that many, and none of the WAR's.
+      Path compiles = scratch.newFile(".log");
+      Instance seeder = logging(jvm, compiles).cached(steady, cache, List.of("--seed"));
+      // Not each of them gives an entry.
       while (!seeder.hasFailed()
           && (seeder.answers() < SEEDER_CYCLES * seeder.cycleLength()
-              || cache.entries() < SEEDED_ENTRIES)) {
+              || countInWar(compiles, COMPILE, 1) < 4 * INSTALLS)) {
         Thread.sleep(100);
       }
       seeder.terminate().orThrow();
 
       Path log = scratch.newFile(".log");
-      Instance warm =
-          jvm.withOptions("-Xlog:class+load,nmethod+install:file=" + log + ":none:filecount=0")
-              .cached(redeployed, cache, List.of());
+      Instance warm = logging(jvm, log).cached(redeployed, cache, List.of());
       long pastTheRedeploy =
           2L
               * redeployed.job().requests().size()
               * redeployed.job().requests().get(0).linesToRecord();
       while (!warm.hasFailed()
-          && (warm.answers() < pastTheRedeploy || installsInReloadedClasses(log) < INSTALLS)) {
+          && (warm.answers() < pastTheRedeploy || countInWar(log, INSTALL, 2) < INSTALLS)) {
         Thread.sleep(100);
       }
       warm.rest();
@@ -82,18 +86,26 @@ final class RedeployIT {
     }
   }
 
-  /** HotSpot logs an entry point only for cached code. */
-  private static int installsInReloadedClasses(Path log) throws IOException {
+  private static Jvm logging(Jvm jvm, Path log) {
+    return jvm.withOptions("-Xlog:class+load,nmethod+install:file=" + log + ":none:filecount=0");
+  }
+
+  /**
+   * How many methods the log shows such code for, in the WAR's classes of that deployment or later.
+   */
+  private static int countInWar(Path log, Pattern code, int deployment) throws IOException {
     Map<String, Integer> loads = new HashMap<>();
-    int installs = 0;
+    Set<String> methods = new HashSet<>();
     for (String line : Files.readAllLines(log, ISO_8859_1)) {
-      Matcher install = INSTALL.matcher(line);
-      if (install.find()) {
-        installs += loads.getOrDefault(install.group(1), 0) > 1 ? 1 : 0;
+      Matcher found = code.matcher(line);
+      if (found.find()) {
+        if (loads.getOrDefault(found.group(1), 0) >= deployment) {
+          methods.add(found.group(1) + "." + found.group(2));
+        }
       } else if (line.contains("/WEB-INF/")) {
         loads.merge(line.split(" ", -1)[0], 1, Integer::sum);
       }
     }
-    return installs;
+    return methods.size();
   }
 }
