@@ -1,30 +1,39 @@
-import time
-
-from rig import Clients, FAR, NEAR, Rig, case, could_not_run, fingerprint
+from rig import FAR, NEAR, Clients, Rig, case, fingerprint
 
 
-def trial(r, c, build, cut):
-    c("publish", build, "*", 20, 100)
-    time.sleep(1)
-    r.shape([2], [0, 1], cut=cut)
-    r.shape([2], [NEAR], cut=cut)
-    assert r.admin("retire", fingerprint(build)).returncode == 0
-    time.sleep(4)
-    c("watch", build, build, group=FAR, at=[2])
-    c("booted", build, 4000)
-    got = int(c("count", build)[0])
-    print(
-        "node 2 cut off:" if cut else "control:",
-        f"expected 0 retired entries in a boot there, got {got};",
-        r.get(2, "/ready"),
-    )
-    return got
+def boot(c, name, build):
+    """How many entries an instance gets from node 2."""
+    c("watch", name, build, group=FAR, at=[2])
+    assert c("booted", name, 60_000) == ["true"]
+    return int(c("count", name)[0])
+
+
+def trial(r, c, build, cut_first):
+    last = c("publish", build, "*", 20, 100)[-1]
+    assert last in c("fetch", build, last, 30_000, at=[2])
+    assert boot(c, build + "-before", build) > 0
+
+    def cut():
+        return r.shape([2], [0, 1, NEAR], cut=True)
+
+    if cut_first:
+        cut()
+    retired = r.admin("retire", fingerprint(build)).returncode == 0
+    assert retired or cut_first
+    cut()
+    got = boot(c, build, build)
+    r.heal()
+    r.ready(*r.members)
+    kept = last in c("fetch", build, last, 30_000)
+    print(f"cut off {'before' if cut_first else 'right after'} the retire, which succeeded: {retired}")
+    print(f"  expected no entry if it did, and all kept if not; got {got} in a boot there, and kept {kept}")
+    return got > 0 or kept if retired else not kept
 
 
 def main():
     r = Rig(3, proxies=True)
     c = Clients(r, "128m")
-    return could_not_run("the control failed") if trial(r, c, "a", False) else trial(r, c, "b", True)
+    return any([trial(r, c, "a", False), trial(r, c, "b", True)])
 
 
 case(main)

@@ -50,7 +50,7 @@ class Record:
             e.saved, mine = at, [r for r in retires if r.build == e.build]
             # It must be there until a retire may have hit it, and gone once one surely has.
             e.kept = min(
-                (r.a for r in mine if (r.b > e.sent - 30_000 if r.epoch is None else r.epoch > int(epoch))),
+                (r.a for r in mine if (r.b > e.sent if r.epoch is None else r.epoch > int(epoch))),
                 default=math.inf,
             )
             e.gone = min((r.b for r in mine if r.epoch and (r.a > at or r.epoch > int(epoch))), default=math.inf)
@@ -60,7 +60,7 @@ class Record:
         for r in retires:
             self.counts["retires"] += r.epoch is not None
             if r.epoch and (self.within("minority", r.a, r.b, r.group) or self.within("doubt", r.a, r.b)):
-                self.breach("O11 a retire needs a confirmed majority", r.a, r.build)
+                self.breach("O11 a retire needs every member", r.a, r.build)
         for check in self.publishes, self.fetches, self.polls, self.feeds, self.readiness, self.processes:
             check()
 
@@ -105,7 +105,7 @@ class Record:
             self.counts["saved"] += e.saved < math.inf
             if e.saved > e.sent + 30_000 and not self.meets("outage", e.sent, e.sent + 30_000, e.group):
                 self.breach("C12/C13 a majority is enough", e.sent, e.name)
-            if self.within("minority", e.sent, e.saved, e.group):
+            if self.within("minority", e.sent, e.saved, e.group) or self.within("doubt", e.sent, e.saved):
                 self.breach("B5/C1 saved needs a majority", e.sent, e.name)
 
     def fetches(self):

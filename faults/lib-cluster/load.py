@@ -160,7 +160,7 @@ def unconfirmed(t, few, most):
         t.kill(*t.members)
         with t.window("doubt", "-"):
             t.restart(*most, confirmed=False)
-            t.expect("C10", t.clients("publish", "blue", "zipf", 1, 100), "unconfirmed nodes save")
+            t.expect("C10", not t.clients("publish", "blue", "zipf", 1, 100, 3000), "unconfirmed nodes save nothing")
             t.expect("C10", t.admin("pin", fingerprint("blue")).returncode, "unconfirmed nodes refuse a pin")
             sleep(2)
         t.start(*few)

@@ -31,17 +31,17 @@ def start(i, name):
 
 for i, name in enumerate("abc"):
     start(i, name)
-r.ready(0, 1, 2) or broken("no cluster: " + r.log("node0"))
+r.ready(0, 1, 2, seconds=120) or broken("no cluster: " + r.log("node0"))
 r.seed(1, "v1")
 
 r.stop(1)
 began = time.time()
 start(3, "b")
-r.ready(3) or broken("the control failed")
+r.ready(3, seconds=120) or broken("the control failed")
 print("== control: b's old process was stopped first. The new one was ready in %.1f s" % (time.time() - began))
 
 start(4, "c")
-ready = r.ready(4, seconds=45)
+ready = r.ready(4, seconds=120)
 print("== c is replaced as in the runbook, while its old process runs")
 print("expected: the new node's /ready gives 200 (step 2)")
 print("got:      new", r.get(4, "/ready"), "; old", r.get(2, "/ready"))

@@ -3,13 +3,15 @@
 . "$(dirname "$0")/../common.sh"
 compile classes "$here/../lib-clients/Hot.java"
 entries() {
-  "$launcher" java --stats stats.json -- $jvm -cp classes Hot 2 >/dev/null 2>&1
-  sed -n 's/.*"entries_received": \([0-9]*\).*/\1/p' stats.json
+  "$launcher" status --json | python3 -c 'import json, sys; print(sum(b["entries"] for b in json.load(sys.stdin)["builds"]))'
 }
 seed -cp classes Hot 1
 python3 "$here/tap.py" record $((port + 190)) "$port" &
 tap=$!
-sleep 1
+until [ -e listening ]; do
+  kill -0 "$tap" || broken "the tap did not start"
+  sleep 0.1
+done
 "$launcher" retire --cache "127.0.0.1:$((port + 190))" case >out 2>&1
 retired=$?
 kill "$tap"

@@ -6,68 +6,49 @@ from rig import Rig, broken
 
 r = Rig(sys.argv[1])
 r.up()
-wrong = False
+SERVER, GAP = 1, 20
 
 
-def use(version):
-    """Runs one instance, and gives the nodes that saw a boot or a poll of it."""
-
-    def polls(i):
-        return [
-            line
-            for line in r.get(i, "/metrics")[1].splitlines()
-            if "request_seconds_count" in line and '"boot"' in line
-        ]
-
-    before = [polls(i) for i in range(3)]
-    if not r.instance(version)["warm"]:
-        broken("the instance was not warm")
-    return [i for i in range(3) if polls(i) != before[i]]
+def prepare(kept, idle):
+    """Build `kept` is seeded first, and used again at one node. Gives a time between the builds' last uses."""
+    r.seed(kept, "v%d" % kept)
+    r.seed(idle, "v%d" % idle)
+    between = time.time() + 2
+    time.sleep(GAP)
+    if not r.instance(kept, FLEETWARM_CACHE=r.addresses[SERVER])["entries_received"]:
+        broken("the instance got no entries")
+    return between
 
 
-def prepare(kept, idle, wait):
-    """Build `kept` is seeded first, and then used again by an instance that one node serves."""
-    for _ in range(3):
-        r.seed(kept, "v%d" % kept)
-        r.seed(idle, "v%d" % idle)
-        time.sleep(wait)
-        served = use(kept)
-        if len(served) == 1:
-            return served[0]
-    broken("several nodes served the instance")
+def unused_since(then):
+    return "--unused-for", "%ds" % (time.time() - then)
 
 
-def check(title, kept, *options):
-    global wrong
+def chooses_rightly(title, kept, idle, *options):
     code, said = r.run("retire", *options)
-    left = r.names().get("v%d" % kept, 0)
-    print(
-        "== %s: retire %s\nexpected: v%d, used last, keeps its entries\ngot:      it has %d; exit %d\n%s"
-        % (title, " ".join(options), kept, left, code, said)
-    )
-    wrong |= left == 0
+    print("== %s: retire %s\nexpected: v%d and not v%d\ngot:      %s" % (title, " ".join(options), idle, kept, said))
+    return code == 0 and "(v%d)" % idle in said and "(v%d)" % kept not in said
 
 
-def control(kept, idle, *options):
-    said = r.run("retire", "--dry-run", *options)[1]
-    print("== control, all nodes up: retire --dry-run %s\n%s" % (" ".join(options), said))
-    if "(v%d)" % kept in said or "(v%d)" % idle not in said:
-        broken("the control chose other builds")
+def replace(node):
+    r.stop(node)
+    shutil.rmtree(r.data(node))
+    r.start(node)
+    r.ready(seconds=120) or broken("no replacement")
 
 
-node = prepare(1, 2, 20)
-control(1, 2, "--unused-for", "18s")
-r.stop(node)
-check("node %d of 3 is stopped; v1 ran a few seconds ago" % node, 1, "--unused-for", "18s")
-r.start(node)
-r.ready() or broken("no restart")
-r.run("retire", "--keep-last", "0")
+between = prepare(1, 2)
+chooses_rightly("control", 1, 2, "--dry-run", *unused_since(between)) or broken("the control failed")
+chooses_rightly("control", 1, 2, "--dry-run", "--keep-last", "1") or broken("the control failed")
 
-node = prepare(3, 4, 1)
-control(3, 4, "--keep-last", "1")
-r.stop(node)
-shutil.rmtree(r.data(node))
-r.start(node)
-r.ready() or broken("no replacement")
-check("node %d was replaced as in the runbook, and all are ready" % node, 3, "--keep-last", "1")
-sys.exit(int(wrong))
+r.stop(SERVER)
+print("== the node that served v1 is down:", *r.run("retire", *unused_since(between)))
+right = r.names().get("v1", 0) > 0
+r.start(SERVER)
+r.ready(seconds=120) or broken("no restart")
+
+for node in SERVER, 0, 2:
+    replace(node)
+    right &= chooses_rightly("node %d is replaced" % node, 1, 2, "--dry-run", *unused_since(between))
+right &= chooses_rightly("all are replaced", 1, 2, "--keep-last", "1")
+sys.exit(int(not (right and r.names().get("v1", 0) > 0)))

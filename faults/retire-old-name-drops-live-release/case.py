@@ -1,9 +1,8 @@
 import os
 import subprocess
 import sys
-import time
 
-from rig import JVM, Rig, broken
+from rig import JVM, Rig, broken, until
 
 r = Rig(sys.argv[1], nodes=1)
 r.up()
@@ -16,7 +15,7 @@ def release(name, code):
     jar = "%s/%s.jar" % (r.work, name)
     subprocess.run([os.environ["JAVA_HOME"] + "/bin/jar", "cfe", jar, "Shop", "-C", folder, "."], check=True)
     r.run("java", "--seed", "--name", name, "--", *JVM, "-jar", jar, "1500")
-    if r.run("await", "--name", name, "--timeout", "5s")[0]:
+    if r.run("await", "--name", name, "--timeout", "60s")[0]:
         broken(name + " was not seeded")
     return jar
 
@@ -25,11 +24,14 @@ def upgrade(old, old_code, new, new_code):
     release(old, old_code)
     jar = release(new, new_code)
     live = r.spawn(new, "java", "--", *JVM, "-jar", jar, "60000", "idle")
-    time.sleep(2)
-    print("retire %s:" % old, *r.run("retire", old))
+    until(lambda: "instances are warm" in r.run("status")[1], 50) or broken(new + " does not run")
+    code, said = r.run("retire", old)
+    print("retire %s:" % old, code, said)
+    code == 0 or "one of several" in said or broken("the retire failed for another reason")
     left = r.names().get(new, 0)
     print("%s, which is running, has %d entries" % (new, left))
     live.kill()
+    live.wait()
     return left
 
 

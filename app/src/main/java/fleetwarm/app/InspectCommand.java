@@ -124,7 +124,7 @@ final class InspectCommand {
     if (statuses.isEmpty()) {
       throw new IOException("no node could answer (" + answers.get(0).problem() + ")");
     }
-    return statuses.stream()
+    return NodeStatus.ofOneCluster(statuses).stream()
         .flatMap(status -> status.builds().stream())
         .filter(each -> each.notes().namedAtS(name) > 0)
         .max(Comparator.comparingLong(each -> each.notes().namedAtS(name)))

@@ -8,25 +8,23 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
-import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocking calls for tools. Each ends within the timeout, and throws an {@link IOException} that
- * names every node's problem if it could not be done. It belongs to one thread at a time.
+ * Blocking calls for tools. Each waits for no answer longer than the timeout, and throws an {@link
+ * IOException} that names every node's problem if it could not be done. It belongs to one thread at
+ * a time.
  */
 public final class CacheAdmin implements AutoCloseable {
   /** What one address said: its status, or else the problem. */
   public record NodeAnswer(Address address, @Nullable NodeStatus status, String problem) {}
-
-  /** The highest epoch among a majority, and whether that majority has ruled out old disks. */
-  private record Raised(long epoch, boolean confirmed) {}
 
   private final List<Address> addresses;
   private final FleetKey key;
@@ -88,41 +86,63 @@ public final class CacheAdmin implements AutoCloseable {
     return censuses;
   }
 
-  /**
-   * Drops a build's entries, and returns its new epoch once a majority has stored that. If that
-   * majority may be on old disks, and so may not know the last epoch, it drops them and then
-   * throws.
-   */
+  /** Retires a build unless it is pinned. */
   public long retire(Hash fingerprint) throws IOException, InterruptedException {
-    checkMayChange();
-    long deadlineNs = Clock.after(timeoutMs);
-    long halfwayNs = Clock.after(timeoutMs / 2);
-    Raised before = raiseEpoch(new Request.Retire(fingerprint, 0), halfwayNs);
-    Raised after = raiseEpoch(new Request.Retire(fingerprint, before.epoch() + 1), deadlineNs);
-    if (!before.confirmed() || !after.confirmed()) {
-      throw new IOException(
-          "the entries are dropped, but the nodes that answered cannot rule out an old disk; "
-              + "retire the build again when the missing members are back or replaced");
-    }
-    return after.epoch();
+    return retire(fingerprint, build -> "");
   }
 
-  /** Returns once a majority has stored the note. */
-  public void save(Hash fingerprint, Note note) throws IOException, InterruptedException {
+  /**
+   * Drops a build's entries, and returns its new epoch once every member has stored that. Whether
+   * it returns or throws, it drops nothing that is saved afterwards.
+   *
+   * @param objections see {@link RetireAttempt}
+   * @throws RetireException if the build is pinned, there is an objection, or a member is missing
+   */
+  public long retire(Hash fingerprint, Function<NodeStatus.Build, String> objections)
+      throws IOException, InterruptedException {
     checkMayChange();
-    CacheClient.Config config = new CacheClient.Config(addresses, key, fingerprint, "");
+    return new Retirer(links, timeoutMs).retire(fingerprint, objections);
+  }
+
+  /** Returns once a majority has stored the note, in whichever epoch the build is. */
+  public void save(Hash fingerprint, Note note) throws IOException, InterruptedException {
+    CacheClient.Config config = configToChange(fingerprint);
     Courier courier = new Courier(config, network, warning -> {});
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff();
         courier.deliver(Parcel.of(List.of(note), config)) != Courier.Outcome.SAVED;
         Thread.sleep(backoff.nextMs())) {
-      if (Clock.msUntil(deadlineNs) == 0) {
-        throw new IOException(
-            "no majority of the cluster acknowledged ("
-                + network.meters.snapshot().problem()
-                + ")");
+      checkTimeLeft(deadlineNs);
+    }
+  }
+
+  /** Saves a pin or its removal, unless the build has been retired since it was seen like this. */
+  public void pin(NodeStatus.Build build, boolean pinned) throws IOException, InterruptedException {
+    Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
+    // Also if it looks done: an earlier try may have reached only a minority.
+    for (Note note : build.notes().pin(pinned)) {
+      long deadlineNs = Clock.after(timeoutMs);
+      for (Backoff backoff = new Backoff();
+          !courier.deliver(List.of(note), build.epoch());
+          Thread.sleep(backoff.nextMs())) {
+        if (courier.epoch() > build.epoch()) {
+          throw new IOException(build.fingerprint() + " has been retired meanwhile");
+        }
+        checkTimeLeft(deadlineNs);
       }
     }
+  }
+
+  private void checkTimeLeft(long deadlineNs) throws IOException {
+    if (Clock.msUntil(deadlineNs) == 0) {
+      throw new IOException(
+          "no majority of the cluster acknowledged (" + network.meters.snapshot().problem() + ")");
+    }
+  }
+
+  private CacheClient.Config configToChange(Hash fingerprint) throws IOException {
+    checkMayChange();
+    return new CacheClient.Config(addresses, key, fingerprint, "");
   }
 
   @Override
@@ -161,39 +181,5 @@ public final class CacheAdmin implements AutoCloseable {
         Thread.sleep(pauseMs);
       }
     }
-  }
-
-  /** Waits for a confirmed majority, or else for all that answer in time. */
-  private Raised raiseEpoch(Request.Retire request, long deadlineNs)
-      throws IOException, InterruptedException {
-    Broadcast broadcast = new Broadcast(links, request, deadlineNs);
-    Quorum all = new Quorum();
-    Quorum confirmed = new Quorum();
-    List<Call> others = new ArrayList<>(broadcast.calls());
-    long highest = request.epoch();
-    boolean hasMajority = false;
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED
-          && event.call().answer() instanceof Receipt receipt
-          && receipt.epoch() >= request.epoch()) {
-        others.remove(event.call());
-        highest = Math.max(highest, receipt.epoch());
-        hasMajority |= all.add(receipt);
-        if (receipt.confirmed() && confirmed.add(receipt)) {
-          return new Raised(highest, true);
-        }
-      }
-    }
-    if (hasMajority) {
-      return new Raised(highest, false);
-    }
-    List<String> problems = new ArrayList<>();
-    for (Call call : others) {
-      problems.add(call.problem());
-    }
-    throw new IOException(
-        "no majority of the cluster acknowledged ("
-            + (others.isEmpty() ? "name more of its nodes" : String.join("; ", problems))
-            + ")");
   }
 }

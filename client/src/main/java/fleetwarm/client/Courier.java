@@ -61,6 +61,12 @@ final class Courier {
     return attempt(Parcel.of(notes, config)) == PublishAttempt.State.SAVED;
   }
 
+  /** Returns whether they were saved in that epoch. */
+  boolean deliver(List<Note> notes, long inEpoch) throws InterruptedException {
+    epoch = inEpoch;
+    return deliver(notes);
+  }
+
   /**
    * Every node gets the report, so that they rank alike. One that is lost is not sent again.
    * Returns whether a majority answered.

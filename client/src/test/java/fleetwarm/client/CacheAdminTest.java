@@ -54,22 +54,22 @@ class CacheAdminTest extends Fixture {
   }
 
   @Test
-  void retire_nodesInDifferentEpochs_goesPastTheHighest() throws Exception {
+  void retire_everyMemberAnswers_endsTheEpoch() throws Exception {
     List<FakeNode> nodes = cluster(3);
-    nodes.get(0).fault = Fault.HANGS_UP;
-    nodes.get(1).epoch = 4;
+    nodes.forEach(node -> node.epoch = 4);
 
     assertThat(admin(nodes, PATIENCE_MS).retire(BUILD)).isEqualTo(5);
-    assertThat(nodes.get(2).epoch).isEqualTo(5);
+    assertThat(nodes).allMatch(node -> node.epoch == 5);
   }
 
   @Test
-  void retire_noMajority_failsAndChangesNothing() throws Exception {
-    FakeNode node = cluster(3).get(0);
+  void retire_oneMemberNamedTwiceAndAnotherNot_failsAndChangesNothing() throws Exception {
+    List<FakeNode> nodes = cluster(3);
+    List<FakeNode> named = List.of(nodes.get(0), nodes.get(0), nodes.get(1));
 
-    assertThatThrownBy(() -> admin(List.of(node, node), PATIENCE_MS).retire(BUILD))
-        .hasMessageContaining("no majority");
-    assertThat(node.epoch).isZero();
+    assertThatThrownBy(() -> admin(named, 1_000).retire(BUILD))
+        .hasMessageContaining("the build stays");
+    assertThat(nodes).allMatch(node -> node.epoch == 0);
   }
 
   private CacheAdmin admin(List<FakeNode> nodes, int timeoutMs) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
@@ -255,8 +256,9 @@ final class FakeNode implements AutoCloseable {
     } else if (request instanceof Request.Status) {
       return new NodeStatus(member, true, true, "ready", 0, 0, List.of(), List.of());
     } else if (request instanceof Request.Retire retire) {
-      epoch = Math.max(epoch, retire.epoch());
-      return receipt();
+      epoch += retire.step() == Request.Retire.Step.VOTE && retire.epoch() == epoch ? 1 : 0;
+      var build = new NodeStatus.Build(retire.fingerprint(), epoch, 0, 0, 0, 0, BuildNotes.NONE);
+      return new Answer.Retiring(receipt(), 1, build);
     }
     return new Answer.Acknowledged(member, epoch);
   }

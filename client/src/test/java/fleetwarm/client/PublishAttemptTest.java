@@ -83,6 +83,17 @@ class PublishAttemptTest {
   }
 
   @Test
+  void state_majorityOnlyWithAnUnconfirmedNode_isNotSaved() {
+    attempt.answered(0, ack(0, EPOCH));
+    Receipt unconfirmed = new Receipt(new Member(7, 3, 1), EPOCH, List.of(), false);
+    attempt.answered(1, new Answer.Published(unconfirmed, List.of()));
+    assertThat(attempt.state()).isEqualTo(State.PENDING);
+
+    attempt.answered(2, ack(2, EPOCH));
+    assertThat(attempt.state()).isEqualTo(State.SAVED);
+  }
+
+  @Test
   void answered_nodeThatKeepsMissingChunks_isGivenUp() {
     Receipt receipt = new Receipt(new Member(7, 1, 0), EPOCH, List.of(), true);
     Answer missing = new Answer.Published(receipt, List.of(code.hash()));

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -57,9 +58,10 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Starts those that are down, and waits for all. */
   public LocalCluster startAll() throws Exception {
     int[] all = IntStream.range(0, nodes.length).toArray();
-    start(all);
+    start(IntStream.of(all).filter(member -> nodes[member] == null).toArray());
     awaitReady(all);
     return this;
   }
@@ -97,7 +99,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops a node and deletes its folder. */
   public void wipe(int member) throws IOException {
     stop(member);
-    try (Stream<Path> files = Files.walk(data(member))) {
+    delete(data(member));
+  }
+
+  public static void delete(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);
       }
@@ -116,6 +122,19 @@ public final class LocalCluster implements AutoCloseable {
       for (Path file : files.filter(file -> !file.endsWith("IDENTITY")).toList()) {
         Files.copy(file, store.resolve(file.getFileName()));
       }
+    }
+  }
+
+  /** Copies the folder of a node that runs, as a snapshot would: between two of its commits. */
+  public void snapshot(int member, Path backup) throws IOException {
+    Path mark = data(member).resolve("store/last-commit");
+    while (true) {
+      byte[] before = Files.readAllBytes(mark);
+      copy(data(member), backup);
+      if (Arrays.equals(before, Files.readAllBytes(mark))) {
+        return;
+      }
+      delete(backup);
     }
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Request;
 import java.io.IOException;
@@ -75,9 +76,10 @@ class RecoveryTest {
     cluster.awaitStanding(1, Standing.UNCONFIRMED);
     assertHolds(2, saved.subList(1_100, 1_200));
     assertThat(entriesOn(2)).isEqualTo(1_200);
-    assertHolds(1, seed(cluster, "afterwards", 1));
+    assertRefuses(1, new Request.Publish(BUILD, 0, saved.subList(0, 1), List.of()));
     LocalCluster.await(
         "readiness", () -> Wire.get(cluster.address(2), "/ready").startsWith("HTTP/1.1 200"));
+    assertHolds(1, seed(cluster.startAll(), "afterwards", 1));
   }
 
   @Test
@@ -124,9 +126,8 @@ class RecoveryTest {
   @Test
   void backup_noPeerThatIsUpSawMore_stillWaitsForTheOthers() throws Exception {
     cluster = new LocalCluster(folder, 3).startAll();
-    cluster.stop(0, 2);
-    LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
-    cluster.start(0);
+    cluster.stop(2);
+    cluster.snapshot(0, folder.resolve("backup"));
     List<Entry> saved = seed(cluster, "r", 5);
     cluster.stop(1);
     cluster.wipe(0);
@@ -143,9 +144,9 @@ class RecoveryTest {
   void oldDisk_looksWholeAndTheHoldersAreAway_neitherCallsAbsentNorVouches() throws Exception {
     cluster = new LocalCluster(folder, 5).startAll();
     List<Entry> early = seed(cluster, "early", 1);
-    cluster.stop(0, 3, 4);
-    LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
-    cluster.start(0);
+    assertHolds(0, early);
+    cluster.stop(3, 4);
+    cluster.snapshot(0, folder.resolve("backup"));
     List<Entry> saved = seed(cluster, "r", 20);
     cluster.stop(0, 1, 2);
     cluster.restoreInPlace(0, folder.resolve("backup"));
@@ -170,12 +171,15 @@ class RecoveryTest {
     cluster.close();
     cluster.start(0, 1);
     assertHolds(0, saved);
-    try (CacheAdmin admin = cluster.admin()) {
-      assertThatThrownBy(() -> admin.retire(OTHER_BUILD)).hasMessageContaining("old disk");
+    assertRefuses(0, new Request.Publish(BUILD, 0, saved, List.of()));
+    assertRefuses(0, new Request.Follow(BUILD, "", new Cursor(0, new byte[] {0}), 0));
+    try (CacheAdmin admin = cluster.admin();
+        TestInstance instance = new TestInstance(cluster)) {
+      instance.awaitRoutine("r4");
       cluster.wipe(2);
       cluster.start(2);
       cluster.awaitReady(0, 1, 2);
-      assertThat(admin.retire(OTHER_BUILD)).isEqualTo(2);
+      assertThat(admin.retire(OTHER_BUILD)).isEqualTo(1);
       assertThat(admin.fetch(BUILD, "never saved", "").entries()).isEmpty();
     }
     assertHolds(2, saved);
@@ -311,6 +315,55 @@ class RecoveryTest {
     assertHolds(last, seed(cluster.startAll(), "anew", 1));
   }
 
+  /** Earlier releases left the lock's file empty. */
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "deleted, of an earlier release", "emptied"})
+  void everyStore_goneFromItsFolder_waitsForAnOperator(String how) throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    Entry saved = seed(cluster, "r", 1).get(0);
+    cluster.stop(0, 1, 2);
+    for (int member = 0; member < 3; member++) {
+      LocalCluster.delete(cluster.data(member).resolve("store"));
+      if (how.equals("emptied")) {
+        Files.createDirectory(cluster.data(member).resolve("store"));
+      } else if (how.endsWith("release")) {
+        Files.write(cluster.data(member).resolve("lock"), new byte[0]);
+      }
+    }
+
+    for (int start = 0; start < 2; start++) {
+      cluster.start(0, 1, 2);
+      for (int member = 0; member < 3; member++) {
+        cluster.awaitStanding(member, Standing.LOST);
+        assertNotReady(member, saved);
+      }
+      cluster.stop(0, 1, 2);
+    }
+    cluster.acceptLoss = true;
+    assertHolds(0, seed(cluster.startAll(), "anew", 1));
+  }
+
+  @Test
+  void oneStore_goneFromItsFolder_isRecoveredWithoutAnOperator() throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+    List<Entry> saved = seed(cluster, "r", 10);
+    cluster.stop(0);
+    LocalCluster.delete(cluster.data(0).resolve("store"));
+
+    cluster.start(0);
+    cluster.awaitReady(0);
+    assertHolds(0, saved);
+  }
+
+  @Test
+  void firstStart_crashedBeforeTheStoreHadFiles_formsAClusterAtTheNext() throws Exception {
+    cluster = new LocalCluster(folder, 1);
+    Files.createDirectories(cluster.data(0).resolve("store"));
+    Files.createFile(cluster.data(0).resolve("lock"));
+
+    assertHolds(0, seed(cluster.startAll(), "r", 1));
+  }
+
   @Test
   void damage_oneStoreIsLeft_bringsItsEntriesBackOnceTheLossIsAccepted() throws Exception {
     cluster = new LocalCluster(folder, 3).startAll();
@@ -350,8 +403,11 @@ class RecoveryTest {
   }
 
   private void assertNotReady(int member, Entry entry) throws IOException {
-    Request fetch = new Request.FetchName(BUILD, entry.name());
-    assertThat(Wire.ask(cluster.address(member), cluster.key, fetch))
+    assertRefuses(member, new Request.FetchName(BUILD, entry.name()));
+  }
+
+  private void assertRefuses(int member, Request request) throws IOException {
+    assertThat(Wire.ask(cluster.address(member), cluster.key, request))
         .isInstanceOfSatisfying(
             Answer.Refused.class,
             refused -> assertThat(refused.reason()).isEqualTo(Answer.Reason.NOT_READY));

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /** Opens the data folders that write-fixture.sh had each release write. */
 class ReleasedFolderTest {
-  static final List<String> RELEASES = List.of("0.1.0", "d6c36f9");
+  static final List<String> RELEASES = List.of("0.1.0", "d6c36f9", "e0f0cbc");
 
   @TempDir Path folder;
 
@@ -131,6 +131,7 @@ class ReleasedFolderTest {
     try (FileSystem files = FileSystems.newFileSystem(zip);
         Stream<Path> store = Files.list(files.getPath(name, "store"))) {
       Path target = Files.createDirectories(to.resolve("store"));
+      Files.createFile(to.resolve("lock"));
       for (Path file : store.toList()) {
         Files.copy(file, target.resolve(file.getFileName().toString()));
       }

@@ -4,19 +4,23 @@ import static fleetwarm.node.TestInstance.BUILD;
 import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static fleetwarm.node.TestInstance.seed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Publication;
 import fleetwarm.node.replica.Quotas;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,19 +43,50 @@ class RetentionTest {
   }
 
   @Test
-  void retire_whileANodeIsAway_doesNotComeBack() throws Exception {
+  void retire_whileANodeIsAway_dropsNothing() throws Exception {
+    cluster.startAll();
+    Entry entry = seed(cluster, "r", 5).get(0);
+    cluster.stop(2);
+    try (CacheAdmin hasty =
+            new CacheAdmin(cluster.addresses(), cluster.key, Duration.ofSeconds(1));
+        CacheAdmin admin = cluster.admin()) {
+      assertThatThrownBy(() -> hasty.retire(BUILD)).hasMessageContaining("the build stays");
+      cluster.startAll();
+      assertThat(admin.fetch(BUILD, entry.name()).entries()).containsExactly(entry);
+    }
+  }
+
+  @Test
+  void retire_thenAnOldDiskComesBack_doesNotComeBack(@TempDir Path folder) throws Exception {
     cluster.startAll();
     Entry entry = seed(cluster, "r", 5).get(0);
     try (CacheAdmin stale = cluster.admin(2);
         CacheAdmin admin = cluster.admin()) {
       assertThat(stale.fetch(BUILD, entry.name()).entries()).hasSize(1);
       cluster.stop(2);
+      LocalCluster.copy(cluster.data(2), folder.resolve("backup"));
+      cluster.startAll();
       assertThat(admin.retire(BUILD)).isEqualTo(1);
+      cluster.stop(2);
+      cluster.restoreInPlace(2, folder.resolve("backup"));
+      cluster.startAll();
       cluster.wipe(0);
-      cluster.start(0, 2);
-      cluster.awaitReady(0, 2);
+      cluster.startAll();
       assertThat(stale.fetch(BUILD, entry.name()).entries()).isEmpty();
       assertThat(admin.status()).allMatch(answer -> answer.status().diskBytes() == 0);
+    }
+  }
+
+  @Test
+  void pin_ofABuildThatWasRetiredSinceItWasSeen_fails() throws Exception {
+    cluster.startAll();
+    seed(cluster, "r", 1);
+    try (CacheAdmin admin = cluster.admin()) {
+      var seen = new NodeStatus.Build(BUILD, 0, 1, 1, 0, 0, BuildNotes.NONE);
+      admin.retire(BUILD);
+
+      assertThatThrownBy(() -> admin.pin(seen, true)).hasMessageContaining("retired meanwhile");
+      assertThat(admin.retire(BUILD)).isEqualTo(2);
     }
   }
 

@@ -19,7 +19,7 @@ public sealed interface Answer
         Answer.Acknowledged,
         Answer.Nearest,
         Census,
-        Receipt,
+        Answer.Retiring,
         NodeStatus {
   void write(ByteWriter out);
 
@@ -34,7 +34,8 @@ public sealed interface Answer
           case Segments.KIND -> Segments.read(in);
           case Found.KIND -> Found.read(in);
           case Acknowledged.KIND -> new Acknowledged(Member.read(in), in.unsigned());
-          case Receipt.KIND -> Receipt.read(in);
+          case Retiring.KIND ->
+              new Retiring(Receipt.read(in), in.unsigned(), NodeStatus.Build.read(in));
           case NodeStatus.KIND -> NodeStatus.read(in);
           case Nearest.KIND -> new Nearest(Hash.read(in), in.string(), Traits.parse(in.string()));
           case Census.KIND -> Census.read(in);
@@ -84,7 +85,7 @@ public sealed interface Answer
 
     @Override
     public void write(ByteWriter out) {
-      receipt.writeFields(out.u8(KIND));
+      receipt.write(out.u8(KIND));
       Fields.writeHashes(out, missing);
     }
   }
@@ -203,6 +204,24 @@ public sealed interface Answer
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
       out.string(name).string(traits.text());
+    }
+  }
+
+  /**
+   * Where a node stands in an attempt to retire a build.
+   *
+   * @param token that of its hold or vote, or {@link #NO_TOKEN} if it has neither
+   * @param build with every note that the node has acknowledged
+   */
+  record Retiring(Receipt receipt, long token, NodeStatus.Build build) implements Answer {
+    public static final long NO_TOKEN = 0;
+
+    static final int KIND = 10;
+
+    @Override
+    public void write(ByteWriter out) {
+      receipt.write(out.u8(KIND));
+      build.write(out.unsigned(token));
     }
   }
 

@@ -105,9 +105,21 @@ public record BuildNotes(List<Note> notes) {
     return highest(Note.Kind.PIN) % 2 == 1;
   }
 
-  /** A note that leaves the build pinned or not, whatever these say. */
-  public Note pin(boolean pinned) {
-    return new Note(Note.Kind.PIN, "", highest(Note.Kind.PIN) + (pinned == pinned() ? 2 : 1));
+  /**
+   * The notes that leave the build pinned or not, to be saved one after the other. An unpin ends
+   * only a pin that it has seen and saved, so no later pin can have a lower number, even if the
+   * unpin reaches only a minority.
+   */
+  public List<Note> pin(boolean pinned) {
+    long seen = highest(Note.Kind.PIN);
+    if (pinned) {
+      return List.of(pinNote(seen + (pinned() ? 2 : 1)));
+    }
+    return pinned() ? List.of(pinNote(seen), pinNote(seen + 1)) : List.of(pinNote(seen));
+  }
+
+  private static Note pinNote(long number) {
+    return new Note(Note.Kind.PIN, "", number);
   }
 
   /** When an instance last found that it names a minority of the nodes; 0 for never. */
@@ -127,7 +139,13 @@ public record BuildNotes(List<Note> notes) {
     Note.Kind[] kinds = Note.Kind.values();
     List<Note> notes = new ArrayList<>();
     for (int left = in.below(Byte.MAX_VALUE); left > 0; left--) {
-      notes.add(new Note(kinds[in.below(kinds.length)], in.string(), in.unsigned()));
+      int kind = Fields.readInt(in);
+      String text = in.string();
+      long number = in.unsigned();
+      // Nodes are upgraded before the tools, and may know more kinds.
+      if (kind < kinds.length) {
+        notes.add(new Note(kinds[kind], text, number));
+      }
     }
     return new BuildNotes(notes);
   }

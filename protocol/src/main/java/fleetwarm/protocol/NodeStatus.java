@@ -3,7 +3,10 @@ package fleetwarm.protocol;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * How a node is doing.
@@ -37,8 +40,8 @@ public record NodeStatus(
    * What this node holds of one build.
    *
    * @param entries those with code, and not its notes
-   * @param lastUsedEpochMs if the node has only pulled the build, when it did
-   * @param lastSeenInUseEpochMs the same, but 0 if it has only pulled the build
+   * @param lastUsedEpochMs if the node knows of no use, when it first noticed the build
+   * @param lastSeenInUseEpochMs the same, but 0 if it knows of no use
    */
   public record Build(
       Hash fingerprint,
@@ -47,7 +50,62 @@ public record NodeStatus(
       long bytes,
       long lastUsedEpochMs,
       long lastSeenInUseEpochMs,
-      BuildNotes notes) {}
+      BuildNotes notes) {
+    /** The latest use counts, so a node whose clock is behind cannot get a build retired. */
+    public Build and(Build other) {
+      if (epoch != other.epoch) {
+        return epoch > other.epoch ? this : other;
+      }
+      long seenMs = Math.max(lastSeenInUseEpochMs, other.lastSeenInUseEpochMs);
+      return new Build(
+          fingerprint,
+          epoch,
+          Math.max(entries, other.entries),
+          Math.max(bytes, other.bytes),
+          seenMs > 0 ? seenMs : Math.max(lastUsedEpochMs, other.lastUsedEpochMs),
+          seenMs,
+          notes.and(other.notes));
+    }
+
+    static Build read(ByteReader in) {
+      return new Build(
+          Hash.read(in),
+          in.unsigned(),
+          in.unsigned(),
+          in.unsigned(),
+          in.unsigned(),
+          in.unsigned(),
+          BuildNotes.read(in));
+    }
+
+    void write(ByteWriter out) {
+      fingerprint.write(out);
+      out.unsigned(epoch).unsigned(entries).unsigned(bytes);
+      notes.write(out.unsigned(lastUsedEpochMs).unsigned(lastSeenInUseEpochMs));
+    }
+  }
+
+  /**
+   * Those of the cluster with the most members that are ready, or else that answered. A node on
+   * another cluster's disk tells of builds, pins and epochs that are not this one's.
+   */
+  public static List<NodeStatus> ofOneCluster(List<NodeStatus> statuses) {
+    return statuses.stream()
+        .filter(status -> status.member.cluster() != 0)
+        .collect(Collectors.groupingBy(status -> status.member.cluster()))
+        .values()
+        .stream()
+        .max(
+            Comparator.comparingLong(
+                    (List<NodeStatus> cluster) -> members(cluster, NodeStatus::ready))
+                .thenComparingLong(cluster -> members(cluster, any -> true)))
+        .orElse(List.of());
+  }
+
+  /** How many distinct members have answered so. */
+  public static long members(List<NodeStatus> statuses, Predicate<NodeStatus> counts) {
+    return statuses.stream().filter(counts).map(NodeStatus::member).distinct().count();
+  }
 
   static NodeStatus read(ByteReader in) {
     NodeStatus status =
@@ -64,15 +122,7 @@ public record NodeStatus(
       status.peers.add(new Peer(in.string(), Fields.readFlag(in), in.signed()));
     }
     for (int left = in.count(); left > 0; left--) {
-      status.builds.add(
-          new Build(
-              Hash.read(in),
-              in.unsigned(),
-              in.unsigned(),
-              in.unsigned(),
-              in.unsigned(),
-              in.unsigned(),
-              BuildNotes.read(in)));
+      status.builds.add(Build.read(in));
     }
     return status;
   }
@@ -89,10 +139,7 @@ public record NodeStatus(
     }
     out.unsigned(builds.size());
     for (Build build : builds) {
-      build.fingerprint().write(out);
-      out.unsigned(build.epoch()).unsigned(build.entries()).unsigned(build.bytes());
-      out.unsigned(build.lastUsedEpochMs()).unsigned(build.lastSeenInUseEpochMs());
-      build.notes().write(out);
+      build.write(out);
     }
   }
 }

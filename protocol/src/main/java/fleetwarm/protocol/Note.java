@@ -25,7 +25,7 @@ public record Note(Kind kind, String text, long number) {
     NAME,
     /** See {@link Note#seeded}. */
     SEEDED,
-    /** Each pin or unpin raises the number. The build is pinned while it is odd. */
+    /** The build is pinned while the number is odd; see {@link BuildNotes#pin}. */
     PIN,
     /** An instance named no majority of the nodes, at that second of the epoch. */
     MINORITY,

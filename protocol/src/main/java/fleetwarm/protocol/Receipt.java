@@ -14,10 +14,7 @@ import java.util.List;
  *     from a process that has been replaced, and whose disk may be gone.
  * @param confirmed whether the node has ruled out that its disk is an old one
  */
-public record Receipt(Member member, long epoch, List<Long> incarnations, boolean confirmed)
-    implements Answer {
-  static final int KIND = 7;
-
+public record Receipt(Member member, long epoch, List<Long> incarnations, boolean confirmed) {
   /** The latest incarnation of a member that this node knows; 0 for none. */
   public long incarnationOf(int index) {
     return index < incarnations.size() ? incarnations.get(index) : 0;
@@ -33,12 +30,7 @@ public record Receipt(Member member, long epoch, List<Long> incarnations, boolea
     return new Receipt(member, epoch, incarnations, Fields.readFlag(in));
   }
 
-  @Override
-  public void write(ByteWriter out) {
-    writeFields(out.u8(KIND));
-  }
-
-  void writeFields(ByteWriter out) {
+  void write(ByteWriter out) {
     member.write(out);
     out.unsigned(epoch).unsigned(incarnations.size());
     for (long incarnation : incarnations) {

@@ -28,7 +28,9 @@ public sealed interface Request {
           case FetchName.KIND -> new FetchName(Hash.read(in), Hash.read(in));
           case Report.KIND -> Report.read(in);
           case Status.KIND -> new Status();
-          case Retire.KIND -> new Retire(Hash.read(in), in.unsigned());
+          case Retire.KIND -> Retire.read(in);
+          case Retire.UNSAFE_KIND ->
+              throw new MalformedException("this retire is of an earlier release; use the nodes'");
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
           default -> throw new MalformedException("no request is of kind " + kind);
@@ -190,16 +192,57 @@ public sealed interface Request {
   }
 
   /**
-   * Raises a build's epoch to {@code epoch} if it is lower, which drops its entries; answered by a
-   * {@link Receipt} once that is durable. Epochs start at 0, so 0 only asks.
+   * One step of an attempt to end a build's {@code epoch}, which drops its entries; answered by
+   * {@link Answer.Retiring} once the step is durable. Every member must take each step before any
+   * is asked for the next.
+   *
+   * @param attempt a random id
+   * @param tokens for a vote, those of all members' holds. A node draws its token anew for each
+   *     hold, so a vote that was held up or recorded is good for nothing once that has ended.
    */
-  record Retire(Hash fingerprint, long epoch) implements Request {
-    static final int KIND = 9;
+  record Retire(
+      Step step, Hash fingerprint, long cluster, long epoch, long attempt, List<Long> tokens)
+      implements Request {
+    static final int KIND = 12;
+
+    /** It raised the epoch of whichever node heard it. */
+    private static final int UNSAFE_KIND = 9;
+
+    /** The order is part of the format. */
+    public enum Step {
+      /** Changes nothing, and needs only the fingerprint. */
+      ASK,
+      /** The node acknowledges no publish of the build, for a few seconds. */
+      HOLD,
+      /** If it still holds, it does so until all members have voted or one cannot. */
+      VOTE,
+      /** Ends a hold, but not a vote. */
+      RELEASE
+    }
+
+    static Retire read(ByteReader in) {
+      Step[] steps = Step.values();
+      Retire retire =
+          new Retire(
+              steps[in.below(steps.length)],
+              Hash.read(in),
+              in.unsigned(),
+              in.unsigned(),
+              in.unsigned(),
+              new ArrayList<>());
+      for (int left = in.below(Byte.MAX_VALUE); left > 0; left--) {
+        retire.tokens.add(in.unsigned());
+      }
+      return retire;
+    }
 
     @Override
     public void write(ByteWriter out) {
-      fingerprint.write(out.u8(KIND));
-      out.unsigned(epoch);
+      fingerprint.write(out.u8(KIND).unsigned(step.ordinal()));
+      out.unsigned(cluster).unsigned(epoch).unsigned(attempt).unsigned(tokens.size());
+      for (long token : tokens) {
+        out.unsigned(token);
+      }
     }
   }
 }

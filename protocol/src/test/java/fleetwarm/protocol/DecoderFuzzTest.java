@@ -43,7 +43,7 @@ class DecoderFuzzTest {
             new Request.Nearest(BUILD, Traits.parse("heap\t2 GB\n")),
             new Request.TakeCensus(),
             new Request.Status(),
-            new Request.Retire(BUILD, 3))) {
+            new Request.Retire(Request.Retire.Step.VOTE, BUILD, 7, 3, -5, List.of(1L, 9L)))) {
       byte[] valid = bytes(request::write);
       assertThat(bytes(Request.decode(valid)::write)).isEqualTo(valid);
       fuzz(valid, SMALL_INPUT_ALLOWANCE, Request::decode);
@@ -56,7 +56,10 @@ class DecoderFuzzTest {
         List.of(
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),
-            new Receipt(member, 1, List.of(5L << 32, 7L), true),
+            new Answer.Retiring(
+                new Receipt(member, 1, List.of(5L << 32, 7L), true),
+                9,
+                new NodeStatus.Build(BUILD, 1, 2, 3, 4, 5, BuildNotes.NONE)),
             new Answer.Segments(new byte[] {1}, 4, 60, List.of(new byte[Sealer.NONCE_BYTES])),
             new Answer.Found(List.of(entry), chunks, true),
             new Answer.Nearest(BUILD, "v1", Traits.parse("heap\t2 GB\n")),

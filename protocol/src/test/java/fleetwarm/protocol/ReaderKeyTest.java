@@ -54,7 +54,8 @@ class ReaderKeyTest {
   void request_toPublishOrRetire_doesNotOpen() {
     for (Request change :
         List.of(
-            new Request.Publish(BUILD, 0, List.of(), List.of()), new Request.Retire(BUILD, 1))) {
+            new Request.Publish(BUILD, 0, List.of(), List.of()),
+            new Request.Retire(Request.Retire.Step.HOLD, BUILD, 7, 0, 1, List.of()))) {
       assertRefused(() -> new Incoming(node, new Outgoing(reader, 0, change).body()));
     }
   }

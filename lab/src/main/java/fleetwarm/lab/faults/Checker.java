@@ -20,11 +20,13 @@ final class Checker {
   private final History history;
   private final Verdict verdict = new Verdict();
   private final List<Event.Publish> publishes;
+  private final List<Span> timesUnconfirmed;
   private final long beginUs;
 
   private Checker(History history) {
     this.history = history;
     publishes = history.all(Event.Publish.class);
+    timesUnconfirmed = history.timesUnconfirmed();
     beginUs = history.all(Event.Begin.class).get(0).atUs();
   }
 
@@ -33,6 +35,9 @@ final class Checker {
     checker.checkRun();
     checker.publishes.forEach(checker::checkPublish);
     history.all(Event.Fault.class).forEach(checker::checkFault);
+    history
+        .all(Event.Unconfirmed.class)
+        .forEach(time -> checker.expectNoSaves(time.startUs(), time.endUs()));
     history.all(Event.Fetch.class).forEach(checker::checkFetch);
     history.all(Event.Follow.class).forEach(checker::checkFollow);
     checker.checkReplays(history.all(Event.Replay.class));
@@ -52,10 +57,13 @@ final class Checker {
   }
 
   private void checkPublish(Event.Publish publish) {
-    if (history.hasMajority(publish.startUs(), publish.endUs())) {
+    if (timesUnconfirmed.stream()
+        .allMatch(time -> time.overlapUs(publish.startUs(), publish.endUs()) == 0)) {
       verdict.took(Rule.SAVES, publish.endUs() - publish.startUs());
       verdict.expect(
-          Rule.SAVES, publish.saved(), () -> at(publish.startUs()) + Recorder.line(publish));
+          Rule.SAVES,
+          publish.saved() || history.mayBeHeld(publish),
+          () -> at(publish.startUs()) + Recorder.line(publish));
     }
   }
 
@@ -66,14 +74,17 @@ final class Checker {
           history.recoveredUs(fault, node) != History.NEVER,
           () -> "node " + node + " was never ready after " + Recorder.line(fault));
     }
-    if (2 * fault.nodes().size() < history.nodes()) {
-      return;
+    if (2 * fault.nodes().size() >= history.nodes()) {
+      expectNoSaves(fault.struckUs(), fault.endUs());
     }
+  }
+
+  private void expectNoSaves(long fromUs, long toUs) {
     for (Event.Publish publish : publishes) {
-      if (publish.startUs() > fault.struckUs() && publish.startUs() < fault.endUs()) {
+      if (publish.startUs() > fromUs && publish.startUs() < toUs) {
         verdict.expect(
             Rule.MAJORITY,
-            !publish.saved() || publish.endUs() >= fault.endUs(),
+            !publish.saved() || publish.endUs() >= toUs,
             () -> at(publish.endUs()) + Recorder.line(publish));
       }
     }
@@ -193,10 +204,13 @@ final class Checker {
     }
   }
 
-  /** The first moment from {@code fromUs} on that a whole deadline with a majority follows. */
+  /**
+   * The first moment from {@code fromUs} on that a whole deadline with a confirmed majority
+   * follows.
+   */
   private long afterOutages(long fromUs) {
     long startUs = fromUs;
-    for (Span outage : history.outages()) {
+    for (Span outage : timesUnconfirmed) {
       long clearUs = outage.endUs() + RETRY_US;
       if (outage.startUs() < startUs + DEADLINE_US && startUs < clearUs) {
         startUs = clearUs;

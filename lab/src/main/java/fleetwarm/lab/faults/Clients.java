@@ -4,6 +4,7 @@ import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
+import fleetwarm.client.RetireException;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.FleetKey;
@@ -130,13 +131,14 @@ final class Clients {
 
   void retire(CacheAdmin admin, int build) throws InterruptedException {
     long startUs = recorder.nowUs();
-    long epoch;
+    long epoch = 0;
+    boolean inDoubt = false;
     try {
       epoch = admin.retire(entries.fingerprint(build));
-    } catch (IOException noMajority) {
-      epoch = 0;
+    } catch (IOException failure) {
+      inDoubt = failure instanceof RetireException e && e.fate() == RetireException.Fate.IN_DOUBT;
     }
-    recorder.add(new Event.Retire(startUs, recorder.nowUs(), build, epoch));
+    recorder.add(new Event.Retire(startUs, recorder.nowUs(), build, epoch, inDoubt));
   }
 
   private CacheClient.Config config(int node, int build) {

@@ -54,9 +54,11 @@ sealed interface Event {
   /**
    * A command that drops a build's entries.
    *
-   * @param epoch the build's new epoch, or 0 if no majority acknowledged one
+   * @param epoch the build's new epoch, or 0 if it failed
+   * @param inDoubt whether it failed, and said that it may yet take effect
    */
-  record Retire(long startUs, long endUs, int build, long epoch) implements Event {}
+  record Retire(long startUs, long endUs, int build, long epoch, boolean inDoubt)
+      implements Event {}
 
   /**
    * The life of a real instance.
@@ -88,6 +90,9 @@ sealed interface Event {
    * @param oldDisk whether one of them did have one
    */
   record Doubt(long startUs, long endUs, boolean oldDisk) implements Event {}
+
+  /** Surely no majority was confirmed: all had been killed, and only some started again. */
+  record Unconfirmed(long startUs, long endUs) implements Event {}
 
   /** All links had this round trip. */
   record Slow(long startUs, long endUs, int roundTripMs) implements Event {}

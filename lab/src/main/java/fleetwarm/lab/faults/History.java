@@ -57,26 +57,44 @@ final class History {
     return Optional.ofNullable(publishes.get(entry));
   }
 
-  /** Whether the entry was saved by {@code fromUs}, and no retire could drop it by {@code toUs}. */
+  /**
+   * Whether the entry was saved by {@code fromUs}, and no retire could drop it by {@code toUs}.
+   * None can that ended before the publish began, or that failed without a doubt.
+   */
   boolean isOwed(Event.Publish publish, long fromUs, long toUs) {
-    long highest = 0;
-    for (Event.Retire retire : retires) {
-      if (retire.build() == Entries.build(publish.entry()) && retire.startUs() <= toUs) {
-        // One that failed may still have raised the epoch by one.
-        highest = retire.epoch() == 0 ? highest + 1 : Math.max(highest, retire.epoch());
-      }
-    }
-    return publish.saved() && publish.endUs() <= fromUs && highest <= publish.epoch();
+    return publish.saved()
+        && publish.endUs() <= fromUs
+        && retiresOf(publish)
+            .filter(retire -> retire.startUs() <= toUs && publish.startUs() <= retire.endUs())
+            .noneMatch(retire -> retire.inDoubt() || retire.epoch() > publish.epoch());
+  }
+
+  /**
+   * Whether it met a fault that struck during a retire of its build, whose votes may wait for it.
+   */
+  boolean mayBeHeld(Event.Publish publish) {
+    return all(Event.Fault.class).stream()
+        .filter(fault -> fault.startUs() <= publish.endUs() && publish.startUs() <= fault.endUs())
+        .anyMatch(
+            fault ->
+                retiresOf(publish)
+                    .anyMatch(
+                        retire ->
+                            retire.startUs() <= fault.struckUs()
+                                && fault.startUs() <= retire.endUs()));
+  }
+
+  private Stream<Event.Retire> retiresOf(Event.Publish publish) {
+    return retires.stream().filter(retire -> retire.build() == Entries.build(publish.entry()));
   }
 
   /** Whether the entry was saved, and then surely retired by {@code atUs}. */
   boolean isRetired(Event.Publish publish, long atUs) {
     return publish.saved()
-        && retires.stream()
+        && retiresOf(publish)
             .anyMatch(
                 retire ->
-                    retire.build() == Entries.build(publish.entry())
-                        && retire.epoch() > publish.epoch()
+                    retire.epoch() > publish.epoch()
                         && retire.startUs() > publish.endUs()
                         && retire.endUs() <= atUs);
   }
@@ -98,6 +116,15 @@ final class History {
   /** The times without a majority, in order. */
   List<Span> outages() {
     return outages;
+  }
+
+  /** The times without a confirmed majority, by their start. They may overlap. */
+  List<Span> timesUnconfirmed() {
+    return Stream.concat(
+            outages.stream(),
+            doubts.stream().map(doubt -> new Span(doubt.startUs(), doubt.endUs())))
+        .sorted(Comparator.comparingLong(Span::startUs))
+        .toList();
   }
 
   boolean hasMajority(long fromUs, long toUs) {

@@ -139,8 +139,10 @@ final class Schedule {
         nodes::kill,
         () -> {
           crash(Step.POWER_CUT, prompt, nodes::kill, this::linger);
+          long restartedUs = recorder.nowUs();
           await(prompt, Loopback::isReady);
           Thread.sleep(AMBUSH_MS);
+          recorder.add(new Event.Unconfirmed(restartedUs, recorder.nowUs()));
         });
     awaitReady();
     recorder.add(new Event.Doubt(startUs, recorder.nowUs(), false));

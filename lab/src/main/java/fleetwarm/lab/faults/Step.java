@@ -22,7 +22,7 @@ enum Step {
   AMBUSH_OLD,
   /** All are killed, and only a majority comes back at first. */
   POWER_CUT,
-  /** Lasts until the next retire is done. */
+  /** Lasts until the next retire has failed, which must drop nothing. */
   PAUSE_RETIRE,
   /** A member is replaced while its process goes on, with a minority on its side of a partition. */
   TWIN,

@@ -195,7 +195,7 @@ class CheckerTest {
 
   @Test
   void check_retiredEntryReturns_breaksRetired() {
-    record.add(new Event.Retire(at(5), at(6), Entries.RETIRED_BUILD, 1));
+    record.add(new Event.Retire(at(5), at(6), Entries.RETIRED_BUILD, 1, false));
     record.add(fetch(5.5, 5.6, 1, DOOMED, DOOMED));
     record.add(fetch(5.5, 5.6, 1, DOOMED));
     assertBreaks();
@@ -204,9 +204,35 @@ class CheckerTest {
 
   @Test
   void check_entryOfNewEpochAbsent_breaksPresent() {
-    record.add(new Event.Retire(at(5), at(6), Entries.RETIRED_BUILD, 1));
+    record.add(new Event.Retire(at(5), at(6), Entries.RETIRED_BUILD, 1, false));
     record.add(new Event.Publish(at(7), at(8), DOOMED + 3, true, 1));
     assertBreaks(fetch(9, 9.1, 1, DOOMED + 3), Rule.PRESENT);
+  }
+
+  @Test
+  void check_failedRetireDropsAnEntry_breaksPresent() {
+    record.add(new Event.Retire(at(5), at(6), Entries.RETIRED_BUILD, 0, false));
+    assertBreaks(fetch(9, 9.1, 1, DOOMED), Rule.PRESENT);
+  }
+
+  @Test
+  void check_retireInDoubtDropsALaterEntry_breaksPresent() {
+    record.add(new Event.Retire(at(5), at(6), Entries.RETIRED_BUILD, 0, true));
+    record.add(new Event.Publish(at(7), at(8), DOOMED + 3, true, 0));
+    assertBreaks(fetch(9, 9.1, 1, DOOMED));
+    assertBreaks(fetch(9, 9.1, 1, DOOMED + 3), Rule.PRESENT);
+  }
+
+  @Test
+  void check_savedInARetiredEpoch_breaksPresent() {
+    record.add(new Event.Retire(at(5), at(6), Entries.RETIRED_BUILD, 1, false));
+    record.add(new Event.Publish(at(7), at(8), DOOMED + 3, true, 0));
+    assertBreaks(fetch(9, 9.1, 1, DOOMED + 3), Rule.PRESENT);
+  }
+
+  @Test
+  void check_savedByUnconfirmedNodes_breaksMajority() {
+    assertBreaks(new Event.Unconfirmed(at(0.5), at(2.5)), Rule.MAJORITY);
   }
 
   @Test

@@ -53,8 +53,10 @@ abstract class PinCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (CacheAdmin admin = cache.connect()) {
       Build build = Survey.ofMajority(admin).find(wanted);
-      // Also if it looks done: an earlier try may have reached only a minority.
-      admin.save(build.fingerprint(), build.notes().pin(pinned));
+      if (build.bytes() == 0) {
+        throw new IllegalArgumentException(Survey.title(build) + " is retired, and holds nothing");
+      }
+      admin.pin(build, pinned);
       String done = pinned ? "pinned " : "unpinned ";
       Objects.requireNonNull(spec).commandLine().getOut().println(done + Survey.title(build));
     }

@@ -1,6 +1,7 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.RetireException;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Spec;
     },
     description = {
       "Drop all entries of a build, to free the disk or to purge bad ones.",
-      "A node that is away cannot bring them back. Instances of the build go on running, and may "
+      "Every member of the cluster must be up. Instances of the build go on running, and may "
           + "publish to it again, so a rollback still works. A build that is pinned ('fleetwarm pin') is never retired."
     },
     footerHeading = "%nExamples:%n",
@@ -71,15 +72,19 @@ final class RetireCommand implements Callable<Integer> {
     }
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = Survey.ofMajority(admin);
+      Survey survey = Survey.ofAll(admin);
+      long cutoffMs =
+          unusedFor == null ? Long.MAX_VALUE : System.currentTimeMillis() - unusedFor.toMillis();
       List<Build> builds =
-          wanted == null ? choose(survey, out) : List.of(unpinned(survey.find(wanted)));
+          wanted == null ? choose(survey, cutoffMs, out) : List.of(checked(survey.find(wanted)));
       for (Build build : builds) {
-        String title = Survey.title(build);
         out.println(
             dryRun
-                ? "would retire " + title + ", which holds " + Units.size(build.bytes())
-                : "retired " + title + "; its epoch is now " + admin.retire(build.fingerprint()));
+                ? "would retire "
+                    + Survey.title(build)
+                    + ", which holds "
+                    + Units.size(build.bytes())
+                : retire(admin, build, cutoffMs));
       }
       if (builds.isEmpty()) {
         out.println("no build is to be retired");
@@ -88,18 +93,49 @@ final class RetireCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static Build unpinned(Build build) {
+  private Build checked(Build build) {
+    List<String> names = build.notes().names();
     if (build.notes().pinned()) {
       throw new IllegalArgumentException(
           Survey.title(build) + " is pinned; see 'fleetwarm unpin --help'");
+    } else if (names.size() > 1 && names.contains(wanted)) {
+      // Even the latest name is not the one that runs after a rollback.
+      throw new IllegalArgumentException(
+          "releases with the same code share their entries, and '%s' is one of several: %s; to retire them all, give the fingerprint"
+              .formatted(wanted, Survey.title(build)));
     }
     return build;
   }
 
+  /** Returns what became of the build. */
+  private String retire(CacheAdmin admin, Build chosen, long cutoffMs)
+      throws IOException, InterruptedException {
+    String title = Survey.title(chosen);
+    try {
+      long epoch = admin.retire(chosen.fingerprint(), now -> objection(chosen, now, cutoffMs));
+      return "retired " + title + "; its epoch is now " + epoch;
+    } catch (RetireException e) {
+      if (e.fate() != RetireException.Fate.SPARED) {
+        throw new IOException(title + ": " + e.getMessage(), e);
+      } else if (wanted != null) {
+        throw new IOException(title + " " + e.getMessage(), e);
+      }
+      return "kept " + title + ", which " + e.getMessage();
+    }
+  }
+
+  /** What has happened since the build was chosen, and undoes that choice. */
+  private static String objection(Build chosen, Build now, long cutoffMs) {
+    if (now.epoch() != chosen.epoch()) {
+      return "has been retired meanwhile";
+    } else if (!chosen.notes().names().containsAll(now.notes().names())) {
+      return "has got another name meanwhile";
+    }
+    return now.lastSeenInUseEpochMs() > cutoffMs ? "has been used meanwhile" : "";
+  }
+
   /** Neither a pinned build nor one with no code yet takes one of the places that are kept. */
-  private List<Build> choose(Survey survey, PrintWriter out) {
-    long cutoffMs =
-        unusedFor == null ? Long.MAX_VALUE : System.currentTimeMillis() - unusedFor.toMillis();
+  private List<Build> choose(Survey survey, long cutoffMs, PrintWriter out) {
     int places = keepLast == null ? 0 : keepLast;
     List<Build> chosen = new ArrayList<>();
     for (Build build : survey.builds()) {

@@ -123,7 +123,7 @@ final class StatusCommand implements Callable<Integer> {
       out.println();
     }
     for (Fleet fleet : fleets) {
-      List<String> names = survey.find(fleet.fingerprint().toString()).notes().names();
+      List<String> names = survey.namesOf(fleet.fingerprint());
       out.printf(
           "%.16s%s: %d of %d instances are warm%n",
           fleet.fingerprint(),

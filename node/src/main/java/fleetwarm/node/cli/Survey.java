@@ -3,7 +3,6 @@ package fleetwarm.node.cli;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
-import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
@@ -18,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /** What the nodes said of themselves, taken together. */
@@ -30,14 +30,25 @@ record Survey(List<NodeAnswer> answers) {
 
   /** A survey that has seen everything that is saved, pins among it. */
   static Survey ofMajority(CacheAdmin admin) throws IOException, InterruptedException {
-    Survey survey = new Survey(admin.status());
-    if (!survey.hasMajority(NodeStatus::ready)) {
+    Survey survey = toChange(admin);
+    if (!survey.has(Member::majority, NodeStatus::ready)) {
       throw new IOException(
           "no majority of the cluster answered as ready; name all nodes, and see 'fleetwarm status'");
-    } else if (!survey.hasMajority(NodeStatus::confirmed)) {
+    } else if (!survey.has(Member::majority, NodeStatus::confirmed)) {
       throw new IOException(
           "the nodes that answered cannot rule out an old disk, and so may not know of a pin; "
               + "start or replace the missing members");
+    }
+    return survey;
+  }
+
+  /** A survey that has seen every pin and every use that any member knows of, ready or not. */
+  static Survey ofAll(CacheAdmin admin) throws IOException, InterruptedException {
+    Survey survey = toChange(admin);
+    if (!survey.has(Member::clusterSize, any -> true)) {
+      throw new IOException(
+          "retiring needs every member; name all nodes, and start or replace"
+              + (" those that are missing (" + survey.states() + ")"));
     }
     return survey;
   }
@@ -66,26 +77,37 @@ record Survey(List<NodeAnswer> answers) {
                     >= node.member().majority());
   }
 
-  /** Whether distinct members of one cluster, a majority of it, have answered so. */
-  private boolean hasMajority(Predicate<NodeStatus> counts) {
+  /** Whether so many distinct members of one cluster have answered so. */
+  private boolean has(ToIntFunction<Member> needed, Predicate<NodeStatus> counts) {
+    List<NodeStatus> cluster = NodeStatus.ofOneCluster(statuses());
+    return !cluster.isEmpty()
+        && NodeStatus.members(cluster, counts) >= needed.applyAsInt(cluster.get(0).member());
+  }
+
+  private List<NodeStatus> foreign() {
+    List<NodeStatus> cluster = NodeStatus.ofOneCluster(statuses());
     return statuses().stream()
-        .filter(counts)
-        .map(NodeStatus::member)
-        .distinct()
-        .collect(Collectors.groupingBy(member -> member.cluster()))
-        .values()
-        .stream()
-        .anyMatch(members -> members.size() >= members.get(0).majority());
+        .filter(status -> status.member().cluster() != 0 && !cluster.contains(status))
+        .toList();
+  }
+
+  /** A change must not go to one cluster because of what another has. */
+  private static Survey toChange(CacheAdmin admin) throws IOException, InterruptedException {
+    Survey survey = new Survey(admin.status());
+    if (survey.foreign().stream().anyMatch(NodeStatus::ready)) {
+      throw new IOException("--cache names ready nodes of several clusters; name only one's");
+    }
+    return survey;
   }
 
   /**
-   * Each build as the node with the most of it has it, the last used first. A replaced node has no
-   * say in that order. Builds that no node has seen in use come last, the latest named first.
+   * Each build as the node with the most of it has it, the last used first. Builds that no node has
+   * seen in use come last, the latest named first.
    */
   List<Build> builds() {
     Map<Hash, Build> builds = new HashMap<>();
-    for (NodeStatus status : statuses()) {
-      status.builds().forEach(build -> builds.merge(build.fingerprint(), build, Survey::merge));
+    for (NodeStatus status : NodeStatus.ofOneCluster(statuses())) {
+      status.builds().forEach(build -> builds.merge(build.fingerprint(), build, Build::and));
     }
     return builds.values().stream()
         .sorted(
@@ -100,7 +122,15 @@ record Survey(List<NodeAnswer> answers) {
     return builds().stream().filter(build -> build.notes().names().contains(name)).toList();
   }
 
-  /** The one build that has this name or whose fingerprint starts so. A whole one always exists. */
+  /** None if the cache holds nothing of the build. */
+  List<String> namesOf(Hash fingerprint) {
+    return builds().stream()
+        .filter(build -> build.fingerprint().equals(fingerprint))
+        .flatMap(build -> build.notes().names().stream())
+        .toList();
+  }
+
+  /** The one build that has this name or whose fingerprint starts so. */
   Build find(String wanted) {
     String digits = wanted.toLowerCase(Locale.ROOT);
     boolean isHex = digits.matches("\\p{XDigit}{8,64}");
@@ -120,8 +150,6 @@ record Survey(List<NodeAnswer> answers) {
               + String.join("; ", all));
     } else if (!matches.isEmpty()) {
       return matches.get(0);
-    } else if (isHex && digits.length() == 2 * Hash.BYTES) {
-      return new Build(Hash.parse(digits), 0, 0, 0, 0, 0, BuildNotes.NONE);
     }
     throw new IllegalArgumentException(
         "no build is named '"
@@ -150,6 +178,9 @@ record Survey(List<NodeAnswer> answers) {
           "--cache names only %s of the %s nodes, and no publish is saved without a majority"
               .formatted(named, members.get(0).clusterSize()));
     }
+    if (!foreign().isEmpty()) {
+      warnings.add("a node has the data folder of another cluster; its builds are left out");
+    }
     statuses().stream()
         .filter(status -> status.state().contains(NodeStatus.FULL))
         .findAny()
@@ -163,20 +194,5 @@ record Survey(List<NodeAnswer> answers) {
       }
     }
     return warnings;
-  }
-
-  /** The latest use counts, so a node whose clock is behind cannot get a build retired. */
-  private static Build merge(Build one, Build other) {
-    if (one.epoch() != other.epoch()) {
-      return one.epoch() > other.epoch() ? one : other;
-    }
-    return new Build(
-        one.fingerprint(),
-        one.epoch(),
-        Math.max(one.entries(), other.entries()),
-        Math.max(one.bytes(), other.bytes()),
-        Math.max(one.lastUsedEpochMs(), other.lastUsedEpochMs()),
-        Math.max(one.lastSeenInUseEpochMs(), other.lastSeenInUseEpochMs()),
-        one.notes().and(other.notes()));
   }
 }

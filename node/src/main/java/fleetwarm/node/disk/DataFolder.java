@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -12,15 +13,22 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
-/** The layout of a node's data folder, and the lock that keeps a second node out of it. */
+/**
+ * The layout of a node's data folder, and the lock that keeps a second node out of it. The lock's
+ * file also shows that a store has been deleted: it is made after the store's folder, and gets a
+ * byte after the store's files. So a first start that crashes is never taken for a loss.
+ */
 final class DataFolder implements AutoCloseable {
   private final Path root;
   private final FileChannel lock;
 
   DataFolder(Path path) throws IOException {
     root = path.toAbsolutePath();
-    createDurably(store());
-    lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    Path lockFile = root.resolve("lock");
+    if (!Files.exists(lockFile)) {
+      createDurably(store());
+    }
+    lock = FileChannel.open(lockFile, CREATE, WRITE);
     if (!tryLock()) {
       lock.close();
       throw new IOException("another node is using the data folder " + root);
@@ -31,7 +39,31 @@ final class DataFolder implements AutoCloseable {
     return root.resolve("store");
   }
 
-  /** Where the last damaged store is, if there was one. */
+  boolean hasLostItsStore() throws IOException {
+    if (!Files.exists(store())) {
+      return true;
+    }
+    try (Stream<Path> files = Files.list(store())) {
+      return lock.size() > 0 && files.findAny().isEmpty();
+    }
+  }
+
+  /** Makes room for a new store, and leaves the sign that a damaged one leaves. */
+  void replaceLostStore() throws IOException {
+    createDurably(aside());
+    createDurably(store());
+  }
+
+  /** Call once the store has its files. */
+  void noteStore() throws IOException {
+    if (lock.size() == 0) {
+      lock.write(ByteBuffer.wrap(new byte[] {'\n'}));
+      lock.force(true);
+      sync(root);
+    }
+  }
+
+  /** Where the last damaged store is, if there was one. It is empty if that was deleted. */
   Path aside() {
     return root.resolve("damaged");
   }
@@ -77,15 +109,24 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** A new folder survives a power loss only once its parent has been synced. */
+  /**
+   * A folder survives a power loss only once its parent has been synced, which an operator or a
+   * start that crashed may not have done.
+   */
   private static void createDurably(Path folder) throws IOException {
-    Path parent = folder.getParent();
-    if (parent == null || Files.isDirectory(folder)) {
-      return;
+    Path real = Files.createDirectories(folder).toRealPath();
+    Object device = Files.getAttribute(real, "unix:dev");
+    for (Path parent = real.getParent();
+        parent != null && device.equals(Files.getAttribute(parent, "unix:dev"));
+        parent = parent.getParent()) {
+      if (Files.isReadable(parent)) {
+        sync(parent);
+      }
     }
-    createDurably(parent);
-    Files.createDirectories(folder);
-    try (FileChannel channel = FileChannel.open(parent, READ)) {
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
       channel.force(true);
     }
   }

@@ -29,7 +29,7 @@ public interface Disk {
   /** A number that stays the same for these files, and most likely differs for a copy of them. */
   long placeId();
 
-  /** Whether this store is known to stand in for one that was damaged. */
+  /** Whether this store is known to stand in for one that was damaged or deleted. */
   default boolean replacesDamaged() {
     return false;
   }

@@ -84,6 +84,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       headroom = new Headroom(db, tuning.options, ballast);
       mark = new CommitMark(db, folder.store());
       placeId = folder.placeId();
+      folder.noteStore();
     } catch (RocksDBException | IOException e) {
       folder.close();
       throw new IOException("cannot open the store in " + path + ": " + e.getMessage(), e);
@@ -98,6 +99,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private static Opened openOrReplace(
       DataFolder folder, Options options, long scrubMs, Consumer<String> log)
       throws RocksDBException, IOException {
+    if (folder.hasLostItsStore()) {
+      folder.replaceLostStore();
+      log.accept("the store has been deleted from " + folder.store());
+    }
     try {
       return open(folder, options, scrubMs);
     } catch (RocksDBException e) {

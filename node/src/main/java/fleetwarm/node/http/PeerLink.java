@@ -52,6 +52,9 @@ final class PeerLink {
     void onFailure();
   }
 
+  /** A name may take a while to follow its member, and each try costs a new connection. */
+  private static final long LOOKUP_INTERVAL_NS = 1_000_000_000;
+
   private final Address address;
   private final EventLoop loop;
   private final Executor lookups;
@@ -61,6 +64,8 @@ final class PeerLink {
   private final Map<Channel, Exchange> exchanges = new HashMap<>();
   private @Nullable Channel kept;
   private boolean lookingUp;
+  private boolean mayHaveMoved;
+  private long lookedUpNs = System.nanoTime();
   private int refusals;
   private boolean complained;
 
@@ -81,7 +86,9 @@ final class PeerLink {
   void post(Exchange exchange) {
     Channel channel = kept;
     kept = null;
-    if (channel != null && channel.isActive()) {
+    if (channel != null && mayHaveMoved) {
+      var unused = channel.close();
+    } else if (channel != null && channel.isActive()) {
       exchanges.put(channel, exchange);
       send(channel, exchange);
       return;
@@ -97,6 +104,11 @@ final class PeerLink {
     }
   }
 
+  /** Has the next exchange look the name up, and not use the kept connection. */
+  void lookUpAgain() {
+    mayHaveMoved |= System.nanoTime() - lookedUpNs >= LOOKUP_INTERVAL_NS;
+  }
+
   void giveUp(Exchange exchange) {
     awaitingLookup.remove(exchange);
     for (Channel channel : List.copyOf(exchanges.keySet())) {
@@ -108,6 +120,8 @@ final class PeerLink {
 
   private void onLookup(InetSocketAddress resolved) {
     lookingUp = false;
+    mayHaveMoved = false;
+    lookedUpNs = System.nanoTime();
     awaitingLookup.forEach(
         resolved.isUnresolved() ? Exchange::onFailure : exchange -> connect(resolved, exchange));
     awaitingLookup.clear();

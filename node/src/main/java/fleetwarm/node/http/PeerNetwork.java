@@ -53,6 +53,11 @@ public final class PeerNetwork implements Network {
     return () -> loop.execute(() -> link.giveUp(sending));
   }
 
+  @Override
+  public void lookUpAgain(int member) {
+    loop.execute(links.get(member)::lookUpAgain);
+  }
+
   /** Seals and opens on the links' loop, and tells the replica on its own thread. */
   private final class Sending implements PeerLink.Exchange {
     private final PeerMessage request;

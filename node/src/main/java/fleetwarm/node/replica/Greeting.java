@@ -11,6 +11,7 @@ import java.util.List;
  * @param cluster 0 before it has one
  * @param pledge the cluster that it last agreed to found, or 0
  * @param sightings how far it has read in each run of the receiver, oldest first
+ * @param stakes its holds and votes, which {@link PeerMessage} puts after the body
  */
 public record Greeting(
     long membersDigest,
@@ -19,7 +20,21 @@ public record Greeting(
     long pledge,
     Standing standing,
     Incarnations incarnations,
-    List<Position> sightings) {
+    List<Position> sightings,
+    List<Stake> stakes) {
+  /** Whether this is the latest incarnation of the member that the sender knows. */
+  boolean knows(int other, long incarnation) {
+    return incarnations.of(other) == incarnation;
+  }
+
+  boolean knows(Greeting other) {
+    return knows(other.member, other.incarnations.own());
+  }
+
+  Greeting with(List<Stake> its) {
+    return new Greeting(
+        membersDigest, member, cluster, pledge, standing, incarnations, sightings, its);
+  }
 
   static Greeting read(ByteReader in) {
     return new Greeting(
@@ -29,7 +44,8 @@ public record Greeting(
         in.unsigned(),
         Standing.values()[in.below(Standing.values().length)],
         Incarnations.read(in),
-        Lists.read(in, Position::read));
+        Lists.read(in, Position::read),
+        List.of());
   }
 
   void write(ByteWriter out) {

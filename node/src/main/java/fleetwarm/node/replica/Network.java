@@ -15,4 +15,7 @@ public interface Network {
 
   /** Sends a request to whatever has the member's name, and returns what gives it up. */
   Runnable send(int member, PeerMessage request, Listener listener);
+
+  /** The member's name may lead to another machine by now than the last requests went to. */
+  default void lookUpAgain(int member) {}
 }

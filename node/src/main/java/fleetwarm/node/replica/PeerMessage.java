@@ -68,11 +68,21 @@ public record PeerMessage(Greeting greeting, Body body) {
     }
   }
 
+  /** Tells when builds were last used; answered by {@link Nothing}. */
+  public record TellUses(List<LastUse> uses) implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      Lists.write(out.u8(6), uses, LastUse::write);
+    }
+  }
+
   public static PeerMessage decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    PeerMessage message = new PeerMessage(Greeting.read(in), readBody(in));
+    Greeting greeting = Greeting.read(in);
+    Body body = readBody(in);
+    List<Stake> stakes = in.remaining() == 0 ? List.of() : Lists.read(in, Stake::read);
     in.expectEnd();
-    return message;
+    return new PeerMessage(greeting.with(stakes), body);
   }
 
   private static Body readBody(ByteReader in) {
@@ -84,6 +94,7 @@ public record PeerMessage(Greeting greeting, Body body) {
       case 3 -> new GetEntries(BuildId.read(in), Lists.read(in, Hash::read));
       case 4 -> new GetChunks(BuildId.read(in), Lists.read(in, Hash::read));
       case 5 -> new Values(Lists.read(in, ByteReader::bytes));
+      case 6 -> new TellUses(Lists.read(in, LastUse::read));
       default -> throw new MalformedException("unknown kind of peer message " + kind);
     };
   }
@@ -92,6 +103,10 @@ public record PeerMessage(Greeting greeting, Body body) {
     ByteWriter out = new ByteWriter();
     greeting.write(out);
     body.write(out);
+    // A node has none before all members have answered a retire, so no earlier release meets any.
+    if (!greeting.stakes().isEmpty()) {
+      Lists.write(out, greeting.stakes(), Stake::write);
+    }
     return out.toByteArray();
   }
 }

@@ -50,6 +50,11 @@ final class Register {
     return greeting.incarnations().own() < latest.of(greeting.member());
   }
 
+  /** Whether the sender claims a later incarnation than any call to its name has reached. */
+  boolean isUnheardOf(Greeting caller) {
+    return caller.incarnations().own() > latest.of(caller.member());
+  }
+
   /** Takes note of who answered a call to a member's name. */
   void admit(Greeting reply) {
     change(latest.with(reply.member(), reply.incarnations().own()));

@@ -1,6 +1,6 @@
 package fleetwarm.node.replica;
 
-import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a cluster. Call {@link #tick} every {@link #TICK_MS}. */
@@ -27,6 +28,8 @@ public final class Replica {
   private final Barriers barriers;
   private final Pulse pulse;
   private final Intake intake;
+  private final Retirements retirements;
+  private @Nullable Gossip gossip;
 
   /**
    * @param acceptLoss whether to settle for what all members have left, though most have lost data
@@ -41,16 +44,26 @@ public final class Replica {
     barriers = new Barriers(self, rounds, host);
     pulse = new Pulse(barriers, host);
     intake = new Intake(store, quotas, host);
+    retirements = new Retirements(self, store, rounds, host);
+  }
+
+  /** From now on, tells the peers of these uses, and adds theirs. */
+  public void share(Uses uses) {
+    gossip = new Gossip(uses, self, rounds.peers(), host);
   }
 
   public void tick() {
     pulse.tick(self.standing().serves());
     advance();
+    if (gossip != null) {
+      gossip.tick();
+    }
     store.flush();
   }
 
   private void advance() {
     if (self.hasStarted()) {
+      retirements.advance();
       catchUp.advance();
       barriers.advance();
       rounds.tick();
@@ -79,25 +92,50 @@ public final class Replica {
       return new PeerMessage(self.greeting(List.of()), new PeerMessage.Nothing());
     }
     self.compareWith(caller);
+    if (self.register().isUnheardOf(caller)) {
+      host.network().lookUpAgain(caller.member());
+    }
+    if (gossip != null && request.body() instanceof PeerMessage.TellUses told) {
+      gossip.hear(told);
+    }
     return new PeerMessage(
         self.greeting(rounds.sightingsOf(caller.member())),
         LogServer.answer(request.body(), store.shelf(), self.identity().runs()));
   }
 
   public void publish(Request.Publish publish, Consumer<Answer> reply) {
-    if (servesElse(reply)) {
+    if (self.standing() != Standing.READY) {
+      reply.accept(standing().refusal());
+    } else if (retirements.holds(publish.fingerprint())) {
+      reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
+    } else {
       intake.publish(publish, this::receipt, whileServing(reply));
     }
   }
 
-  public void retire(Request.Retire retire, Consumer<Answer> reply) {
-    if (retire.epoch() < 0) {
-      reply.accept(new Refused(Reason.INVALID, "an epoch must be below 2^63"));
-    } else if (servesElse(reply)) {
-      store.raiseEpoch(new BuildId(retire.fingerprint(), retire.epoch()));
-      long epoch = store.build(retire.fingerprint()).id().epoch();
-      store.whenDurable(() -> whileServing(reply).accept(receipt(epoch)));
+  /**
+   * Takes a step of a retire, ready or not. {@code describe} reads a build's notes from the shelf.
+   */
+  public void retire(
+      Request.Retire retire, Function<Holding, NodeStatus.Build> describe, Consumer<Answer> reply) {
+    if (self.isSilent() || self.standing() == Standing.FORMING) {
+      reply.accept(standing().refusal());
+      return;
     }
+    // Votes that nobody can count would keep the build from saving.
+    if (retire.step() == Request.Retire.Step.ASK
+        && rounds.inTouch().count() < rounds.peers().size()) {
+      reply.accept(new Refused(Reason.NOT_READY, "the node does not hear from every other member"));
+      return;
+    }
+    long token = retirements.take(retire);
+    store.whenDurable(
+        () -> {
+          Holding build = store.shelf().build(retire.fingerprint());
+          Receipt receipt = receipt(build.id().epoch());
+          reply.accept(new Answer.Retiring(receipt, token, describe.apply(build)));
+        });
+    advance();
   }
 
   /** A twin may replace this node while it waits for its disk. */

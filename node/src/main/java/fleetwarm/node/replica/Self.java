@@ -22,6 +22,7 @@ final class Self {
   private final Host host;
   private final long membersDigest;
   private final Register register;
+  private final Stakes stakes;
   private final boolean wasFormed;
   private final boolean wasDamaged;
   private Identity identity;
@@ -47,6 +48,7 @@ final class Self {
       store.writeNote(DAMAGE_NOTE, new byte[] {1});
     }
     register = new Register(members, wasFormed, store, host.random());
+    stakes = new Stakes(store);
     byte[] place = store.shelf().note(PLACE_NOTE);
     inDoubt = wasFormed && place != null && !Arrays.equals(place, place());
     if (inDoubt) {
@@ -84,6 +86,10 @@ final class Self {
 
   Register register() {
     return register;
+  }
+
+  Stakes stakes() {
+    return stakes;
   }
 
   /** Whether its folder had a store before, so that being blank is no sign of a new cluster. */
@@ -169,7 +175,8 @@ final class Self {
         durable.lastPledge(),
         standing(),
         register.durable(),
-        sightings);
+        sightings,
+        stakes.told());
   }
 
   boolean hasSameMembers(Greeting peer) {

@@ -10,14 +10,15 @@ public enum Standing {
   /** Its folder is a copy, or a later process has had its name. Neither proves a loss. */
   IN_DOUBT("recovering what it may have missed: needs a confirmed majority of the others, or all"),
   CATCHING_UP("catching up: needs a majority, counting itself"),
-  UNCONFIRMED("serving, unconfirmed: cannot rule out an old disk until more members are up"),
+  UNCONFIRMED(
+      "serving, unconfirmed: cannot rule out an old disk, and saves nothing, until more members are up"),
   READY("ready"),
   /** Serving, but its reads fail. Peers are told the standing that it has otherwise. */
   CUT_OFF("cut off: does not hear from a serving majority in time"),
   /** Peers are told {@link #FORMING}. */
   LOST(
-      "waiting for an operator: its store was damaged, and no majority has one left; to go on"
-          + " without the lost entries, restart it with --accept-loss");
+      "waiting for an operator: its store was damaged or deleted, and no majority has one left; to"
+          + " go on without the lost entries, restart it with --accept-loss");
 
   private final String words;
 
@@ -34,7 +35,7 @@ public enum Standing {
     return isReady() || this == CUT_OFF;
   }
 
-  /** Whether it also answers their fetches and polls. */
+  /** Whether it also answers their fetches. Only a confirmed majority answers polls, or saves. */
   public boolean isReady() {
     return this == UNCONFIRMED || this == READY;
   }

@@ -4,6 +4,11 @@ import fleetwarm.protocol.Answer;
 
 /** The durable part of this node's log at one instant. Immutable, so any thread may use it. */
 public final class View {
+  /** What a poll gets from a view that is not complete. */
+  public static final Answer.Refused UNSURE =
+      new Answer.Refused(
+          Answer.Reason.NOT_READY, "the nodes that are up cannot rule out an old disk");
+
   private final Identity identity;
   private final byte[] position;
   private final long end;

@@ -9,6 +9,7 @@
  * acknowledged, and is <em>confirmed</em> once it has ruled that out. An <em>incarnation</em> says
  * which of two processes under one name is the later. A <em>round</em> is a pull from one peer up
  * to the end of that peer's log; since every saved entry is in the logs of a majority, rounds from
- * a majority bring all that was saved before they began.
+ * a majority bring all that was saved before they began. A <em>stake</em> is a node's hold or vote
+ * in an attempt to retire a build.
  */
 package fleetwarm.node.replica;

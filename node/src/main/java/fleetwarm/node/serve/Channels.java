@@ -2,6 +2,7 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import java.util.ArrayList;
@@ -79,11 +80,20 @@ final class Channels {
     long askedAtMs = shop.nowMs();
     shop.replica()
         .completeView(
-            view -> deliver(view, polls, heartbeat && shop.nowMs() - askedAtMs <= PROMPT_MS),
-            refusal -> {
-              polls.forEach(poll -> poll.reply().answer(refusal));
-              shop.replica().view(view -> deliver(view, List.of(), false));
-            });
+            view -> {
+              if (view.isComplete()) {
+                deliver(view, polls, heartbeat && shop.nowMs() - askedAtMs <= PROMPT_MS);
+              } else {
+                // Any answer to a poll passes for complete.
+                refuse(polls, View.UNSURE);
+              }
+            },
+            refusal -> refuse(polls, refusal));
+  }
+
+  private void refuse(List<Poll> polls, Refused refusal) {
+    polls.forEach(poll -> poll.reply().answer(refusal));
+    shop.replica().view(view -> deliver(view, List.of(), false));
   }
 
   private void deliver(View view, List<Poll> polls, boolean heartbeat) {

@@ -50,6 +50,7 @@ public final class Service {
     usage = new Usage(shop, wallClock);
     notes = new NoteReader(shop.shelf());
     warmUp = new WarmUp(shop, usage, channels);
+    shop.replica().withReplica(replica -> replica.share(usage));
   }
 
   /** Call every {@link #BEAT_MS}, from one thread. */
@@ -90,6 +91,8 @@ public final class Service {
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups = attendance.groups();
         shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
+      } else if (request instanceof Request.Retire retire) {
+        shop.replica().withReplica(replica -> replica.retire(retire, this::status, reply::answer));
       } else if (!now.serves()) {
         reply.answer(now.refusal());
       } else {
@@ -119,8 +122,6 @@ public final class Service {
       report(report, reply);
     } else if (request instanceof Request.Nearest nearest) {
       findNearest(nearest, reply);
-    } else if (request instanceof Request.Retire retire) {
-      shop.replica().withReplica(replica -> replica.retire(retire, reply::answer));
     }
   }
 
@@ -222,7 +223,7 @@ public final class Service {
   private NodeStatus.Build status(Holding build) {
     return build.bytes() == 0
         ? notes.status(build, 0, 0)
-        : notes.status(build, usage.lastUsedMs(build), usage.lastSeenInUseMs(build));
+        : notes.status(build, usage.lastUsedAnywhereMs(build), usage.lastSeenInUseMs(build));
   }
 
   public Gauges gauges() {

@@ -2,6 +2,9 @@ package fleetwarm.node.serve;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.replica.LastUse;
+import fleetwarm.node.replica.Uses;
+import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Lists;
 import fleetwarm.protocol.Hash;
@@ -13,46 +16,107 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * When each build was last used, and by which cohorts. This is the only use of the wall clock in a
- * node, and only operators act on it. Any thread may call.
+ * When each build was last used, here and at any node, and by which cohorts. This is the only use
+ * of the wall clock in a node, and only operators act on it. Any thread may call.
  */
-final class Usage {
+final class Usage implements Uses {
   private static final String NOTE = "usage";
   private static final int MAX_COHORTS = 4;
   private static final long SAVE_INTERVAL_MS = 10_000;
 
+  /** A use that no other has followed for so long is saved, however soon after the last saving. */
+  private static final long QUIET_MS = 1_000;
+
+  /** What this node has seen itself. */
   private static final class Use {
     final Set<String> cohorts = new LinkedHashSet<>();
     long atMs;
     long savedAtMs;
+    long savedAnywhereMs;
   }
+
+  /** The last use at any node, and the version with which this node learnt of it. */
+  private record Known(long atMs, long version) {}
 
   private final Workshop shop;
   private final InstantSource wallClock;
-  private final Map<Hash, Use> uses = new HashMap<>();
+  private final Map<BuildId, Use> uses = new HashMap<>();
+
+  /** It has builds that this node has yet to pull, too. */
+  private final Map<BuildId, Known> anywhere = new HashMap<>();
+
+  private long version = 1;
 
   Usage(Workshop shop, InstantSource wallClock) {
     this.shop = shop;
     this.wallClock = wallClock;
+    shop.shelf().builds().stream().filter(build -> build.bytes() > 0).forEach(this::of);
   }
 
   synchronized void touch(Hash fingerprint, String cohort) {
-    Use use = of(shop.shelf().build(fingerprint));
+    Holding build = shop.shelf().build(fingerprint);
+    Use use = of(build);
     use.atMs = wallClock.millis();
     if (use.cohorts.size() < MAX_COHORTS && use.cohorts.add(cohort)) {
       use.savedAtMs = 0;
     }
+    if (knownMs(build.id()) > use.atMs) {
+      anywhere.remove(build.id()); // The clock has been set back.
+    }
+    // Anybody can ask for any fingerprint. If the build fills, the next saving tells of this use.
+    if (build.bytes() > 0) {
+      learn(build.id(), use.atMs);
+    }
   }
 
-  /** A build that this node has only pulled counts as used when it was first noticed. */
+  /** A peer whose clock is ahead must not make a build the last used for good. */
+  @Override
+  public synchronized void hear(LastUse use) {
+    learn(use.build(), Math.min(use.atEpochMs(), wallClock.millis()));
+  }
+
+  private void learn(BuildId build, long atMs) {
+    if (atMs > knownMs(build)) {
+      anywhere.put(build, new Known(atMs, ++version));
+    }
+  }
+
+  private long knownMs(BuildId build) {
+    Known known = anywhere.get(build);
+    return known == null ? 0 : known.atMs();
+  }
+
+  @Override
+  public synchronized long version() {
+    return version;
+  }
+
+  @Override
+  public synchronized List<LastUse> since(long told) {
+    return anywhere.entrySet().stream()
+        .filter(each -> each.getValue().version() > told)
+        .map(each -> new LastUse(each.getKey(), each.getValue().atMs()))
+        .toList();
+  }
+
+  /** At this node. A build that it has only pulled counts as used when it was first noticed. */
   synchronized long lastUsedMs(Holding build) {
     return of(build).atMs;
   }
 
-  /** 0 for a build that this node has only pulled. */
+  /** The same as {@link #lastUsedMs} if it knows of no use. */
+  synchronized long lastUsedAnywhereMs(Holding build) {
+    long seenMs = lastSeenInUseMs(build);
+    return seenMs > 0 ? seenMs : lastUsedMs(build);
+  }
+
+  /** At any node; 0 if it knows of no use. */
   synchronized long lastSeenInUseMs(Holding build) {
     Use use = of(build);
-    return use.cohorts.isEmpty() ? 0 : use.atMs;
+    if (!use.cohorts.isEmpty()) {
+      learn(build.id(), use.atMs);
+    }
+    return knownMs(build.id());
   }
 
   synchronized List<String> cohorts(Holding build) {
@@ -61,7 +125,10 @@ final class Usage {
 
   /** Writes down what changed, and forgets the builds that are empty. */
   synchronized void save() {
-    uses.keySet().removeIf(fingerprint -> shop.shelf().build(fingerprint).bytes() == 0);
+    uses.keySet()
+        .removeIf(
+            build -> shop.shelf().build(build.fingerprint()).bytes() == 0 || isRetired(build));
+    anywhere.keySet().removeIf(this::isRetired);
     for (Holding build : shop.shelf().builds()) {
       if (build.bytes() > 0) {
         save(build, of(build));
@@ -69,28 +136,39 @@ final class Usage {
     }
   }
 
+  private boolean isRetired(BuildId build) {
+    return shop.shelf().build(build.fingerprint()).id().epoch() > build.epoch();
+  }
+
   private void save(Holding build, Use use) {
-    if (Math.abs(use.atMs - use.savedAtMs) >= SAVE_INTERVAL_MS) {
+    long anywhereMs = lastSeenInUseMs(build);
+    long newsMs = Math.abs(anywhereMs - use.savedAnywhereMs);
+    if (Math.max(Math.abs(use.atMs - use.savedAtMs), newsMs) >= SAVE_INTERVAL_MS
+        || (newsMs > 0 && wallClock.millis() - anywhereMs >= QUIET_MS)) {
       use.savedAtMs = use.atMs;
+      use.savedAnywhereMs = anywhereMs;
       ByteWriter out = new ByteWriter().unsigned(use.atMs);
       Lists.write(out, List.copyOf(use.cohorts), (cohort, to) -> to.string(cohort));
-      shop.replica().withStore(store -> store.writeNote(build.id(), NOTE, out.toByteArray()));
+      byte[] note = out.unsigned(anywhereMs).toByteArray();
+      shop.replica().withStore(store -> store.writeNote(build.id(), NOTE, note));
     }
   }
 
   private Use of(Holding build) {
-    return uses.computeIfAbsent(build.id().fingerprint(), fingerprint -> load(build));
+    return uses.computeIfAbsent(build.id(), this::load);
   }
 
-  private Use load(Holding build) {
+  private Use load(BuildId build) {
     Use use = new Use();
     use.atMs = wallClock.millis();
-    byte[] saved = shop.shelf().note(build.id(), NOTE);
+    byte[] saved = shop.shelf().note(build, NOTE);
     if (saved != null) {
       ByteReader in = new ByteReader(saved);
       use.atMs = in.unsigned();
       use.savedAtMs = use.atMs;
       use.cohorts.addAll(Lists.read(in, ByteReader::string));
+      use.savedAnywhereMs = in.remaining() == 0 ? 0 : in.unsigned();
+      learn(build, Math.min(use.savedAnywhereMs, wallClock.millis()));
     }
     return use;
   }

@@ -69,7 +69,7 @@ class CommandsTest {
   }
 
   @Test
-  void statusAndRetire_oneNodeDown_work() throws Exception {
+  void statusAndRetire_oneNodeDown_onlyStatusWorksUntilItIsBack() throws Exception {
     try (LocalCluster cluster = new LocalCluster(folder, 3).startAll()) {
       TestInstance.seed(cluster, "r", 3);
       cluster.stop(2);
@@ -79,18 +79,24 @@ class CommandsTest {
       assertThat(run("status", cache, key).out())
           .contains("ready", "refused")
           .containsPattern(BUILD + " +0 +3 ");
+      assertThat(run("retire", cache, key, "--unused-for", "0s").err()).contains("every member");
+      cluster.startAll();
+      for (String command : List.of("retire", "pin")) {
+        assertThat(run(command, cache, key, "ab".repeat(32)).err()).contains("no build is named");
+      }
       assertThat(run("retire", cache, key, "--unused-for", "1h").out()).contains("no build");
       assertThat(run("retire", cache, key, "--unused-for", "0s").out()).contains("epoch is now 1");
       assertThat(run("retire", cache, key, BUILD.toString().substring(0, 8)).out())
           .contains("epoch is now 2");
+      assertThat(run("pin", cache, key, BUILD.toString()).err()).contains("holds nothing");
       JsonObject json =
           JsonParser.parseString(run("status", cache, key, "--json").out()).getAsJsonObject();
       assertThat(json.get("serving").getAsBoolean()).isTrue();
       assertThat(json.getAsJsonArray("builds").get(0).getAsJsonObject().get("entries").getAsInt())
           .isZero();
-      cluster.stop(1);
+      cluster.stop(1, 2);
       LocalCluster.await("status to fail", () -> run("status", cache, key).status() == 1);
-      assertThat(run("retire", cache, key, BUILD.toString()).err()).contains("no majority");
+      assertThat(run("retire", cache, key, BUILD.toString()).err()).contains("every member");
     }
   }
 

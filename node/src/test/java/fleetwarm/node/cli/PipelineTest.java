@@ -13,7 +13,6 @@ import fleetwarm.node.TestInstance;
 import fleetwarm.node.cli.CommandsTest.Result;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
-import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import java.io.InputStream;
@@ -118,6 +117,19 @@ class PipelineTest {
   }
 
   @Test
+  void retire_oneOfABuildsNames_asksForTheFingerprint() throws Exception {
+    cluster.startAll();
+    seed(BUILD, "v1", 1);
+    seed(BUILD, "v2", 1);
+
+    for (String name : List.of("v1", "v2")) {
+      assertThat(run("retire", name).err())
+          .contains("one of several", "v1", "v2", BUILD.toString());
+    }
+    assertThat(run("retire", BUILD.toString()).out()).contains("epoch is now 1");
+  }
+
+  @Test
   void namesAndPins_restartOfAllAndLossOfAMinority_survive() throws Exception {
     cluster.startAll();
     cluster.stop(2);
@@ -129,6 +141,8 @@ class PipelineTest {
     cluster.wipe(0);
 
     assertThat(run("await", "--name", name, "--timeout=30s").status()).isZero();
+    assertThat(run("status").out()).containsPattern(BUILD + " +0 +1 .* yes +pay");
+    cluster.startAll();
     assertThat(run("retire", BUILD.toString()).err()).contains("is pinned");
     assertThat(run("retire", "--unused-for=0s").out()).contains("is pinned", "no build");
     assertThat(metrics(1)).contains("name=\"pay \\\"1.4\\\" \\\\ é\"} 1.0");
@@ -181,20 +195,17 @@ class PipelineTest {
   void retire_pinKnownOnlyToAnOldDiskAndAnAbsentNode_dropsNothing() throws Exception {
     cluster.startAll();
     seed(BUILD, "v1", 1);
-    cluster.stop(0, 2);
-    LocalCluster.copy(cluster.data(0), folder.resolve("backup"));
-    cluster.start(0);
-    cluster.awaitStanding(0, Standing.UNCONFIRMED);
-    try (CacheAdmin admin = cluster.admin()) {
-      admin.save(BUILD, BuildNotes.NONE.pin(true));
-    }
+    cluster.stop(2);
+    cluster.snapshot(0, folder.resolve("backup"));
+    assertThat(run("pin", "v1").status()).isZero();
     cluster.stop(0, 1);
     cluster.restoreInPlace(0, folder.resolve("backup"));
     cluster.start(0, 2);
     cluster.awaitStanding(0, Standing.UNCONFIRMED);
     cluster.awaitStanding(2, Standing.UNCONFIRMED);
 
-    assertThat(run("retire", BUILD.toString()).err()).contains("may not know of a pin");
+    assertThat(run("unpin", "v1").err()).contains("may not know of a pin");
+    assertThat(run("retire", BUILD.toString()).err()).contains("every member");
     cluster.start(1);
     cluster.awaitReady(0, 1, 2);
     assertThat(run("status").out()).containsPattern(BUILD + " +0 +1 .* yes +v1");

@@ -21,6 +21,10 @@ enum Bug {
   VOUCH_FROM_AN_OLD_DISK,
   /** An unconfirmed majority calls entries absent. */
   ABSENT_ON_AN_OLD_DISK(" lacks "),
+  /** A node ends the epoch as soon as it is asked for its vote. */
+  RETIRE_ON_ONE_VOTE,
+  /** A node that holds a build does not tell of its pin. */
+  RETIRE_WITHOUT_THE_PINS,
   /** A reply that takes longer than 700 ms is given up. */
   GIVE_UP_ON_A_SLOW_LINK("slow links");
 

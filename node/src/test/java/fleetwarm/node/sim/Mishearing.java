@@ -48,7 +48,8 @@ final class Mishearing {
             said.pledge(),
             standing,
             incarnations,
-            said.sightings()),
+            said.sightings(),
+            said.stakes()),
         message.body());
   }
 }

@@ -1,9 +1,12 @@
 package fleetwarm.node.sim;
 
+import fleetwarm.client.PublishAttempt;
+import fleetwarm.client.RetireAttempt;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,10 +24,17 @@ final class Promises {
   /** The promises that had been made when a read began. */
   record Moment(int saved, int retired, int oldDisks, boolean hasOldDisk) {}
 
+  /** A retire that has come to its vote, and the epoch that it would end. */
+  private record Vote(RetireAttempt attempt, BuildId build) {}
+
+  /** Only the votes from number {@code firstVote} on may drop it. */
+  private record Saved(Item item, int firstVote) {}
+
   private final List<SimNode> nodes;
-  private final List<Item> saved = new ArrayList<>();
+  private final List<Saved> saved = new ArrayList<>();
   private final List<BuildId> retired = new ArrayList<>();
-  private final Map<Hash, Long> highestEpochAsked = new HashMap<>();
+  private final List<Vote> votes = new ArrayList<>();
+  private final Map<PublishAttempt, Integer> votesBefore = new HashMap<>();
   private final Set<Item> offered = new HashSet<>();
   private long cluster;
   private int oldDisks;
@@ -56,15 +66,22 @@ final class Promises {
     offered.add(new Item(build, entry.name()));
   }
 
-  void onSaved(Entry entry, long epoch) {
-    Item item = new Item(new BuildId(entry.label().fingerprint(), epoch), entry.name());
-    saved.add(item);
-    checkCopies(item, inspectAll());
+  void onBegun(PublishAttempt attempt) {
+    votesBefore.put(attempt, votes.size());
   }
 
-  /** From here on the build's entries may vanish, whether or not the retirer hears back. */
-  void onRetireSent(BuildId next) {
-    highestEpochAsked.merge(next.fingerprint(), next.epoch(), Math::max);
+  /** No retire may drop a pin, whichever of the two began first. */
+  void onSaved(Entry entry, PublishAttempt attempt) {
+    Item item = new Item(new BuildId(entry.label().fingerprint(), attempt.epoch()), entry.name());
+    Saved promised =
+        new Saved(item, Note.isNote(entry) ? Integer.MAX_VALUE : votesBefore.get(attempt));
+    saved.add(promised);
+    checkCopies(promised, inspectAll());
+  }
+
+  /** What was published by now may vanish, unless the tool hears that the attempt has failed. */
+  void onVote(RetireAttempt attempt, BuildId build) {
+    votes.add(new Vote(attempt, build));
   }
 
   void onRetired(BuildId next) {
@@ -91,9 +108,9 @@ final class Promises {
     }
   }
 
-  private void checkCopies(Item item, List<Shelf> disks) {
-    if (isLive(item)) {
-      checkMajority(disks, disk -> holds(disk, item), item);
+  private void checkCopies(Saved promised, List<Shelf> disks) {
+    if (isLive(promised)) {
+      checkMajority(disks, disk -> holds(disk, promised.item()), promised.item());
     }
   }
 
@@ -112,8 +129,9 @@ final class Promises {
   /** A fetch finds all that was saved before it began, and no epoch that had been retired. */
   void checkFetch(Moment began, SimNode node) {
     Shelf shelf = node.store.shelf();
-    for (Item item : saved.subList(0, began.saved())) {
-      check(!isLive(item) || holds(shelf, item), () -> "node " + node.index + " lacks " + item);
+    for (Saved promised : saved.subList(0, began.saved())) {
+      Item item = promised.item();
+      check(!isLive(promised) || holds(shelf, item), () -> "node " + node.index + " lacks " + item);
     }
     for (BuildId build : retired.subList(0, began.retired())) {
       check(
@@ -124,9 +142,12 @@ final class Promises {
 
   /** A follower has been sent all that was saved before its poll began. */
   void checkFeed(Moment began, Hash fingerprint, Set<Item> sent) {
-    for (Item item : saved.subList(0, began.saved())) {
+    for (Saved promised : saved.subList(0, began.saved())) {
+      Item item = promised.item();
       check(
-          !item.build().fingerprint().equals(fingerprint) || !isLive(item) || sent.contains(item),
+          !item.build().fingerprint().equals(fingerprint)
+              || !isLive(promised)
+              || sent.contains(item),
           () -> "a follower has missed " + item);
     }
   }
@@ -148,8 +169,11 @@ final class Promises {
     check(holdings.size() == 1, () -> "the nodes have not converged");
   }
 
-  private boolean isLive(Item item) {
-    return item.build().epoch() >= highestEpochAsked.getOrDefault(item.build().fingerprint(), 0L);
+  private boolean isLive(Saved promised) {
+    return votes.stream()
+        .skip(promised.firstVote())
+        .filter(vote -> vote.attempt().state() != RetireAttempt.State.FAILED)
+        .noneMatch(vote -> vote.build().equals(promised.item().build()));
   }
 
   private static boolean holds(Shelf disk, Item item) {

@@ -19,10 +19,11 @@ final class Schedule {
   private static final long FETCH_MS = 2_000;
 
   /** What happened, to show that the schedules are not idle. */
-  record Totals(long saved, long reads, long wipes, long oldDisks, long twins) {
+  record Totals(long saved, long retired, long reads, long wipes, long oldDisks, long twins) {
     Totals plus(Totals other) {
       return new Totals(
           saved + other.saved,
+          retired + other.retired,
           reads + other.reads,
           wipes + other.wipes,
           oldDisks + other.oldDisks,
@@ -71,15 +72,27 @@ final class Schedule {
     } else if (world.chance(0.2)) {
       splitBetweenTwins();
     }
+    if (world.chance(0.4)) {
+      retireInAStorm();
+    } else if (world.chance(0.2)) {
+      retireIntoAPartition();
+    }
     calm();
+    awaitRetires();
     world.runFor(5_000 - world.random.nextInt(500));
     converge();
     if (world.chance(0.3)) {
       serveOverSlowLinks();
     }
+    awaitRetires();
     serveWithAMinorityDown();
     return new Totals(
-        promises.now().saved(), readers.answers(), faults.wipes, faults.oldDisks, faults.twins);
+        promises.now().saved(),
+        promises.now().retired(),
+        readers.answers(),
+        faults.wipes,
+        faults.oldDisks,
+        faults.twins);
   }
 
   private void strikeSoon(SimNode node, double rate) {
@@ -112,6 +125,39 @@ final class Schedule {
       }
     }
     world.runFor(lengthMs);
+  }
+
+  /** A retire needs every member, so it starts in a calm, and faults and a pin meet it halfway. */
+  private void retireInAStorm() {
+    for (int left = 3; left > 0; left--) {
+      calm();
+      writers.onAcknowledged = node -> strikeSoon(node, 0.1);
+      writers.retire();
+      for (int again = world.random.nextInt(4); again > 0; again--) {
+        world.after(world.random.nextLong(2_000), writers::replayRetire);
+      }
+      if (world.chance(0.2)) {
+        world.after(world.skewed(1_000), writers::pin);
+      }
+      load(world.skewed(1_000));
+      storm(1_500, 600);
+    }
+  }
+
+  /** The tool is left with a minority as it asks for the votes, and the others go on. */
+  private void retireIntoAPartition() {
+    calm();
+    List<SimNode> side = world.shuffled(nodes).subList(0, nodes.size() / 2);
+    writers.retire(() -> faults.cutOff(side), side::contains);
+    load(8_000);
+    world.after(world.skewed(1_000), writers::replayRetire);
+    storm(1_500, 600);
+  }
+
+  private void awaitRetires() {
+    while (writers.mayBeRetiring()) {
+      world.runFor(100);
+    }
   }
 
   /** Once faults end, every node becomes ready. */
@@ -251,8 +297,9 @@ final class Schedule {
   }
 
   /**
-   * With any minority down or hung, also after a power cut, a publish is saved and a fetch is
-   * answered within 2 s. With one more down, no node says that it is ready.
+   * With any minority down or hung, a publish is saved and a fetch is answered within 2 s. After a
+   * power cut the fetch still is, and nothing is saved. With one more down, no node says that it is
+   * ready.
    */
   private void serveWithAMinorityDown() {
     List<SimNode> order = world.shuffled(nodes);
@@ -264,14 +311,17 @@ final class Schedule {
         victim.losePower();
       }
     }
-    if (world.chance(0.3)) {
+    boolean powerCut = world.chance(0.3);
+    if (powerCut) {
       up.forEach(SimNode::losePower);
       up.forEach(SimNode::start);
       world.runFor(2_500);
     }
     PublishAttempt attempt = writers.publish();
     world.runFor(200);
-    check(attempt.state() == PublishAttempt.State.SAVED, () -> "a majority does not save");
+    check(
+        (attempt.state() == PublishAttempt.State.SAVED) != powerCut,
+        () -> powerCut ? "nodes that are not confirmed save" : "a majority does not save");
     expectReads(up, FETCH_MS, "with a minority down");
     up.get(0).pause();
     world.runFor(3_000);

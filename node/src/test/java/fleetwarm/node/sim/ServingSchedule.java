@@ -2,6 +2,7 @@ package fleetwarm.node.sim;
 
 import static fleetwarm.node.sim.Promises.check;
 
+import fleetwarm.client.RetireAttempt;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.serve.Budgets;
 import fleetwarm.node.serve.Gauges;
@@ -154,9 +155,9 @@ final class ServingSchedule implements AutoCloseable {
   }
 
   private boolean retires() {
-    canary.retire();
-    world.runFor(200);
-    return canary.retiredTo == canary.epoch;
+    SimRetirer retirer = canary.retire();
+    await("a retirement goes on", retirer::hasEnded);
+    return retirer.attempt.state() == RetireAttempt.State.RETIRED;
   }
 
   private Stream<Gauges> gauges() {

@@ -4,7 +4,7 @@ import static fleetwarm.node.sim.Promises.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.PublishAttempt;
-import fleetwarm.client.Quorum;
+import fleetwarm.client.RetireAttempt;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
@@ -12,13 +12,15 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.PartChunk;
-import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,11 +34,13 @@ final class SimCanary {
 
   final List<Made> saved = new ArrayList<>();
 
-  /** The last epoch that a majority has acknowledged. */
+  /** The last epoch that every member has acknowledged. */
   long retiredTo;
 
-  /** Entries of earlier epochs may vanish at any time. */
-  long epoch;
+  private long epoch;
+
+  /** Made before some retire came to its vote. */
+  private final Set<Made> doomed = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final World world;
   private final int members;
@@ -64,6 +68,7 @@ final class SimCanary {
         answer -> {
           boolean wasSaved = attempt.state() == PublishAttempt.State.SAVED;
           attempt.answered(0, answer);
+          epoch = Math.max(epoch, attempt.epoch());
           if (!wasSaved && attempt.state() == PublishAttempt.State.SAVED) {
             saved.addAll(batch);
           }
@@ -91,17 +96,23 @@ final class SimCanary {
     return chunk.hash();
   }
 
-  void retire() {
-    long next = ++epoch;
-    world.trace("retiring to epoch " + next);
-    Quorum quorum = new Quorum();
-    sendToAll(
-        new Request.Retire(BUILD, next),
-        answer -> {
-          if (answer instanceof Receipt receipt && quorum.add(receipt)) {
-            retiredTo = Math.max(retiredTo, next);
+  SimRetirer retire() {
+    SimRetirer retirer = new SimRetirer(world, BUILD, this::sendToAll);
+    retirer.onVote = () -> doomed.addAll(made);
+    retirer.onOutcome =
+        state -> {
+          if (state == RetireAttempt.State.RETIRED) {
+            retiredTo = Math.max(retiredTo, retirer.attempt.epoch() + 1);
+            epoch = Math.max(epoch, retiredTo);
           }
-        });
+        };
+    retirer.start(4_000);
+    return retirer;
+  }
+
+  /** Whether no retire can have dropped it. */
+  boolean owes(Made entry) {
+    return !doomed.contains(entry);
   }
 
   private void sendToAll(Request request, Consumer<Answer> hear) {

@@ -31,8 +31,7 @@ final class SimFollower {
   private static final long WATCH_MS = 100;
 
   /** One request, and what had been promised when it was sent. */
-  private record Asked(
-      SimService of, boolean isBoot, int saved, long retiredTo, Promises.Moment moment) {}
+  private record Asked(SimService of, boolean isBoot, int saved, long retiredTo) {}
 
   int segments;
   int completeAnswers;
@@ -70,13 +69,7 @@ final class SimFollower {
       node = world.anyOf(up);
     }
     SimService to = node;
-    Asked asked =
-        new Asked(
-            to,
-            position.length == 0,
-            canary.saved.size(),
-            canary.retiredTo,
-            schedule.promises.now());
+    Asked asked = new Asked(to, position.length == 0, canary.saved.size(), canary.retiredTo);
     Request follow =
         new Request.Follow(
             BUILD,
@@ -168,9 +161,9 @@ final class SimFollower {
     }
   }
 
-  /** A pack may be stale, and a majority that cannot rule out an old disk vouches for nothing. */
-  private boolean isBinding(Asked asked) {
-    return !asked.isBoot() && !schedule.promises.sawOldDiskSince(asked.moment());
+  /** A pack may be stale. */
+  private static boolean isBinding(Asked asked) {
+    return !asked.isBoot();
   }
 
   private void accept(Asked asked, Answer.Segments head) {
@@ -190,7 +183,7 @@ final class SimFollower {
   /** Of the first so many saved entries. */
   List<String> lacking(int saved) {
     return canary.saved.subList(0, saved).stream()
-        .filter(made -> made.epoch() == canary.epoch && !routines.contains(made.routine()))
+        .filter(made -> canary.owes(made) && !routines.contains(made.routine()))
         .map(SimCanary.Made::routine)
         .toList();
   }

@@ -1,14 +1,18 @@
 package fleetwarm.node.sim;
 
 import fleetwarm.client.PublishAttempt;
-import fleetwarm.client.Quorum;
+import fleetwarm.client.RetireAttempt;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Member;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
@@ -16,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Clients that publish and retire, by the real rules for counting a majority. No attempt has a
@@ -23,6 +28,9 @@ import java.util.function.Consumer;
  */
 final class Writers {
   static final List<Hash> BUILDS = List.of(Hash.of(new byte[] {1}), Hash.of(new byte[] {2}));
+
+  /** The longest delay of a message, and a hold by the slowest clock. */
+  private static final long RETIRE_SETTLES_MS = 12_000;
 
   /** While set, a client's messages are often lost or very late. */
   boolean rough = true;
@@ -38,7 +46,9 @@ final class Writers {
   private final Map<Hash, Chunk> chunks = new HashMap<>();
   private final List<Entry> made = new ArrayList<>();
   private final Map<Hash, Long> epochs = new HashMap<>();
+  private final List<Request.Retire> recordedRetires = new ArrayList<>();
   private long lastArrivalMs;
+  private long lastRetireEndMs = -RETIRE_SETTLES_MS;
 
   Writers(World world, List<SimNode> nodes, Promises promises) {
     this.world = world;
@@ -72,6 +82,7 @@ final class Writers {
     PublishAttempt attempt = new PublishAttempt(entries, chunks, nodes.size() + 1, epoch);
     Request.Publish request = attempt.request();
     entries.forEach(entry -> promises.onOffered(new BuildId(request.fingerprint(), epoch), entry));
+    promises.onBegun(attempt);
     // A publisher may be paused between one address and the next.
     int pausedAt =
         rough && world.chance(0.15) ? world.random.nextInt(nodes.size()) : Integer.MAX_VALUE;
@@ -89,6 +100,14 @@ final class Writers {
       Request.Publish request = world.anyOf(recorded);
       SimNode node = world.anyOf(nodes);
       carry(() -> arrive(node, request, answer -> {}));
+    }
+  }
+
+  /** The same, for a step of a retire. */
+  void replayRetire() {
+    if (!recordedRetires.isEmpty()) {
+      lastRetireEndMs = Math.max(lastRetireEndMs, world.nowMs());
+      sendToAll(world.anyOf(recordedRetires), node -> true, answer -> {});
     }
   }
 
@@ -133,7 +152,7 @@ final class Writers {
     } else if (!wasSaved && attempt.state() == PublishAttempt.State.SAVED) {
       for (Entry entry : request.entries()) {
         world.trace("saved " + entry + " in epoch " + attempt.epoch());
-        promises.onSaved(entry, attempt.epoch());
+        promises.onSaved(entry, attempt);
       }
     }
   }
@@ -151,27 +170,85 @@ final class Writers {
     return answer;
   }
 
-  /** Raises a build's epoch by one from what some node has. */
+  /** Pins the second build, for good. */
+  void pin() {
+    Hash build = BUILDS.get(1);
+    Note note = BuildNotes.NONE.pin(true).get(0);
+    chunks.put(note.chunk().hash(), note.chunk());
+    attempt(List.of(note.entry(build, "")), epochs.getOrDefault(build, 0L));
+  }
+
   void retire() {
+    retire(() -> {}, node -> true);
+  }
+
+  /** Its votes, and what it sends after them, reach only some nodes. */
+  void retire(Runnable onVote, Predicate<SimNode> hearsVotes) {
     Hash build = world.anyOf(BUILDS);
-    BuildId next = new BuildId(build, world.anyOf(nodes).inspect().build(build).id().epoch() + 1);
-    world.trace("retiring to " + next);
-    promises.onRetireSent(next);
-    Quorum quorum = new Quorum();
-    Consumer<Answer> hear =
-        answer -> {
-          if (answer instanceof Receipt done && quorum.add(done)) {
-            promises.onRetired(next);
+    SimRetirer retirer =
+        new SimRetirer(
+            world,
+            build,
+            (request, hear) ->
+                sendToAll(request, request.tokens().isEmpty() ? node -> true : hearsVotes, hear));
+    RetireAttempt attempt = retirer.attempt;
+    retirer.onVote =
+        () -> {
+          promises.onVote(attempt, new BuildId(build, attempt.epoch()));
+          onVote.run();
+        };
+    retirer.onOutcome =
+        state -> {
+          if (state == RetireAttempt.State.RETIRED) {
+            promises.onRetired(new BuildId(build, attempt.epoch() + 1));
           }
         };
-    Request.Retire request = new Request.Retire(build, next.epoch());
+    long patienceMs = world.chance(0.5) ? world.random.nextLong(1_000) : 4_000;
+    lastRetireEndMs = Math.max(lastRetireEndMs, world.nowMs() + patienceMs);
+    retirer.start(patienceMs);
+  }
+
+  /** Whether a hold or a vote may be open, though all nodes have been in touch. */
+  boolean mayBeRetiring() {
+    return world.nowMs() < lastRetireEndMs + RETIRE_SETTLES_MS;
+  }
+
+  private void sendToAll(
+      Request.Retire request, Predicate<SimNode> reached, Consumer<Answer> hear) {
+    recordedRetires.add(request);
     for (int address = 0; address <= nodes.size(); address++) {
       SimNode node = at(address);
-      carry(
-          () ->
-              node.run(
-                  () -> node.replica.retire(request, answer -> carry(() -> hear.accept(answer)))));
+      if (reached.test(node)) {
+        carry(() -> arrive(node, request, answer -> carry(() -> hear.accept(answer))));
+      }
     }
+  }
+
+  private void arrive(SimNode node, Request.Retire request, Consumer<Answer> reply) {
+    boolean isVote = request.step() == Request.Retire.Step.VOTE;
+    node.run(
+        () -> {
+          if (isVote && world.bug == Bug.RETIRE_ON_ONE_VOTE) {
+            node.store.raiseEpoch(new BuildId(request.fingerprint(), request.epoch() + 1));
+          }
+          node.replica.retire(
+              request,
+              build -> describe(node, build),
+              answer -> {
+                reply.accept(answer);
+                if (isVote) {
+                  onAcknowledged.accept(node);
+                }
+              });
+        });
+  }
+
+  private NodeStatus.Build describe(SimNode node, Holding build) {
+    boolean pinned =
+        world.bug != Bug.RETIRE_WITHOUT_THE_PINS
+            && !node.store.shelf().listings(build.id(), Note.Kind.PIN.routine()).isEmpty();
+    BuildNotes notes = pinned ? new BuildNotes(BuildNotes.NONE.pin(true)) : BuildNotes.NONE;
+    return new NodeStatus.Build(build.id().fingerprint(), build.id().epoch(), 0, 0, 0, 0, notes);
   }
 
   private void carry(Runnable arrive) {

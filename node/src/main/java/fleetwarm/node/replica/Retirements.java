@@ -1,0 +1,174 @@
+package fleetwarm.node.replica;
+
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Answer.Retiring;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Request.Retire;
+import fleetwarm.protocol.Request.Retire.Step;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Ends a build's epoch once every member has voted for that, and no sooner. The nodes count the
+ * votes themselves, so a tool that vanishes leaves nothing open.
+ *
+ * <p>A tool has every member <em>hold</em> the build, and then has each turn its hold into a
+ * <em>vote</em>. A hold ends by itself, or with the process, and then cannot become a vote. So a
+ * confirmed member that has neither, after any has voted, shows that the attempt has failed. A vote
+ * ends only with that or with the epoch. The clock only says when to end a hold.
+ *
+ * <p>That all have voted must stay true when a disk is lost. So a node takes over the votes of a
+ * majority before it is confirmed, and votes count only if each voter knew the others'
+ * incarnations. A node that is not confirmed may hold and vote, which vouches for no data: else one
+ * that has no room to catch up would block the retire that makes room.
+ */
+final class Retirements {
+  /** Longer than a tool waits for the slowest member's hold. */
+  private static final long HOLD_MS = 5_000;
+
+  private static final int ENDED_REMEMBERED = 4_096;
+
+  /**
+   * What only this process knows of a stake.
+   *
+   * @param ticket rounds since this one began after every member held the build, if it is a vote
+   */
+  private record Terms(long token, long sinceMs, long ticket) {}
+
+  private final Self self;
+  private final Stakes stakes;
+  private final Store store;
+  private final Rounds rounds;
+  private final Host host;
+  private final Map<Long, Terms> terms = new HashMap<>();
+
+  /** The last stake in each attempt, so that a recorded request cannot hold a build again. */
+  private final Map<Long, Stake> ended = new LinkedHashMap<>();
+
+  Retirements(Self self, Store store, Rounds rounds, Host host) {
+    this.self = self;
+    this.store = store;
+    this.rounds = rounds;
+    this.host = host;
+    stakes = self.stakes();
+    stakes.all().forEach(vote -> terms.put(vote.attempt(), new Terms(host.newId(), 0, 0)));
+  }
+
+  /** Whether no publish of the build may be acknowledged. */
+  boolean holds(Hash fingerprint) {
+    BuildId build = store.build(fingerprint).id();
+    return stakes.all().stream().anyMatch(stake -> stake.build().equals(build));
+  }
+
+  /** Takes the step, and returns the token of this node's stake. */
+  long take(Retire retire) {
+    long attempt = retire.attempt();
+    Stake hold = new Stake(new BuildId(retire.fingerprint(), retire.epoch()), attempt, false);
+    Stake stake = stakes.of(attempt);
+    if (retire.cluster() == self.identity().cluster()) {
+      if (retire.step() == Step.HOLD && stake == null && !ended.containsKey(attempt)) {
+        begin(hold);
+      } else if (retire.step() == Step.VOTE && stake != null) {
+        vote(stake, retire.tokens());
+      } else if (retire.step() == Step.RELEASE && hold.equals(stake)) {
+        end(hold);
+      }
+    }
+    return termsOf(attempt).token();
+  }
+
+  private void begin(Stake stake) {
+    if (store.isCurrent(stake.build())) {
+      terms.put(stake.attempt(), new Terms(host.newId(), host.nowMs(), rounds.drawTicket()));
+      stakes.put(stake);
+    }
+  }
+
+  private void vote(Stake stake, List<Long> tokens) {
+    Terms held = termsOf(stake.attempt());
+    // A tool repeats its vote while it waits, so this also hastens the count.
+    long ticket = rounds.drawTicket();
+    if (!stake.isVote() && tokens.contains(held.token())) {
+      terms.put(stake.attempt(), new Terms(held.token(), held.sinceMs(), ticket));
+      stakes.put(stake.asVote());
+    }
+  }
+
+  /** Call before the same rounds can confirm the node. */
+  void advance() {
+    if (self.standing() != Standing.READY) {
+      takeOverVotes();
+    }
+    for (Stake stake : stakes.all()) {
+      if (stake.isVote() && haveAllVoted(stake)) {
+        store.raiseEpoch(new BuildId(stake.build().fingerprint(), stake.build().epoch() + 1));
+      }
+      if (!store.isCurrent(stake.build()) || hasFailed(stake)) {
+        end(stake);
+      }
+    }
+  }
+
+  private void takeOverVotes() {
+    List<Stake> votes =
+        rounds
+            .since(0)
+            .map(Round::greeting)
+            .filter(peer -> peer.knows(self.members().self(), self.register().own()))
+            .flatMap(peer -> peer.stakes().stream())
+            .filter(Stake::isVote)
+            .toList();
+    for (Stake vote : votes) {
+      if (!vote.equals(stakes.of(vote.attempt()))
+          && !vote.equals(ended.get(vote.attempt()))
+          && votes.stream().filter(vote::equals).count() >= self.members().majority()) {
+        begin(vote);
+      }
+    }
+  }
+
+  private boolean haveAllVoted(Stake vote) {
+    List<Greeting> peers =
+        rounds.inTouch().filter(peer -> !self.register().isOutdated(peer)).toList();
+    Greeting own = self.greeting(List.of());
+    return own.incarnations().own() == self.register().own()
+        && own.stakes().contains(vote)
+        && peers.size() == rounds.peers().size()
+        && peers.stream()
+            .allMatch(
+                peer ->
+                    peer.stakes().contains(vote)
+                        && peer.knows(own)
+                        && peers.stream()
+                            .allMatch(other -> other.equals(peer) || peer.knows(other)));
+  }
+
+  private boolean hasFailed(Stake stake) {
+    if (!stake.isVote()) {
+      return host.nowMs() - termsOf(stake.attempt()).sinceMs() >= HOLD_MS;
+    }
+    // A round has brought the next epoch, if that is why the peer has no stake.
+    return rounds
+        .since(termsOf(stake.attempt()).ticket())
+        .map(Round::greeting)
+        .filter(peer -> peer.standing() == Standing.READY)
+        .anyMatch(
+            peer -> !peer.stakes().contains(stake) && !peer.stakes().contains(stake.asHold()));
+  }
+
+  private Terms termsOf(long attempt) {
+    return terms.getOrDefault(attempt, new Terms(Retiring.NO_TOKEN, 0, 0));
+  }
+
+  private void end(Stake stake) {
+    terms.remove(stake.attempt());
+    stakes.remove(stake);
+    ended.put(stake.attempt(), stake);
+    if (ended.size() > ENDED_REMEMBERED) {
+      ended.remove(ended.keySet().iterator().next());
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package fleetwarm.node.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.node.replica.Members;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Request.Retire.Step;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Histories of a retire that are too particular for random schedules to find. */
+class VotesTest {
+  private static final List<String> NAMES = List.of("a", "b", "c", "d", "e");
+  private static final Hash BUILD = Writers.BUILDS.get(0);
+  private static final long SETTLE_MS = 10_000;
+
+  private final World world = new World(1, Bug.NONE, line -> {});
+  private final List<SimNode> nodes = new ArrayList<>();
+  private final SimNetwork network = new SimNetwork(world, nodes);
+  private final Faults faults = new Faults(world, nodes, network, new Promises(nodes));
+  private final List<Long> tokens = new ArrayList<>();
+
+  @BeforeEach
+  void holdEverywhere() {
+    for (int i = 0; i < NAMES.size(); i++) {
+      nodes.add(new SimNode(world, new Members(NAMES, i), network, node -> {}));
+    }
+    nodes.forEach(SimNode::start);
+    world.runFor(SETTLE_MS);
+    send(Step.HOLD, nodes);
+  }
+
+  @Test
+  void hold_toolVanishes_endsAndCannotBeVotedOnOrReplayed() {
+    assertThat(nodes).noneMatch(this::acknowledges);
+    world.runFor(SETTLE_MS);
+
+    send(Step.HOLD, nodes);
+    send(Step.VOTE, nodes);
+
+    assertThat(nodes).allMatch(this::acknowledges);
+  }
+
+  @Test
+  void vote_replayedAfterARestartOfAll_dropsNothing() {
+    nodes.forEach(SimNode::losePower);
+    nodes.forEach(SimNode::start);
+    world.runFor(SETTLE_MS);
+    List<Long> recorded = List.copyOf(tokens);
+
+    send(Step.HOLD, nodes);
+    tokens.retainAll(recorded);
+    send(Step.VOTE, nodes);
+    world.runFor(SETTLE_MS);
+
+    assertThat(nodes).allMatch(this::acknowledges);
+  }
+
+  @Test
+  void vote_reachesAllButOne_dropsNothing() {
+    send(Step.VOTE, nodes.subList(1, 5));
+    world.runFor(SETTLE_MS);
+
+    assertThat(nodes).allMatch(this::acknowledges);
+  }
+
+  @Test
+  void votes_countedByACutOffNodeAndAVoterLosesItsDisk_letNobodySaveInTheOldEpoch() {
+    List<SimNode> others = nodes.subList(1, 5);
+    send(Step.VOTE, others);
+    faults.cutOff(nodes.subList(0, 1));
+    send(Step.VOTE, nodes.subList(0, 1));
+    assertThat(nodes).extracting(VotesTest::epochOf).containsExactly(1L, 0L, 0L, 0L, 0L);
+
+    faults.wipe(nodes.get(1));
+    nodes.get(1).start();
+    world.runFor(SETTLE_MS);
+    assertThat(others).allMatch(SimNode::isReady).noneMatch(this::acknowledges);
+
+    network.heal();
+    world.runFor(SETTLE_MS);
+    assertThat(nodes).extracting(VotesTest::epochOf).containsOnly(1L);
+  }
+
+  private void send(Step step, List<SimNode> to) {
+    long cluster = nodes.get(0).replica.member().cluster();
+    Request.Retire request = new Request.Retire(step, BUILD, cluster, 0, 1, List.copyOf(tokens));
+    NodeStatus.Build build = new NodeStatus.Build(BUILD, 0, 0, 0, 0, 0, BuildNotes.NONE);
+    for (SimNode node : to) {
+      node.replica.retire(
+          request, any -> build, answer -> tokens.add(((Answer.Retiring) answer).token()));
+    }
+    world.runFor(500);
+  }
+
+  /** Whether it would store a publish in the first epoch. */
+  private boolean acknowledges(SimNode node) {
+    List<Answer> answers = new ArrayList<>();
+    node.replica.publish(new Request.Publish(BUILD, 0, List.of(), List.of()), answers::add);
+    world.runFor(100);
+    return answers.get(0) instanceof Answer.Published told && told.receipt().epoch() == 0;
+  }
+
+  private static long epochOf(SimNode node) {
+    return node.inspect().build(BUILD).id().epoch();
+  }
+}
