@@ -74,6 +74,7 @@ public final class Instance implements Runnable {
 
   /** Called by the agent, before the service's main method. It returns at once. */
   public static void start(String words, Instrumentation instrumentation) {
+    ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     Instance instance = new Instance(words, engine, instrumentation);
     Runtime.getRuntime().addShutdownHook(instance.threads.newThread("exit", instance));
