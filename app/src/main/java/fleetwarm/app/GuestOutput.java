@@ -1,13 +1,12 @@
 package fleetwarm.app;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.charset.Charset;
 
 /**
  * The process's standard output and error. Output is buffered for speed, yet never held back for
@@ -17,8 +16,13 @@ final class GuestOutput {
   private static final long DELAY_MS = 10;
 
   private final Buffer buffer = new Buffer();
-  final PrintStream out = new PrintStream(buffer, false, UTF_8);
-  final PrintStream err = new PrintStream(new Errors(), true, UTF_8);
+  final PrintStream out;
+  final PrintStream err;
+
+  GuestOutput(Charset outEncoding, Charset errEncoding) {
+    out = new PrintStream(buffer, false, outEncoding);
+    err = new PrintStream(new Errors(), true, errEncoding);
+  }
 
   /** Flushes, but gives up after {@code limitMs} if nobody is reading the output. */
   void flushWithin(long limitMs) throws InterruptedException {

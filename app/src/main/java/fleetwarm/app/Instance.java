@@ -36,7 +36,7 @@ final class Instance extends Thread {
   private static final long SEED_LIMIT_MS = 15_000;
 
   private final InstanceOptions options;
-  private final GuestOutput output = new GuestOutput();
+  private final GuestOutput output;
 
   // Set once by wire(), on the guest thread, before any guest code runs.
   private volatile @Nullable InstanceClasses classes;
@@ -56,6 +56,7 @@ final class Instance extends Thread {
   Instance(InstanceOptions options) {
     super(null, null, "fleetwarm-guest", Guest.STACK_BYTES);
     this.options = options;
+    this.output = new GuestOutput(options.outEncoding, options.errEncoding);
   }
 
   @Override
@@ -96,6 +97,7 @@ final class Instance extends Thread {
   private Guest wire() throws IOException {
     synchronized (lifecycle) {
       Runtime.getRuntime().addShutdownHook(new OnSignal());
+      GuestLocale.adopt(options.properties);
       loop = newLoop();
       InstanceClasses source =
           new InstanceClasses(

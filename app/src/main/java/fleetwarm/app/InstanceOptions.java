@@ -5,6 +5,7 @@ import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,8 @@ final class InstanceOptions {
   boolean seed;
   @Nullable File statsFile;
   @Nullable HostAndPort listen;
+  Charset outEncoding = Charset.defaultCharset();
+  Charset errEncoding = outEncoding;
   String className = "";
   String[] programArguments = {};
 
@@ -47,11 +50,24 @@ final class InstanceOptions {
     if (command.equals("serve") && options.listen == null) {
       throw new UsageException("serve needs --listen HOST:PORT");
     }
+    options.outEncoding = options.encoding("stdout.encoding");
+    options.errEncoding = options.encoding("stderr.encoding");
     options.cache.check();
     if (options.seed && (options.interpretOnly || !options.cache.namesACache())) {
       throw new UsageException("--seed needs a cache, and cannot go with --interpret-only");
     }
     return options;
+  }
+
+  /** What the host's own java would print in, with the guest's settings. JDK 17 has no such key. */
+  private Charset encoding(String key) throws UsageException {
+    String name =
+        properties.getOrDefault(key, System.getProperty(key, Charset.defaultCharset().name()));
+    try {
+      return Charset.forName(name);
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(key + " names no encoding that Java knows: " + name);
+    }
   }
 
   private void readOptions(Arguments arguments) throws UsageException {

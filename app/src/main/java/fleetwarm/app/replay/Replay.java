@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * second thread, which leaves the guest thread free to install code that arrives meanwhile.
  */
 public final class Replay implements RequestLoop {
+  private static final int PIECE_CHARS = 64 << 10;
+
   private final InputStream in;
   private final PrintStream out;
 
@@ -41,10 +43,7 @@ public final class Replay implements RequestLoop {
       String request = lines.next();
       if (request != null) {
         handler.work();
-        // Not println, whose writer and encoder are a tenth of a short request.
-        byte[] response = answer(handler, request).getBytes(UTF_8);
-        out.write(response, 0, response.length);
-        out.write('\n');
+        writeLine(answer(handler, request));
       } else if (out.checkError()) { // Which also flushes.
         throw new IOException("cannot write to standard output: it is closed, or its disk is full");
       } else if (lines.ended()) {
@@ -55,6 +54,23 @@ public final class Replay implements RequestLoop {
         workUntilInput(handler);
       }
     }
+  }
+
+  /**
+   * Not println, whose writer and encoder are a tenth of a short request. In pieces, as the heap
+   * may have no room for a second copy.
+   */
+  private void writeLine(String line) {
+    for (int from = 0; from < line.length(); ) {
+      int to = from + Math.min(PIECE_CHARS, line.length() - from);
+      if (to < line.length() && Character.isHighSurrogate(line.charAt(to - 1))) {
+        to--;
+      }
+      byte[] piece = line.substring(from, to).getBytes(UTF_8);
+      out.write(piece, 0, piece.length);
+      from = to;
+    }
+    out.write('\n');
   }
 
   private static String answer(Handler handler, String request) {

@@ -148,7 +148,13 @@ final class Connection {
     answered++;
     closing = !keepAlive;
     deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
-    write(response.encode(keepAlive, withBody));
+    ByteBuffer bytes;
+    try {
+      bytes = response.encode(keepAlive, withBody);
+    } catch (OutOfMemoryError e) {
+      bytes = Response.TOO_LARGE.encode(keepAlive, withBody);
+    }
+    write(bytes);
   }
 
   private void write(ByteBuffer bytes) throws IOException {

@@ -16,8 +16,16 @@ record Response(String status, String headers, byte[] body) {
   static final String TEXT =
       "Content-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\n";
 
+  /** In place of an answer that the heap holds once, but not again as bytes. */
+  static final Response TOO_LARGE =
+      text("500 Internal Server Error", "! " + OutOfMemoryError.class.getName());
+
   static Response text(String status, String text) {
-    return new Response(status, TEXT, text.getBytes(UTF_8));
+    try {
+      return new Response(status, TEXT, text.getBytes(UTF_8));
+    } catch (OutOfMemoryError e) {
+      return TOO_LARGE;
+    }
   }
 
   ByteBuffer encode(boolean keepAlive, boolean withBody) {

@@ -17,9 +17,6 @@ import java.util.Set;
  * Accepts connections and serves those that are ready, all on the thread that calls {@code run}.
  */
 public final class Server implements RequestLoop {
-  /** Clients beyond this wait in the kernel's queue. */
-  private static final int MAX_CONNECTIONS = 10_000;
-
   /** The limit on unfinished requests and unsent responses, over all connections. */
   private static final long MAX_HELD_BYTES = 32 << 20;
 
@@ -39,6 +36,7 @@ public final class Server implements RequestLoop {
   private final PrintStream log;
   private final ByteBuffer scratch = ByteBuffer.allocate(32 << 10);
   private final BusyClock busy = new BusyClock();
+  private final ConnectionLimit limit = new ConnectionLimit();
   private volatile boolean stopping;
   private long heldBytes;
   private long lastSweepNs = System.nanoTime();
@@ -165,7 +163,7 @@ public final class Server implements RequestLoop {
 
   private void accept(Endpoints endpoints) {
     try {
-      while (selector.keys().size() <= MAX_CONNECTIONS) {
+      while (limit.allowsMoreThan(selector.keys().size() - 1)) {
         SocketChannel channel = listener.accept();
         if (channel == null) {
           return;

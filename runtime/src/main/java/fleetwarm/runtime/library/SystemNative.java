@@ -51,10 +51,10 @@ final class SystemNative implements Native {
       }
       case "PrintStream.emit(LZ)" -> {
         frame.repeatable = false;
+        stream(frame).print((String) frame.refs[1]);
         if (p[2] != 0) {
-          stream(frame).println((String) frame.refs[1]);
-        } else {
-          stream(frame).print((String) frame.refs[1]);
+          stream(frame)
+              .print(host.properties().getOrDefault("line.separator", System.lineSeparator()));
         }
         yield 0;
       }

@@ -23,6 +23,7 @@ import org.objectweb.asm.Opcodes;
  */
 public final class Modules {
   private static final String SITE_MARK = "$$Lambda$";
+  private static final int MAX_DIMENSIONS = 255;
 
   public final Library library;
   public final Provenance provenance;
@@ -255,6 +256,9 @@ public final class Modules {
   }
 
   private @Nullable GuestModule defineArray(String name) {
+    if (name.lastIndexOf('[') >= MAX_DIMENSIONS) {
+      return null;
+    }
     GuestModule element = null;
     if (name.length() != 2 || "ZBCSIJFD".indexOf(name.charAt(1)) < 0) {
       if (name.startsWith("[[")) {
