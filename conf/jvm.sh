@@ -152,6 +152,13 @@ note_built_in() {
   case $1 in -XX:*Archive* | -XX:Dump* | -XX:AOT*) note_option "$1" ;; esac
 }
 
+# The JVM reads the text as modified UTF-8, which has sequences of up to three bytes.
+reaches_an_agent() {
+  more=$(printf '[\200-\277]')
+  character=$(printf '[\001-\011\013-\177]|[\302-\337]%s|[\340-\357]%s%s' "$more" "$more" "$more")
+  [ "$(printf '%s\n' "$1" | LC_ALL=C grep -Ecvx "($character)*")" = 0 ]
+}
+
 check_jdk() {
   find_jdk
   version='' is_linked=yes
@@ -179,6 +186,11 @@ check_jdk() {
   elif [ ! -r "$agent" ]; then
     obstacle="fleetwarm was not built, or was built without a JDK 25"
   fi
+  case $agent${options-} in *[!\ -~]*)
+    reaches_an_agent "$agent${options-}" ||
+      obstacle="the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path and options: $agent ${options-}"
+    ;;
+  esac
   case $agent in
   *=*) obstacle="the JVM takes no agent from a path with '=', such as $agent" ;;
   *[!\ -~]*)
