@@ -32,9 +32,11 @@ class OperatorIT {
 
   @Test
   @Execution(CONCURRENT)
-  void heapsOnEitherSideOf2Gb_shareCode() throws Exception {
+  void heapsOnEitherSideOf2Gb_withOneBaseAddress_shareCode() throws Exception {
     try (Stage own = new Stage()) {
-      Guest guest = own.guest("-cp", shop.stage.box.path(SeededShop.JAR).toString(), "shop.Driver");
+      Guest guest =
+          own.guest("-cp", shop.stage.box.path(SeededShop.JAR).toString(), "shop.Driver")
+              .withFlags("-XX:HeapBaseMinAddress=4g");
       guest.withFlags("-Xmx2g").seed(ORDER);
 
       guest.withFlags("-Xmx2560m").assertWarmAndRight(ORDER);
