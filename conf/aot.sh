@@ -3,12 +3,17 @@
 # notice every change to the service's files, and would then run the old classes. So the folder has
 # a key, whose lines are:
 #
-#   the checksum of the options that bear on classes
+#   the checksum of the options that bear on classes, and of a linked runtime
 #   the checksum of the cache
 #   the checksum of the service's files, as they were before the cache was made
 #   the service's files, as AotSources lists them
 
-sum_options() { printf '%s\n' "$class_options" "$jar" "${jar:-$class_path}" "$module_path" | cksum; }
+# A runtime that jlink has made may hold modules of the service's, and the JVM compares only its size.
+sum_options() {
+  image=''
+  [ -z "$is_linked" ] || image=$(cksum <"$jdk/lib/modules") || return
+  printf '%s\n' "$class_options" "$jar" "${jar:-$class_path}" "$module_path" "$image" | cksum
+}
 
 # Takes lines of AotSources. A jar's place counts too: beside a copy, its manifest names other jars.
 describe_files() {
@@ -44,7 +49,7 @@ aot_fits() {
   } <"$aot/fleetwarm.key" || return 1
   misfit="checking it takes cksum"
   sum=$(sum_options) && [ -n "$sum" ] || return 1
-  misfit="it was made for other options"
+  misfit="it was made for other options, or another runtime image"
   [ "$sum" = "$options_sum" ] || return 1
   misfit="it was made for other jars, or in another place"
   sum=$(sum_files "$files") && [ "$sum" = "$files_sum" ] || return 1

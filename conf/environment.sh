@@ -27,7 +27,8 @@ with_entries() {
   "$action" "$@"
 }
 
-# Exports each entry as the value of a numbered variable, and lists those in $references.
+# Exports each entry as the value of a numbered variable, and lists those in $references. That is
+# one argument, of at most 128 KiB, so the names are short.
 number_entries() {
   count=0 references=''
   for entry in "$@" ${real_home:+"JAVA_HOME=$real_home"}; do
@@ -38,8 +39,8 @@ number_entries() {
     *) continue ;;
     esac
     count=$((count + 1))
-    export "FLEETWARM_$count=$entry"
-    references="$references \${FLEETWARM_$count}"
+    export "_$count=$entry"
+    references="$references \${_$count}"
   done
 }
 
@@ -65,7 +66,7 @@ tell_of_dropped() {
   kept=$(env) || return 0
   for entry; do
     case ${entry%%=*} in
-    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: install GNU's env" ;; esac ;;
+    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: that takes GNU's env, and under 14,000 variables" ;; esac ;;
     esac
   done
 }

@@ -17,7 +17,7 @@ set -- ${FLEETWARM_OPTIONS-} "$@"
 set +f
 took_options=yes
 
-options='' seeding='' aot=''
+options='' seeding='' aot='' limits_avx=''
 while [ "${1---}" != -- ]; do
   case $1 in
   --help | -h) run_instance -cp "$home/lib/instance.jar" fleetwarm.app.Main java ;;
@@ -66,7 +66,8 @@ plan() {
       echo "aot=''"
     fi
   fi
-  echo "add_module=$add_module may_vectorize=$may_vectorize$modular"
+  if [ -n "$seeding" ] && may_limit_avx; then echo limits_avx=yes; fi
+  echo "add_module=$add_module"
 }
 
 # In a shell of its own, so that whatever fails there ends in plain java.
@@ -89,6 +90,5 @@ fi
 # Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
 # saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
 set -- "-agentlib:instrument=$agent=$options" ${add_module:+"$add_module"} "$@"
-# Those options would halve the lanes of the Vector API, and so change the seeder's results.
-if [ -n "$seeding" ] && [ -z "$may_vectorize" ]; then set -- "@$home/conf/seeder.options" "$@"; fi
+if [ -n "$limits_avx" ]; then set -- "@$home/conf/seeder.options" "$@"; fi
 become "$java" "@$home/conf/java.options" "$@"

@@ -7,7 +7,7 @@
 
 agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot
 obstacle='' runs_nothing='' add_module=''
-modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize=''
+modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize='' sets_avx=''
 
 # Where the code is: the values of -jar, -cp and -p.
 jar='' class_path=${CLASSPATH-} module_path=''
@@ -31,6 +31,7 @@ note_option() {
     obstacle="with $1 the JVM may write an archive of classes, which it cannot beside an agent"
     ;;
   -XX:SharedArchiveFile=* | -XX:AOTCache=* | -Xshare:on) has_archive=yes ;;
+  -XX:UseAVX=*) sets_avx=yes ;;
   -XX:ReservedCodeCacheSize=*)
     case ${1#*=} in
     [0-9][mM] | 1[0-5][mM] | ????[kK] | 1[0-5]???[kK]) cramped=yes ;;
@@ -51,13 +52,11 @@ note_option() {
   esac
 }
 
-# Takes names with a comma after each. A module of the service's may require the Vector API.
+# Takes names with a comma after each.
 note_modules() {
   case ${1%%,*} in
   java.instrument) has_module=yes ;;
-  jdk.incubator.vector) may_vectorize=yes ;;
-  java.* | jdk.* | '') ;;
-  *) may_vectorize=yes ;;
+  jdk.incubator.vector | ALL-SYSTEM) may_vectorize=yes ;;
   esac
   [ -z "${1#*,}" ] || note_modules "${1#*,}"
 }
@@ -138,18 +137,33 @@ find_jdk() {
   )
 }
 
+# Runs the JVM with these arguments alone.
+ask_jvm() (
+  unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
+  exec "$java" "$@" 2>/dev/null </dev/null
+)
+
 # jlink can build options into a runtime. Only its JVM can tell them, which here stops at once.
 read_built_in_options() {
-  flags=$(
-    unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
-    "$java" -XX:+PrintCommandLineFlags -agentpath:/dev/null 2>/dev/null </dev/null
-  ) || true
-  read_variable "${flags%%"$newline"*}" note_built_in
+  told=$(ask_jvm -Xlog:arguments::none -agentpath:/dev/null) || true
+  case $told in *'jvm_args: '*) ;; *) obstacle="the JVM does not tell its built-in options" && return ;; esac
+  told=${told#*jvm_args: }
+  set -f
+  for word in ${told%%-Xlog:arguments::none*}; do note_option "$word"; done
+  set +f
 }
 
-# The others may be the JVM's own choices.
-note_built_in() {
-  case $1 in -XX:*Archive* | -XX:Dump* | -XX:AOT*) note_option "$1" ;; esac
+# Whether a seeder may be held to AVX2, which would halve the lanes of the Vector API, and so
+# change its results. A module of the service's may require that API.
+may_limit_avx() {
+  [ -z "$may_vectorize$sets_avx" ] || return 1
+  modules=''
+  if [ -n "$is_linked" ]; then
+    modules=$(ask_jvm --list-modules) || return 1
+  elif [ -n "$module_path" ]; then
+    modules=$(ask_jvm -p "$module_path" --add-modules ALL-MODULE-PATH --show-module-resolution -version) || return 1
+  fi
+  case $modules in *jdk.incubator.vector*) return 1 ;; esac
 }
 
 # The JVM reads the text as modified UTF-8, which has sequences of up to three bytes.

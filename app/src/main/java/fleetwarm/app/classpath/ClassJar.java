@@ -77,6 +77,14 @@ final class ClassJar implements Closeable {
     }
   }
 
+  /** If bytes follow the end record, it may be that of a jar within one that is half copied. */
+  static boolean isWhole(File file) throws IOException {
+    try (ClassJar reader = new ClassJar(file, newBuffer())) {
+      int end = reader.findEndRecord();
+      return end >= 0 && end + END_BYTES + u16(reader.window, end + 20) == reader.windowLength;
+    }
+  }
+
   /** Returns the CRC of a jar's directory, or -1 for another file. Jars may share a buffer. */
   static long checksumOfDirectory(File file, byte[] buffer) throws IOException {
     try (ClassJar reader = new ClassJar(file, buffer)) {

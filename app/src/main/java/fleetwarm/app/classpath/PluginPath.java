@@ -59,8 +59,11 @@ public final class PluginPath {
     Place.Contents jar = jars.get(place.file());
     try {
       if (jar == null && place.isJar()) {
+        boolean isWhole = ClassJar.isWhole(place.file());
         jar = ClassJar.read(place.file());
-        jars.put(place.file(), jar);
+        if (isWhole) {
+          jars.put(place.file(), jar);
+        }
       }
       if (jar == null) {
         File file = new File(place.file(), internalName + ClassFolder.SUFFIX);

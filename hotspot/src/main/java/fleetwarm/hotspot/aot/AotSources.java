@@ -142,8 +142,19 @@ public final class AotSources {
     lines.addAll(pending);
     pending.clear();
     for (var urls = new StringTokenizer(addJar(file)); urls.hasMoreTokens(); ) {
-      addEntry(resolve(file, urls.nextToken()));
+      addFromManifest(resolve(file, urls.nextToken()));
     }
+  }
+
+  /** A cached class would name the link's target as its source, and a loaded one the link. */
+  private void addFromManifest(File file) throws IOException {
+    if (file.isFile()) {
+      if (!file.getCanonicalFile().equals(file)) {
+        throw new IOException("a manifest names " + file + ", which lies behind a link");
+      }
+      lines.add(line("link", file));
+    }
+    addEntry(file);
   }
 
   /** Returns its manifest's class path, if the jar is new. */

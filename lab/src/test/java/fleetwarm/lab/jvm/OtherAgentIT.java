@@ -27,7 +27,8 @@ class OtherAgentIT {
   static void buildAgent() throws Exception {
     Stage stage = shop.stage;
     stage.javac(
-        List.of("--release", "17", "-d", "rewritten"), List.of(Stage.otherForm(SeededShop.source("Shop.java"))));
+        List.of("--release", "17", "-d", "rewritten"),
+        List.of(Stage.otherForm(SeededShop.source("Shop.java"))));
     stage.box.compile("agent", Stage.source("Rewriter.java"));
     Files.writeString(
         Files.createDirectory(stage.box.path("agent/META-INF")).resolve("MANIFEST.MF"),

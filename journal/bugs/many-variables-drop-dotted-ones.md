@@ -1,0 +1,15 @@
+# With 7,500 variables, dotted ones were dropped
+
+**Found by** a model tester, on the rewritten launcher.
+
+**Showed as.** Beyond 7,340 variables the service lacked `spring.profiles.active`.
+
+**Cause.** `env -S` takes all references in one argument, and Linux limits that to 128 KiB.
+
+**Fix.** Shorter references, which allow over 14,000 variables. Beyond that such names are still dropped, each with a line.
+
+**Cost.** None.
+
+**What failed.** A chain of `env` commands would put values on a command line.
+
+**Test.** `faults/many-variables-drop-dotted-ones`.
