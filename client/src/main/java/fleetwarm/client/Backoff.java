@@ -1,7 +1,5 @@
 package fleetwarm.client;
 
-import java.util.concurrent.ThreadLocalRandom;
-
 /** Pauses between tries that double, and are random so that a crowd spreads out. */
 final class Backoff {
   private static final int FIRST_MS = 25;
@@ -10,7 +8,7 @@ final class Backoff {
   private int boundMs = FIRST_MS;
 
   int nextMs() {
-    int pauseMs = boundMs / 2 + ThreadLocalRandom.current().nextInt(boundMs / 2);
+    int pauseMs = boundMs / 2 + Chance.RANDOM.nextInt(boundMs / 2);
     boundMs = Math.min(2 * boundMs, LAST_MS);
     return pauseMs;
   }

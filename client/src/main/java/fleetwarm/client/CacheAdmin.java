@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,7 @@ public final class CacheAdmin implements AutoCloseable {
     network.sealer();
     links = network.newLinks();
     timeoutMs = timeout.toMillis();
-    fetcher = new Fetcher(links, ThreadLocalRandom.current().nextInt(links.size()));
+    fetcher = new Fetcher(links, Chance.RANDOM.nextInt(links.size()));
   }
 
   /** The entry of this name with its chunks, or no entry if it is not saved. */

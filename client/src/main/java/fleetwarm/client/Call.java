@@ -9,7 +9,7 @@ import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -44,18 +44,21 @@ final class Call implements Runnable {
   private final Request request;
   private final int silenceMs;
   private final Queue<Event> events;
+  private final List<String> tried = new ArrayList<>();
   private volatile long deadlineNs;
   private volatile long readyNs = System.nanoTime();
   private volatile boolean queued;
   private volatile boolean lookingUp;
   private volatile boolean sealing;
   private volatile boolean finished;
+  private volatile boolean ended;
   private volatile String problem = "no answer in time";
   private @Nullable Socket socket;
   private boolean aborted;
   private int heartbeatsLeft;
   private long heldNs;
   private long sentNs;
+  private @Nullable String target;
   private @Nullable Connection connection;
   private @Nullable Outgoing outgoing;
   private @Nullable Frames frames;
@@ -108,16 +111,26 @@ final class Call implements Runnable {
     queued = false;
     Kind outcome = Kind.FAILED;
     try {
-      exchange();
-      link.failures = 0;
+      exchangeWithAnyTarget();
       link.network.markAnswered();
       outcome = Kind.ANSWERED;
     } catch (IOException | MalformedException | SealException e) {
-      link.failures = Math.max(1, link.failures + 1);
       fail(e);
+    } catch (RuntimeException | Error e) {
+      link.network.meters.failures.incrementAndGet();
+      abort();
+      note(e.toString());
     } finally {
-      finished = true;
+      end(outcome);
+    }
+  }
+
+  private void end(Kind outcome) {
+    finished = true;
+    try {
       events.add(new Event(this, outcome));
+    } finally {
+      ended = true;
     }
   }
 
@@ -174,10 +187,7 @@ final class Call implements Runnable {
       if (!(cause instanceof IOException)) {
         link.network.meters.malformed.incrementAndGet();
       }
-      note(
-          cause instanceof UnknownHostException
-              ? "the name does not resolve"
-              : String.valueOf(cause.getMessage()));
+      note(Route.describe(cause));
     }
   }
 
@@ -194,8 +204,7 @@ final class Call implements Runnable {
   /** Ends a call that will never run. */
   void drop() {
     abort();
-    finished = true;
-    events.add(new Event(this, Kind.FAILED));
+    end(Kind.FAILED);
   }
 
   /** Why there is no useful answer, in words for the user. */
@@ -216,8 +225,63 @@ final class Call implements Runnable {
     return finished;
   }
 
+  /** Whether its last event is in the queue, or was lost to a full heap. */
+  boolean ended() {
+    return ended;
+  }
+
   boolean overdue() {
     return !finished && Clock.msUntil(deadlineNs) == 0;
+  }
+
+  /** Goes through the addresses of a name, for as long as they fail in time. */
+  private void exchangeWithAnyTarget() throws IOException {
+    while (true) {
+      try {
+        exchange();
+        link.route.worked(link.target);
+        return;
+      } catch (IOException | MalformedException | SealException e) {
+        if (!turnToNextTarget()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean turnToNextTarget() {
+    if (!hasName() || (target == null && connection == null)) {
+      return false;
+    }
+    link.route.failed(link.target);
+    tried.add(link.target);
+    if (isAborted() || overdue()) {
+      return false;
+    }
+    closeConnection();
+    try {
+      target = lookUp();
+      return target != null;
+    } catch (IOException lessTelling) {
+      return false;
+    }
+  }
+
+  private boolean hasName() {
+    return !Resolver.isLiteral(link.address.host());
+  }
+
+  private synchronized boolean isAborted() {
+    return aborted;
+  }
+
+  private @Nullable String lookUp() throws IOException {
+    lookingUp = true;
+    try {
+      return link.route.next(tried);
+    } finally {
+      lookingUp = false;
+    }
   }
 
   private void exchange() throws IOException {
@@ -279,18 +343,12 @@ final class Call implements Runnable {
 
   private Connection connect() throws IOException {
     Socket first = own(Sockets.current().tcp());
-    String target;
     link.network.markAsked();
-    lookingUp = true;
-    try {
-      List<String> all = link.network.resolver.resolve(link.address.host());
-      target = all.get(link.failures % all.size());
-    } finally {
-      lookingUp = false;
-    }
+    target = Objects.requireNonNull(target != null ? target : lookUp());
+    link.target = target;
     try {
       long startNs = System.nanoTime();
-      Connection made = connect(first, target, Math.min(silenceMs, connectMs()));
+      Connection made = connect(first, link.target, Math.min(silenceMs, connectMs()));
       link.network.meters.addRoundTrip(System.nanoTime() - startNs);
       return made;
     } catch (SocketTimeoutException silence) {
@@ -299,12 +357,14 @@ final class Call implements Runnable {
         throw silence;
       }
       events.add(new Event(this, Kind.SILENT));
-      return connect(own(Sockets.current().tcp()), target, connectMs());
+      return connect(own(Sockets.current().tcp()), link.target, connectMs());
     }
   }
 
+  /** A name may have another address, for which half of the time is left. */
   private int connectMs() {
-    return Math.min(CONNECT_MS, Clock.msUntil(deadlineNs));
+    int leftMs = Clock.msUntil(deadlineNs);
+    return Math.min(CONNECT_MS, hasName() ? leftMs / 2 : leftMs);
   }
 
   private Connection connect(Socket socket, String target, int timeoutMs) throws IOException {

@@ -29,10 +29,8 @@ final class Comparison implements Runnable {
     try {
       Backoff backoff = new Backoff();
       for (int tries = 1; !compare() && tries < TRIES; tries++) {
-        Thread.sleep(backoff.nextMs());
+        Threads.sleep(backoff.nextMs());
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     } catch (RuntimeException | Error e) {
       desk.inbox.failed("finding the nearest build", e);
     } finally {
@@ -42,13 +40,13 @@ final class Comparison implements Runnable {
     }
   }
 
-  private boolean compare() throws InterruptedException {
+  private boolean compare() {
     Request request = new Request.Nearest(config.fingerprint(), config.traits());
     try {
       tell(
           new Fetcher(links, 0).fetch(request, Answer.Nearest.class, Clock.after(Patience.MAX_MS)));
       return true;
-    } catch (IOException nobodyAnswered) {
+    } catch (IOException | InterruptedException nobodyAnswered) {
       return false;
     }
   }

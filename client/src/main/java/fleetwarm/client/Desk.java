@@ -1,7 +1,6 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Catalog;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * What a client keeps for its instance. It is there from the first moment, before the key is read
@@ -19,13 +18,14 @@ final class Desk {
   final Meters meters = new Meters();
   final Catalog catalog;
   final Warmth warmth = new Warmth(meters);
+  final Borrowed borrowed = new Borrowed();
   final Outbox outbox;
   final Reports reports;
   final Announcer announcer;
   final Inbox inbox;
 
   Desk(Receiver receiver, long budgetBytes) {
-    long publisherId = ThreadLocalRandom.current().nextLong();
+    long publisherId = Chance.RANDOM.nextLong();
     if (receiver instanceof Keeper keeper) {
       this.budgetBytes = Math.max(budgetBytes, Math.min(keeper.budgetBytes(), MAX_BUDGET_BYTES));
       catalog = new Catalog(keeper.memory());

@@ -25,15 +25,29 @@ final class Download {
   /** A node that sends nothing for so long has failed, even if no other promises more. */
   private static final int STALL_MS = 3_000;
 
+  /** So many bytes renew the time of a download that may take as long as it makes headway. */
+  private static final int HEADWAY_BYTES = 64 << 10;
+
+  private static final int HEADWAY_MS = 60_000;
+
   private final Call call;
   private final Pace pace;
-  private final long deadlineNs;
+  private long deadlineNs;
+  private boolean isRenewed;
+  private long headwayBytes;
 
   Download(Call call, Pace pace, long deadlineNs) {
     this.call = call;
     this.pace = pace;
     this.deadlineNs = deadlineNs;
     pace.begin(call.link.index, call.link.network.meters.roundTripNs());
+  }
+
+  /** With no deadline but for a trickle: a build that changes may not go on from a broken pack. */
+  static Download ofAnyLength(Call call, Pace pace) {
+    Download download = new Download(call, pace, Clock.after(HEADWAY_MS));
+    download.isRenewed = true;
+    return download;
   }
 
   /** The response's first frame. */
@@ -70,6 +84,11 @@ final class Download {
       // What it took beyond the timeout, this process spent waiting for a core.
       long waitedNs = Math.min(System.nanoTime() - startNs, tickNs);
       pace.add(before - frames.bodyLeft(), waitedNs);
+      headwayBytes += before - frames.bodyLeft();
+      if (isRenewed && headwayBytes >= HEADWAY_BYTES) {
+        headwayBytes = 0;
+        deadlineNs = Clock.after(HEADWAY_MS);
+      }
       if (isWhole) {
         return;
       }

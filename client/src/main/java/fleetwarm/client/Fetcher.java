@@ -5,6 +5,7 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -25,8 +26,11 @@ final class Fetcher {
   /** Throws if every node has failed or refused, or the time is up. */
   <T extends Answer> T fetch(Request request, Class<T> wanted, long deadlineNs)
       throws IOException, InterruptedException {
-    for (int failures = 0; ; ) {
-      Race race = new Race(links, node, links.size(), deadlineNs);
+    for (List<Link> left = new ArrayList<>(links); ; ) {
+      while (!left.contains(links.get(node))) {
+        moveOn();
+      }
+      Race race = new Race(left, left.indexOf(links.get(node)), left.size(), deadlineNs);
       moveOn(); // For the case that nobody answers.
       Call call = race.run(request, wanted);
       node = call.link.index;
@@ -39,7 +43,8 @@ final class Fetcher {
       } catch (IOException | MalformedException | SealException e) {
         call.fail(e);
         moveOn();
-        if (++failures == links.size() || Clock.msUntil(deadlineNs) == 0) {
+        left.remove(call.link);
+        if (left.isEmpty() || Clock.msUntil(deadlineNs) == 0) {
           throw new IOException(call.problem(), e);
         }
       } finally {

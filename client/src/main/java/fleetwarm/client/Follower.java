@@ -19,9 +19,6 @@ final class Follower implements Runnable {
   /** For the start of an answer, from whichever node, where links are fast. */
   private static final int ANSWER_MS = 3_000;
 
-  /** For all of an answer's segments. The next request goes on where this one stopped. */
-  private static final int DOWNLOAD_MS = 60_000;
-
   /** How late a long poll may be before another node is asked too. */
   private static final int POLL_SLACK_MS = 300;
 
@@ -38,6 +35,7 @@ final class Follower implements Runnable {
   private static final long BUSY_ANSWER_NS = 500_000_000;
 
   private static final int FAILURES_UNTIL_PROBING = 3;
+  private static final int FULL_HEAP_MS = 100;
 
   private final CacheClient.Config config;
   private final Network network;
@@ -80,24 +78,26 @@ final class Follower implements Runnable {
 
   @Override
   public void run() {
-    // Slow to load, and not to be mistaken for a node's silence or a hanging lookup.
-    network.sealer();
-    Sockets.current();
-    try {
-      while (!closed) {
-        Thread.sleep(stepSafely());
+    while (!closed) {
+      try {
+        Threads.sleep(stepSafely());
+      } catch (Throwable fullHeap) {
+        Threads.sleep(FULL_HEAP_MS);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
   }
 
-  private int stepSafely() throws InterruptedException {
+  private int stepSafely() {
     try {
+      // Slow to load, and not to be mistaken for a node's silence or a hanging lookup.
+      network.sealer();
+      Sockets.current();
       return step();
+    } catch (InterruptedException notForUs) {
+      return 0;
     } catch (RuntimeException | Error e) {
       inbox.failed("following the cache", e);
-      return moveOn(1);
+      return failOver();
     }
   }
 
@@ -124,10 +124,7 @@ final class Follower implements Runnable {
       return 0;
     } catch (IOException | MalformedException | SealException e) {
       call.fail(e);
-      if (failures >= links.size()) {
-        inbox.reachable(false);
-      }
-      return moveOn(1);
+      return failOver();
     } finally {
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
@@ -147,7 +144,9 @@ final class Follower implements Runnable {
       boot();
     }
     // The others are spread over all nodes.
-    inbox.crowd((int) Math.min(1 + (answer.crowd() - 1L) * links.size(), Integer.MAX_VALUE));
+    int crowd = (int) Math.min(1 + (answer.crowd() - 1L) * links.size(), Integer.MAX_VALUE);
+    desk.borrowed.crowd(crowd);
+    inbox.crowd(crowd);
     int gapMs = Math.max(answer.pollGapMs(), answer.nonces().isEmpty() ? EMPTY_POLL_MS : 0);
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
   }
@@ -155,7 +154,7 @@ final class Follower implements Runnable {
   private void boot() {
     inbox.booted();
     if (desk.warmth.isUnseeded() && !config.traits().isEmpty()) {
-      Network.startThread("comparison", new Comparison(config, network, desk));
+      Threads.start("comparison", new Comparison(config, network, desk));
     }
   }
 
@@ -183,7 +182,7 @@ final class Follower implements Runnable {
   }
 
   private Answer.Segments download(Call call, long answerNs) throws IOException {
-    Download download = new Download(call, pace, Clock.after(DOWNLOAD_MS));
+    Download download = Download.ofAnyLength(call, pace);
     Answer.Segments answer = download.answer(Answer.Segments.class);
     if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
       pace.expectBusyNodes(answerNs);
@@ -205,11 +204,18 @@ final class Follower implements Runnable {
 
   private void take(Segment segment) {
     Meters meters = network.meters;
-    long leftBefore = reader.left();
     List<Received> entries = reader.read(segment, lends);
-    meters.left.addAndGet(reader.left() - leftBefore);
+    inbox.leave(reader.takeLeft());
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
     inbox.deliver(entries);
+  }
+
+  private int failOver() {
+    int pauseMs = moveOn(1);
+    if (failures > links.size()) {
+      inbox.reachable(false);
+    }
+    return pauseMs;
   }
 
   private int moveOn(int nodes) {

@@ -28,7 +28,6 @@ final class Inbox {
   private final Set<Long> seen = new LinkedHashSet<>();
 
   private final Set<String> failedJobs = new HashSet<>();
-  private boolean reachableKnown;
   private volatile boolean closed;
 
   Inbox(Receiver receiver, long publisher, Meters meters, Announcer announcer) {
@@ -57,6 +56,17 @@ final class Inbox {
     }
   }
 
+  synchronized void leave(List<String> routines) {
+    meters.left.addAndGet(routines.size());
+    try {
+      for (int i = 0; i < routines.size() && !closed; i++) {
+        receiver.left(routines.get(i));
+      }
+    } catch (Throwable thrown) {
+      failed("Receiver.left", thrown);
+    }
+  }
+
   void forget(long variant) {
     synchronized (seen) {
       seen.remove(variant);
@@ -75,8 +85,8 @@ final class Inbox {
   }
 
   synchronized void reachable(boolean reachable) {
-    if ((!reachableKnown || reachable != meters.reachable) && !closed) {
-      reachableKnown = true;
+    if (!(reachable ? meters.reachable : meters.away) && !closed) {
+      meters.away = !reachable;
       meters.reachable = reachable;
       try {
         receiver.reachable(reachable);

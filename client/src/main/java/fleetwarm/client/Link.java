@@ -13,12 +13,13 @@ final class Link implements Runnable {
   final Network network;
   final Address address;
   final int index;
+  final Route route;
 
   /** The key to seal with. It moves on when the node doesn't know it, as during a rotation. */
   volatile int key;
 
-  /** How many calls in a row have failed here. A name with several addresses gives them in turn. */
-  volatile int failures;
+  /** Where the last connection was made to, and so the kept one. */
+  volatile String target = "";
 
   /** The newest call, which may be read on its owner's thread. */
   volatile @Nullable Call latest;
@@ -34,6 +35,7 @@ final class Link implements Runnable {
     this.network = network;
     this.address = address;
     this.index = index;
+    route = new Route(network.resolver, address.host());
   }
 
   /** Runs the call on this link's thread. */
@@ -53,7 +55,7 @@ final class Link implements Runnable {
     if (hasThread) {
       notifyAll();
     } else {
-      Network.startThread("link", this);
+      Threads.start("link", this);
       hasThread = true;
     }
   }
@@ -119,35 +121,24 @@ final class Link implements Runnable {
 
   @Override
   public void run() {
-    boolean endedIdle = false;
-    try {
-      for (Call call = next(); call != null; call = next()) {
+    for (Call call = next(); call != null; call = next()) {
+      try {
         call.run();
-      }
-      endedIdle = true;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      if (!endedIdle) {
-        forgetThread();
+      } catch (Throwable fullHeap) {
+        // The call could not even tell of its end, which its owner sees at the deadline.
       }
     }
   }
 
-  private synchronized @Nullable Call next() throws InterruptedException {
+  private synchronized @Nullable Call next() {
     running = null;
     long deadlineNs = Clock.after(LINGER_MS);
     while (waiting == null && !closed && Clock.msUntil(deadlineNs) > 0) {
-      wait(Clock.msUntil(deadlineNs) + 1L);
+      Threads.await(this, Clock.msUntil(deadlineNs) + 1L);
     }
     running = waiting;
     waiting = null;
     hasThread = running != null;
     return running;
-  }
-
-  private synchronized void forgetThread() {
-    running = null;
-    hasThread = false;
   }
 }

@@ -16,7 +16,11 @@ final class Meters {
   final AtomicLong withdrawn = new AtomicLong();
   final AtomicLong publishNs = new AtomicLong();
   volatile long queued;
+
+  // Neither is true until the follower's first request has ended.
   volatile boolean reachable;
+  volatile boolean away;
+
   private volatile long roundTripNs;
   private volatile long fastestAnswerNs = Long.MAX_VALUE;
   volatile boolean full;

@@ -8,7 +8,6 @@ import fleetwarm.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ final class NameQuery {
 
   final byte[] bytes;
 
-  private final int id = ThreadLocalRandom.current().nextInt(1 << 16);
+  private final int id = Chance.RANDOM.nextInt(1 << 16);
   private final int type;
 
   NameQuery(String name, int type) {

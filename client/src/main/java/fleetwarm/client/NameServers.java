@@ -18,7 +18,7 @@ final class NameServers {
   private static final int PORT = 53;
   private static final int MAX_REPLY_BYTES = 512;
 
-  /** Each round asks every server, and waits so long for each. */
+  /** Each round goes along the search list, asks every server, and waits so long for each. */
   private static final int[] ROUNDS_MS = {1_000, 4_000};
 
   private final Set<Socket> open = ConcurrentHashMap.newKeySet();
@@ -31,20 +31,54 @@ final class NameServers {
    * Returns no address if the servers know none, or if there are no servers.
    *
    * @param settings the words of each line of the file
+   * @param failed addresses that did not lead to the host. Some networks drop questions for IPv6
+   *     addresses, so those are asked only if this leaves no IPv4 address.
    * @throws IOException if the servers are silent
    */
-  List<String> lookUp(String host, List<List<String>> settings) throws IOException {
+  List<String> lookUp(String host, List<List<String>> settings, List<String> failed)
+      throws IOException {
     List<Address> servers = servers(settings);
-    for (String name : candidates(host, settings)) {
-      List<String> found = ask(new NameQuery(name, NameQuery.IPV4), servers);
-      if (found != null && found.isEmpty()) {
-        found = ask(new NameQuery(name, NameQuery.IPV6), servers);
+    for (int waitMs : ROUNDS_MS) {
+      boolean metSilence = false;
+      boolean searches = true;
+      for (String name : candidates(host, settings)) {
+        boolean isAsItIs = name.equals(host);
+        try {
+          List<String> found =
+              searches || isAsItIs ? addressesOf(name, failed, servers, waitMs) : List.of();
+          if (!found.isEmpty()) {
+            return found;
+          }
+        } catch (SocketTimeoutException silence) {
+          // Under a later domain the name may be another host's.
+          searches &= isAsItIs;
+          metSilence = true;
+        }
       }
-      if (found != null && !found.isEmpty()) {
-        return found;
+      if (!metSilence) {
+        return List.of();
       }
     }
-    return List.of();
+    throw new SocketTimeoutException("no name server answers");
+  }
+
+  private List<String> addressesOf(
+      String name, List<String> failed, List<Address> servers, int waitMs) throws IOException {
+    List<String> found = ask(new NameQuery(name, NameQuery.IPV4), servers, waitMs);
+    if (found == null) {
+      return List.of();
+    }
+    try {
+      if (failed.containsAll(found)) {
+        List<String> more = ask(new NameQuery(name, NameQuery.IPV6), servers, waitMs);
+        found.addAll(more == null ? List.of() : more);
+      }
+    } catch (SocketTimeoutException silence) {
+      if (found.isEmpty()) {
+        throw silence;
+      }
+    }
+    return found;
   }
 
   void close() {
@@ -105,28 +139,27 @@ final class NameServers {
   }
 
   /** Returns null if there is no such name, or no server that could tell. */
-  private @Nullable List<String> ask(NameQuery query, List<Address> servers) throws IOException {
+  private @Nullable List<String> ask(NameQuery query, List<Address> servers, int waitMs)
+      throws IOException {
     int first = preferred;
-    for (int waitMs : ROUNDS_MS) {
-      int silent = 0;
-      for (int i = first; i < first + servers.size(); i++) {
-        try {
-          List<String> found = query.read(exchange(query, servers.get(i % servers.size()), waitMs));
-          preferred = i % servers.size();
-          return found;
-        } catch (SocketTimeoutException e) {
-          silent++;
-        } catch (IOException | MalformedException absentOrUnable) {
-          if (closed) {
-            throw new IOException("the lookup was given up", absentOrUnable);
-          }
+    SocketTimeoutException silence = null;
+    for (int i = first; i < first + servers.size(); i++) {
+      try {
+        List<String> found = query.read(exchange(query, servers.get(i % servers.size()), waitMs));
+        preferred = i % servers.size();
+        return found;
+      } catch (SocketTimeoutException e) {
+        silence = e;
+      } catch (IOException | MalformedException absentOrUnable) {
+        if (closed) {
+          throw new IOException("the lookup was given up", absentOrUnable);
         }
       }
-      if (silent == 0) {
-        return null;
-      }
     }
-    throw new SocketTimeoutException("no name server answers");
+    if (silence != null) {
+      throw silence;
+    }
+    return null;
   }
 
   private byte[] exchange(NameQuery query, Address server, int waitMs) throws IOException {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** What all of one client's links share. Any thread may call it. */
@@ -53,7 +52,7 @@ final class Network {
   /** In an order of their own, so that a dead node's clients spread over all the others. */
   List<Link> newShuffledLinks() {
     List<Address> shuffled = new ArrayList<>(addresses);
-    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+    Collections.shuffle(shuffled, Chance.RANDOM);
     return linksTo(shuffled);
   }
 
@@ -96,9 +95,6 @@ final class Network {
   }
 
   static Thread startThread(String job, Runnable body) {
-    Thread thread = new Thread(body, "fleetwarm-" + job);
-    thread.setDaemon(true);
-    thread.start();
-    return thread;
+    return Threads.start(job, body);
   }
 }

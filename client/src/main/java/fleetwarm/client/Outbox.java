@@ -20,13 +20,15 @@ final class Outbox {
   private final Meters meters;
   private final long budgetBytes;
 
-  /** By time. A tree's comparator would enter the profile of the service's own trees. */
-  private final List<Publication> queue = new ArrayList<>();
-
+  private final Schedule queue = new Schedule();
   private final IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
   private long added;
   private long bytes;
-  private int overflowed;
+  private long lastDueNs = System.nanoTime();
+  private long overflowed;
+  private long refused;
+  private String firstRefusal = "";
+  private long abandoned;
   private boolean woken;
   private @Nullable State shutAs;
 
@@ -51,22 +53,28 @@ final class Outbox {
   }
 
   synchronized void move(Publication publication, long dueNs) {
-    if (dequeue(publication)) {
+    if (queue.remove(publication)) {
       publication.dueNs = dueNs;
       enqueue(publication);
     }
   }
 
-  /** Makes all that is held due. The order stays. */
+  /** Lets all others that are due go first. */
+  synchronized void putLast(Publication publication) {
+    if (queue.remove(publication)) {
+      publication.dueNs = System.nanoTime();
+      publication.number = ++added;
+      enqueue(publication);
+    }
+  }
+
+  /** Makes all that is held due, in the order in which it came. */
   synchronized void release() {
     long nowNs = System.nanoTime();
-    for (Publication publication : new ArrayList<>(queue)) {
-      if (publication.dueNs - nowNs > 0) {
-        dequeue(publication);
-        publication.dueNs = nowNs;
-        publication.number = ++added;
-        enqueue(publication);
-      }
+    if (lastDueNs - nowNs > 0) {
+      queue.release(nowNs);
+      lastDueNs = nowNs;
+      wake();
     }
   }
 
@@ -74,26 +82,51 @@ final class Outbox {
     return queue.size();
   }
 
-  /** How many it has refused for lack of room. */
-  synchronized int overflowed() {
-    return overflowed;
+  synchronized boolean isShut() {
+    return shutAs != null;
+  }
+
+  /** Says how many publishes are still queued; empty if none is. */
+  synchronized String pending() {
+    long all = size() + meters.saved.get();
+    return size() == 0 ? "" : size() + " of " + all + " publishes are not saved";
+  }
+
+  /** Says which publishes will never be saved, though nobody withdrew them; empty if none. */
+  synchronized String losses() {
+    List<String> losses = new ArrayList<>();
+    if (overflowed > 0) {
+      losses.add(overflowed + " publishes were dropped while the outbox was full");
+    }
+    if (refused > 0) {
+      losses.add(refused + " publishes were refused, the first because " + firstRefusal);
+    }
+    if (abandoned > 0) {
+      losses.add(abandoned + " publishes were abandoned, as the client was closed");
+    }
+    return String.join("; ", losses);
   }
 
   /** How long until the first is due. */
   synchronized int waitMs() {
-    return queue.isEmpty() ? Integer.MAX_VALUE : Clock.msUntil(queue.get(0).dueNs);
+    return size() == 0 ? Integer.MAX_VALUE : Clock.msUntil(queue.first().dueNs);
   }
 
   /** The first that are due. They stay here until their state is final. */
   synchronized List<Publication> due(int most) {
-    List<Publication> due = new ArrayList<>();
-    for (Publication publication : queue) {
-      if (due.size() == most || Clock.msUntil(publication.dueNs) > 0) {
-        break;
-      }
-      due.add(publication);
+    return queue.due(most, System.nanoTime());
+  }
+
+  synchronized int overflowed() {
+    return (int) overflowed;
+  }
+
+  /** Ends a publish that can never be saved. */
+  synchronized void refuse(Publication publication, String why) {
+    if (publication.state() == State.QUEUED) {
+      firstRefusal = refused++ == 0 ? why : firstRefusal;
+      end(publication, State.REFUSED, 0);
     }
-    return due;
   }
 
   /** The only way out. It does nothing to a publish whose state is final. */
@@ -101,7 +134,7 @@ final class Outbox {
     if (publication.state() != State.QUEUED) {
       return;
     }
-    if (dequeue(publication)) {
+    if (queue.remove(publication)) {
       account(publication, -1);
       publication.charged = List.of();
     }
@@ -113,6 +146,8 @@ final class Outbox {
       meters.refused.incrementAndGet();
     } else if (outcome == State.WITHDRAWN) {
       meters.withdrawn.incrementAndGet();
+    } else if (outcome == State.ABANDONED) {
+      abandoned++;
     }
     meters.queued = queue.size();
     publication.end(outcome, epoch);
@@ -143,14 +178,18 @@ final class Outbox {
   /** Ends all publishes so, those to come too. */
   synchronized void shut(State outcome) {
     shutAs = outcome;
-    while (!queue.isEmpty()) {
-      end(queue.get(0), outcome, 0);
+    for (Publication publication : queue.clear()) {
+      publication.charged = List.of();
+      end(publication, outcome, 0);
     }
+    uses.clear();
+    bytes = 0;
   }
 
   private void enqueue(Publication publication) {
-    queue.add(placeOf(publication), publication);
-    if (publication.equals(queue.get(0))) {
+    queue.add(publication);
+    lastDueNs = publication.dueNs - lastDueNs > 0 ? publication.dueNs : lastDueNs;
+    if (publication.place == 0) {
       wake();
     }
   }
@@ -174,30 +213,5 @@ final class Outbox {
         uses.put(chunk, before + sign);
       }
     }
-  }
-
-  private boolean dequeue(Publication publication) {
-    int place = placeOf(publication);
-    boolean found = place < queue.size() && queue.get(place).number == publication.number;
-    if (found) {
-      queue.remove(place);
-    }
-    return found;
-  }
-
-  /** How many in the queue come before it. */
-  private int placeOf(Publication publication) {
-    int low = 0;
-    for (int high = queue.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      Publication other = queue.get(middle);
-      long lead = publication.dueNs - other.dueNs;
-      if (lead > 0 || (lead == 0 && publication.number > other.number)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 }

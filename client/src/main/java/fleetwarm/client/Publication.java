@@ -41,8 +41,12 @@ public final class Publication {
   // The outbox's, under its lock.
   long dueNs;
   long number;
+  int place = Schedule.ABSENT;
   List<Chunk> charged = List.of();
   boolean metFullCache;
+
+  /** The publisher's: how many attempts it may have held up by its size. */
+  int stalls;
 
   private final Outbox outbox;
   private final String routine;
@@ -133,7 +137,9 @@ public final class Publication {
       }
       Chunk code = Chunk.of(source.code());
       made.add(code);
-      checkSize(made);
+      if (bytesOf(made) > Limits.MESSAGE_CHUNK_BYTES) {
+        throw new MalformedException("an entry's chunks are more than one request can carry");
+      }
       Label label =
           new Label(config.fingerprint(), routine, config.cohort(), hotness, outbox.publisherId);
       keep(Entry.of(label, code.hash(), partHashes), made);
@@ -158,13 +164,11 @@ public final class Publication {
     chunks = state == State.QUEUED ? made : List.of();
   }
 
-  private static void checkSize(List<Chunk> chunks) {
+  static long bytesOf(List<Chunk> chunks) {
     long size = 0;
     for (Chunk chunk : chunks) {
       size += chunk.bytes().length;
     }
-    if (size > Limits.MESSAGE_CHUNK_BYTES) {
-      throw new MalformedException("an entry's chunks are more than one request can carry");
-    }
+    return size;
   }
 }

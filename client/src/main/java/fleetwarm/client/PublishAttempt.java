@@ -64,6 +64,11 @@ public final class PublishAttempt {
     return requestWith(List.of());
   }
 
+  /** A first request with no chunk, for entries that nodes may have, or that are slow to send. */
+  Request.Publish bareRequest() {
+    return new Request.Publish(fingerprint, named, entries, List.of());
+  }
+
   /** Takes an answer, and returns the next request for that address if there is one. */
   public Request.@Nullable Publish answered(int address, Answer answer) {
     if (answer instanceof Answer.Published published) {

@@ -87,7 +87,7 @@ final class Race {
         Call call = newCall(request, calls.isEmpty() ? FIRST_SILENCE_MS : LATER_SILENCE_MS);
         call.link.submit(call);
       }
-      boolean last = overdue && ended + stalled() == calls.size();
+      boolean last = overdue && isNoneAtWork();
       Call.Event event = events.poll(last ? 0 : FIRST_SILENCE_MS, TimeUnit.MILLISECONDS);
       Call latest = calls.get(calls.size() - 1);
       if (event == null) {
@@ -115,12 +115,13 @@ final class Race {
   }
 
   /** Every other call keeps its own deadline, and may only be waiting for a core. */
-  private int stalled() {
-    int stalled = 0;
+  private boolean isNoneAtWork() {
     for (Call call : calls) {
-      stalled += call.stalled() && !call.finished() ? 1 : 0;
+      if (!call.ended() && (call.finished() || !call.stalled())) {
+        return false;
+      }
     }
-    return stalled;
+    return true;
   }
 
   private Call newCall(Request request, int silenceMs) {

@@ -16,6 +16,12 @@ public interface Receiver {
    */
   void received(List<Received> entries);
 
+  /**
+   * An entry of this routine was left out, as its claims would pass the client's budget. {@link
+   * CacheClient#requestVariants} may get it.
+   */
+  default void left(String routine) {}
+
   /** The boot pack is complete, or known to be empty. Called at most once. */
   default void booted() {}
 

@@ -4,7 +4,6 @@ import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The sample of outcomes that waits to be reported. Any thread may call it. */
 final class Reports {
@@ -18,8 +17,7 @@ final class Reports {
   private long dueNs;
 
   synchronized void sample(long variant, boolean installed) {
-    if (ThreadLocalRandom.current().nextInt(oneIn) == 0
-        && outcomes.size() < Limits.REPORT_OUTCOMES) {
+    if (Chance.RANDOM.nextInt(oneIn) == 0 && outcomes.size() < Limits.REPORT_OUTCOMES) {
       dueNs = outcomes.isEmpty() ? Clock.after(DELAY_MS) : dueNs;
       outcomes.add(new Request.Outcome(variant, installed));
     }

@@ -2,14 +2,16 @@ package fleetwarm.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringTokenizer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up host names in the hosts file and then in DNS. Any thread may call it.
@@ -21,8 +23,12 @@ import java.util.StringTokenizer;
 class Resolver {
   private final NameServers servers = new NameServers();
 
-  /** Returns at least one address, as text. */
-  List<String> resolve(String host) throws IOException {
+  /**
+   * Returns at least one address, as text.
+   *
+   * @param failed see {@link NameServers#lookUp}
+   */
+  List<String> resolve(String host, List<String> failed) throws IOException {
     if (isLiteral(host)) {
       return List.of(host);
     }
@@ -33,7 +39,7 @@ class Resolver {
       throw new UnknownHostException(host);
     } else if (found.isEmpty()) {
       String settings = System.getProperty("fleetwarm.resolv.conf", "/etc/resolv.conf");
-      found = servers.lookUp(host, wordsOf(settings));
+      found = servers.lookUp(host, linesWith(null, settings), failed);
     }
     return found.isEmpty() ? Sockets.current().lookUp(host) : found;
   }
@@ -56,7 +62,7 @@ class Resolver {
   private static List<String> inHostsFile(String file, String host) throws IOException {
     List<String> found = new ArrayList<>();
     int ipv4 = 0;
-    for (List<String> line : wordsOf(file)) {
+    for (List<String> line : linesWith(host, file)) {
       for (String name : line.subList(1, line.size())) {
         if (name.equalsIgnoreCase(host) && isLiteral(line.get(0))) {
           int place = line.get(0).indexOf(':') < 0 ? ipv4++ : found.size();
@@ -67,26 +73,32 @@ class Resolver {
     return found;
   }
 
-  /** The words of each line that has any before a comment. Only a readable file has lines. */
-  private static List<List<String>> wordsOf(String path) throws IOException {
+  /**
+   * The words of each line that has this word before a comment, or with null any word. Only a
+   * readable file has lines. A hosts file can be larger than the heap has room for.
+   */
+  private static List<List<String>> linesWith(@Nullable String word, String path)
+      throws IOException {
     List<List<String>> all = new ArrayList<>();
     File file = new File(path);
     if (!file.isFile() || !file.canRead()) {
       return all;
     }
-    StringTokenizer lines;
-    try (InputStream in = new FileInputStream(file)) {
-      lines = new StringTokenizer(new String(in.readAllBytes(), ISO_8859_1), "\r\n");
-    }
-    while (lines.hasMoreTokens()) {
-      String line = lines.nextToken() + "#";
-      List<String> words = new ArrayList<>();
-      for (var rest = new StringTokenizer(line.substring(0, line.indexOf('#')));
-          rest.hasMoreTokens(); ) {
-        words.add(rest.nextToken());
-      }
-      if (!words.isEmpty()) {
-        all.add(words);
+    try (var in =
+        new BufferedReader(new InputStreamReader(new FileInputStream(file), ISO_8859_1))) {
+      for (String line = in.readLine(); line != null; line = in.readLine()) {
+        int comment = line.indexOf('#');
+        List<String> words = new ArrayList<>();
+        boolean matches = false;
+        for (var rest = new StringTokenizer(comment < 0 ? line : line.substring(0, comment));
+            rest.hasMoreTokens(); ) {
+          String next = rest.nextToken();
+          words.add(next);
+          matches |= word == null || next.equalsIgnoreCase(word);
+        }
+        if (matches) {
+          all.add(words);
+        }
       }
     }
     return all;

@@ -9,7 +9,6 @@ import fleetwarm.protocol.Request.Retire;
 import fleetwarm.protocol.Request.Retire.Step;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -35,8 +34,7 @@ final class Retirer {
       throws RetireException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff(); ; Thread.sleep(backoff.nextMs())) {
-      RetireAttempt attempt =
-          new RetireAttempt(fingerprint, ThreadLocalRandom.current().nextLong(), objections);
+      RetireAttempt attempt = new RetireAttempt(fingerprint, Chance.RANDOM.nextLong(), objections);
       run(attempt);
       if (attempt.state() == State.RETIRED) {
         return attempt.epoch() + 1;

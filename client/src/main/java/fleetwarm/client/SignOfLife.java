@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.PrintStream;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +18,7 @@ public final class SignOfLife implements Runnable {
   private static final int STAGGER_MS = 30;
 
   private static final int ANSWER_MS = 3_000;
+  private static final int FULL_HEAP_MS = 500;
 
   /** In an outage, all nodes together are asked as often as this many would be. */
   private static final int PROBE_WIDTH = 2;
@@ -40,7 +39,7 @@ public final class SignOfLife implements Runnable {
   public SignOfLife(List<Address> addresses, PrintStream log) {
     this.addresses = addresses;
     this.log = log;
-    first = ThreadLocalRandom.current().nextInt(addresses.size());
+    first = Chance.RANDOM.nextInt(addresses.size());
   }
 
   /** Called once. Returns true when a node has answered, and false after {@link #close}. */
@@ -74,24 +73,33 @@ public final class SignOfLife implements Runnable {
   }
 
   /** Returns false if every node has failed, or has had its time. */
-  private synchronized boolean awaitAnswerOrFailures() throws InterruptedException {
+  private synchronized boolean awaitAnswerOrFailures() {
     for (int i = 0; i < addresses.size() && !over; i++) {
-      Thread thread = new Thread(this, "fleetwarm-probe");
-      thread.setDaemon(true);
-      thread.start();
-      wait(STAGGER_MS);
+      startProbe();
+      Threads.await(this, STAGGER_MS);
     }
     // A lookup can hang for longer.
     long endNs = Clock.after(2 * ANSWER_MS);
     while (!over && problems.size() < addresses.size() && Clock.msUntil(endNs) > 0) {
-      wait(Clock.msUntil(endNs) + 1L);
+      Threads.await(this, Clock.msUntil(endNs) + 1L);
     }
     return over;
   }
 
-  private synchronized boolean awaitAnswer() throws InterruptedException {
+  private void startProbe() {
     while (!over) {
-      wait();
+      try {
+        Threads.start("probe", this);
+        return;
+      } catch (OutOfMemoryError noThread) {
+        pause(ANSWER_MS);
+      }
+    }
+  }
+
+  private synchronized boolean awaitAnswer() {
+    while (!over) {
+      Threads.await(this, 0);
     }
     return alive;
   }
@@ -99,53 +107,74 @@ public final class SignOfLife implements Runnable {
   /** Each of its threads asks one node until it is over. */
   @Override
   public void run() {
-    Address address = nextAddress();
-    try {
-      String problem = ask(address, 0);
-      noteFirstAnswer(address, problem);
-      if (problem != null) {
-        keepAsking(address);
+    int place = nextPlace();
+    do {
+      try {
+        keepAsking(addresses.get(place));
+      } catch (OutOfMemoryError e) {
+        // It begins anew after a pause.
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    } while (pause(FULL_HEAP_MS));
   }
 
-  private synchronized Address nextAddress() {
-    return addresses.get((first + asked++) % addresses.size());
+  private synchronized int nextPlace() {
+    return (first + asked++) % addresses.size();
   }
 
-  private synchronized void noteFirstAnswer(Address address, @Nullable String problem) {
-    if (problem != null) {
-      problems.add(address + ": " + problem);
+  private synchronized void noteProblem(String problem) {
+    if (problems.size() < addresses.size()) {
+      problems.add(problem);
       notifyAll();
     }
   }
 
-  private void keepAsking(Address address) throws InterruptedException {
-    Backoff backoff = new Backoff();
-    int share = Math.max(1, addresses.size() / PROBE_WIDTH);
-    for (int tries = 1; pause(share * backoff.nextMs()); tries++) {
-      ask(address, tries & Integer.MAX_VALUE);
+  private void keepAsking(Address address) {
+    Route route = new Route(resolver, address.host());
+    String problem = ask(address, route);
+    if (problem != null) {
+      noteProblem(address + ": " + problem);
+      Backoff backoff = new Backoff();
+      int share = Math.max(1, addresses.size() / PROBE_WIDTH);
+      while (pause(share * backoff.nextMs())) {
+        ask(address, route);
+      }
     }
   }
 
   /** Returns false if it is over. */
-  private synchronized boolean pause(int ms) throws InterruptedException {
+  private synchronized boolean pause(int ms) {
     long endNs = Clock.after(ms);
     for (int leftMs = ms; leftMs > 0 && !over; leftMs = Clock.msUntil(endNs)) {
-      wait(leftMs);
+      Threads.await(this, leftMs);
     }
     return !over;
   }
 
-  /** Returns what went wrong, or null. A name with several addresses gives them in turn. */
-  private @Nullable String ask(Address address, int tries) {
+  /** Tries each address of a name. Returns what went wrong first, or null if one has answered. */
+  private @Nullable String ask(Address address, Route route) {
+    List<String> tried = new ArrayList<>();
+    String firstProblem = null;
+    try {
+      for (String literal = route.next(tried); literal != null; literal = route.next(tried)) {
+        String problem = ask(address, literal);
+        if (problem == null) {
+          return null;
+        }
+        firstProblem = firstProblem == null ? problem : firstProblem;
+        route.failed(literal);
+        tried.add(literal);
+      }
+      return firstProblem;
+    } catch (IOException e) {
+      return firstProblem == null ? Route.describe(e) : firstProblem;
+    }
+  }
+
+  private @Nullable String ask(Address address, String literal) {
     Socket socket = null;
     try {
       socket = own(Sockets.current().tcp());
-      List<String> literals = resolver.resolve(address.host());
-      socket.connect(literals.get(tries % literals.size()), address.port(), ANSWER_MS);
+      socket.connect(literal, address.port(), ANSWER_MS);
       socket.write(("GET /live HTTP/1.1\r\nHost: " + address + "\r\n\r\n").getBytes(ISO_8859_1));
       String status = readStatus(socket);
       // A proxy in front of a dead node says 5xx. One that passes only the cache's path says 4xx.
@@ -155,9 +184,7 @@ public final class SignOfLife implements Runnable {
       markAlive();
       return null;
     } catch (IOException e) {
-      return e instanceof UnknownHostException ? "the name does not resolve" : e.getMessage() + "";
-    } catch (OutOfMemoryError e) {
-      return "the heap is full";
+      return Route.describe(e);
     } finally {
       disown(socket);
     }

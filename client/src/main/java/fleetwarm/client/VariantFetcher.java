@@ -40,15 +40,19 @@ final class VariantFetcher implements Runnable {
 
   synchronized void request(String routine) {
     if (closed
-        || !meters.reachable
+        || meters.away
         || routines.size() == MAX_QUEUED
         || routine.length() > Limits.ROUTINE_CHARS) {
       return;
     }
     routines.add(routine);
-    if (!hasThread) {
-      Network.startThread("variants", this);
-      hasThread = true;
+    try {
+      if (!hasThread) {
+        Threads.start("variants", this);
+        hasThread = true;
+      }
+    } catch (OutOfMemoryError noThread) {
+      meters.failures.incrementAndGet(); // The next request tries again, for this one too.
     }
   }
 
@@ -61,17 +65,19 @@ final class VariantFetcher implements Runnable {
 
   @Override
   public void run() {
-    try {
-      for (String routine = next(); routine != null; routine = next()) {
+    for (String routine = next(); routine != null; routine = next()) {
+      try {
         fetch(routine);
+      } catch (InterruptedException notForUs) {
+        request(routine);
+      } catch (Throwable fullHeap) {
+        // The routine is being compiled.
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
   }
 
   private synchronized @Nullable String next() {
-    if (closed || !meters.reachable) {
+    if (closed || meters.away) {
       routines.clear();
     }
     hasThread = !routines.isEmpty();
@@ -83,9 +89,8 @@ final class VariantFetcher implements Runnable {
         new Request.FetchRoutine(config.fingerprint(), routine, config.cohort(), VARIANTS);
     try {
       Answer.Found found = fetcher.fetch(request, Answer.Found.class, Clock.after(Patience.MAX_MS));
-      long leftBefore = reader.left();
       inbox.deliver(found.toReceived(config.fingerprint(), reader));
-      meters.left.addAndGet(reader.left() - leftBefore);
+      inbox.leave(reader.takeLeft());
     } catch (IOException nobodyAnswered) {
       // The routine is being compiled.
     } catch (MalformedException e) {

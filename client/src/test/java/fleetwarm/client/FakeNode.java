@@ -65,6 +65,9 @@ final class FakeNode implements AutoCloseable {
   volatile long epoch;
   volatile Consumer<Request> onRequest = request -> {};
 
+  /** A longer request is cut off after a while, as on a slow link. */
+  volatile int longestBody = Integer.MAX_VALUE;
+
   /** Before each answer. */
   volatile int delayMs;
 
@@ -95,7 +98,7 @@ final class FakeNode implements AutoCloseable {
     this.member = member;
     writer = new SegmentWriter(build);
     server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
-    Network.startThread("fake-node", this::accept);
+    Threads.start("fake-node", this::accept);
   }
 
   Address address() {
@@ -163,7 +166,7 @@ final class FakeNode implements AutoCloseable {
         sockets.add(socket);
         connections.incrementAndGet();
         if (fault != Fault.NEVER_READS) {
-          Network.startThread("fake-node", () -> serve(socket));
+          Threads.start("fake-node", () -> serve(socket));
         }
       }
     } catch (IOException closed) {
@@ -196,6 +199,10 @@ final class FakeNode implements AutoCloseable {
   }
 
   private byte[] respond(byte[] body, OutputStream early) throws InterruptedException, IOException {
+    if (body.length > longestBody) {
+      Thread.sleep(3_000);
+      throw new EOFException();
+    }
     Incoming incoming;
     try {
       incoming = new Incoming(sealer, body);

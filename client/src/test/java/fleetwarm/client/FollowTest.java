@@ -13,10 +13,13 @@ import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -318,13 +321,13 @@ class FollowTest extends Fixture {
         List.of(new Address("hangs.invalid", 1), node.address()),
         new Resolver() {
           @Override
-          List<String> resolve(String host) throws IOException {
+          List<String> resolve(String host, List<String> failed) throws IOException {
             if (host.endsWith(".invalid")) {
               hanging.incrementAndGet();
               lookupsEnd.acquireUninterruptibly();
               throw new UnknownHostException(host);
             }
-            return super.resolve(host);
+            return super.resolve(host, failed);
           }
         });
     eventually(() -> !recorder.reachable.isEmpty());
@@ -343,7 +346,7 @@ class FollowTest extends Fixture {
             List.of(new Address("later.invalid", node.address().port())),
             new Resolver() {
               @Override
-              List<String> resolve(String host) throws IOException {
+              List<String> resolve(String host, List<String> failed) throws IOException {
                 if (recorder.reachable.isEmpty()) {
                   throw new UnknownHostException(host);
                 }
@@ -354,6 +357,47 @@ class FollowTest extends Fixture {
     eventually(() -> recorder.booted);
     assertThat(recorder.reachable).containsExactly(false, true);
     assertThat(client.counters().problem()).contains("does not resolve");
+  }
+
+  @Test
+  void start_nameGivesADeadAndALiveAddressInTurn_reachesTheNodeAtOnce() throws Exception {
+    FakeNode node = cluster(1, "a").get(0);
+    List<String> literals = new ArrayList<>(List.of("127.0.0.1", "127.0.0.2"));
+    start(
+        List.of(new Address("two.invalid", node.address().port())),
+        new Resolver() {
+          @Override
+          synchronized List<String> resolve(String host, List<String> failed) {
+            Collections.rotate(literals, 1);
+            return List.copyOf(literals);
+          }
+        });
+
+    eventually(() -> recorder.booted);
+    assertThat(recorder.reachable).containsExactly(true);
+  }
+
+  @Test
+  void threads_meetAFullHeapInALookup_countItAndGoOn() throws Exception {
+    FakeNode node = cluster(1, "a").get(0);
+    AtomicBoolean isFull = new AtomicBoolean(true);
+    CacheClient client =
+        start(
+            List.of(node.address()),
+            new Resolver() {
+              @Override
+              List<String> resolve(String host, List<String> failed) {
+                if (isFull.get()) {
+                  throw new OutOfMemoryError();
+                }
+                return List.of(host);
+              }
+            });
+    eventually(() -> recorder.reachable.contains(false));
+    assertThat(client.counters().failures()).isPositive();
+
+    isFull.set(false);
+    eventually(() -> recorder.booted);
   }
 
   private CacheClient start(List<Address> addresses, Resolver resolver) {

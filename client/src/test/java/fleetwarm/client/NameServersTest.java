@@ -21,17 +21,20 @@ import org.junit.jupiter.api.Test;
 
 class NameServersTest extends Fixture {
   private final NameServers client = new NameServers();
+  private final List<String> failed = new CopyOnWriteArrayList<>();
 
   /** A name server on loopback. It gives every address behind an alias. */
   private static final class Server implements AutoCloseable {
     final Map<String, String> zone = new ConcurrentHashMap<>();
     final List<String> asked = new CopyOnWriteArrayList<>();
     final DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+    final Map<String, String> ipv6 = new ConcurrentHashMap<>();
+    volatile String silentFor = "none.";
     volatile boolean silent;
     volatile boolean failing;
 
     Server() throws IOException {
-      Network.startThread("name-server", this::serve);
+      Threads.start("name-server", this::serve);
     }
 
     String line() {
@@ -44,7 +47,7 @@ class NameServersTest extends Fixture {
           DatagramPacket packet = new DatagramPacket(new byte[512], 512);
           socket.receive(packet);
           packet.setData(reply(Arrays.copyOf(packet.getData(), packet.getLength())));
-          if (!silent) {
+          if (!silent && !asked.get(asked.size() - 1).endsWith(silentFor)) {
             socket.send(packet);
           }
         }
@@ -59,9 +62,9 @@ class NameServersTest extends Fixture {
         name.append(new String(query, at + 1, query[at], US_ASCII)).append('.');
       }
       asked.add(name.toString());
-      String known = zone.get(name.toString());
-      byte[] address = known == null ? new byte[0] : InetAddress.getByName(known).getAddress();
       byte type = query[query.length - 3];
+      String known = (type == 1 || ipv6.isEmpty() ? zone : ipv6).get(name.toString());
+      byte[] address = known == null ? new byte[0] : InetAddress.getByName(known).getAddress();
       boolean fits = address.length == (type == 1 ? 4 : 16);
       query[2] = (byte) 0x81;
       query[3] = (byte) (failing ? 2 : known == null ? 3 : 0);
@@ -119,11 +122,33 @@ class NameServersTest extends Fixture {
   }
 
   @Test
+  void lookUp_searchDomainIsSilent_triesTheNameAsItIsAndNoLaterDomain() throws Exception {
+    Server server = closing(new Server());
+    server.silentFor = "silent.test.";
+    server.zone.put("a.test.", "127.0.0.7");
+    server.zone.put("a.test.other.test.", "127.0.0.8");
+
+    assertThat(lookUp("a.test", server.line(), "search silent.test other.test", "options ndots:5"))
+        .containsExactly("127.0.0.7");
+  }
+
+  @Test
+  void lookUp_dualStackName_addsIpv6OnceIpv4HasFailed() throws Exception {
+    Server server = closing(new Server());
+    server.zone.put("a.test.", "127.0.0.7");
+    server.ipv6.put("a.test.", "::1");
+    assertThat(lookUp("a.test", server.line())).containsExactly("127.0.0.7");
+
+    failed.add("127.0.0.7");
+    assertThat(lookUp("a.test", server.line())).containsExactly("127.0.0.7", "0:0:0:0:0:0:0:1");
+  }
+
+  @Test
   void close_whileALookupHangs_endsIt() throws Exception {
     Server server = closing(new Server());
     server.silent = true;
     FutureTask<List<String>> lookup = new FutureTask<>(() -> lookUp("a.test", server.line()));
-    Network.startThread("lookup", lookup);
+    Threads.start("lookup", lookup);
     eventually(() -> !server.asked.isEmpty());
 
     client.close();
@@ -132,6 +157,7 @@ class NameServersTest extends Fixture {
   }
 
   private List<String> lookUp(String host, String... settings) throws IOException {
-    return client.lookUp(host, Stream.of(settings).map(line -> List.of(line.split(" "))).toList());
+    return client.lookUp(
+        host, Stream.of(settings).map(line -> List.of(line.split(" "))).toList(), failed);
   }
 }

@@ -27,7 +27,7 @@ class SignOfLifeTest extends Fixture {
 
     Server(String answer) throws IOException {
       this.answer = answer;
-      Network.startThread("server", this::serve);
+      Threads.start("server", this::serve);
     }
 
     Address address() {
@@ -101,7 +101,7 @@ class SignOfLifeTest extends Fixture {
 
   private static FutureTask<Boolean> awaiting(SignOfLife life) {
     FutureTask<Boolean> alive = new FutureTask<>(life::await);
-    Network.startThread("await", alive);
+    Threads.start("await", alive);
     return alive;
   }
 }

@@ -3,6 +3,7 @@ package fleetwarm.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.FakeNode.Fault;
+import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Request;
 import java.math.BigInteger;
@@ -13,14 +14,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first nodes that a client asks begin their answers, and then are slow. */
+/**
+ * The first nodes that a client asks begin their answers, and then are slow. {@link PaceTest} has
+ * the time that each may cost.
+ */
 class SlowNodesTest extends Fixture {
   private static final int MINORITY = 3;
   private static final int ENTRY_BYTES = 100_000;
-
-  /** What a thin link of 20 kB/s has sent after 0.8 s. */
-  private static final int TRIAL_BYTES = 6 * 4_096;
 
   enum Slowness {
     STALLS,
@@ -61,6 +63,7 @@ class SlowNodesTest extends Fixture {
 
     client.requestVariants("a");
     eventually(() -> recorder.routines().contains("a"));
+    assertThat(client.counters().problem()).isEmpty();
     assertSlowOnesWereLeftSoon(nodes);
   }
 
@@ -94,24 +97,23 @@ class SlowNodesTest extends Fixture {
     assertSlowOnesWereLeftSoon(nodes);
   }
 
-  @Test
-  void fetch_nodesDieInALargeAnswer_getsItFromTheLast() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void fetch_nodesDieInALargeAnswer_getsItFromTheLast(int lastIsLateMs) throws Exception {
     List<FakeNode> nodes = cluster(3);
-    storeLarge(nodes, "a", false);
-    CacheClient client = client(nodes);
-    eventually(() -> recorder.booted);
-    for (FakeNode node : nodes) {
-      node.onRequest =
-          asked -> {
-            if (asked instanceof Request.FetchRoutine && slowed.incrementAndGet() < 3) {
-              node.fault = Fault.DIES_MID_ANSWER;
-            }
-          };
-    }
+    Entry entry = storeLarge(nodes, "a", false);
+    nodes.get(0).fault = Fault.DIES_MID_ANSWER;
+    nodes.get(1).fault = Fault.DIES_MID_ANSWER;
+    nodes.get(2).delayMs = lastIsLateMs;
+    Network network = new Network(addresses(nodes), key, new Resolver(), new Meters());
+    closing((AutoCloseable) network::close);
+    Request request = new Request.FetchName(BUILD, entry.name());
 
-    client.requestVariants("a");
-    eventually(() -> recorder.routines().contains("a"));
-    assertThat(slowed).hasValue(3);
+    Answer.Found found =
+        new Fetcher(network.newLinks(), 0)
+            .fetch(request, Answer.Found.class, Clock.after(PATIENCE_MS));
+
+    assertThat(found.entries()).containsExactly(entry);
   }
 
   @Test
@@ -169,6 +171,6 @@ class SlowNodesTest extends Fixture {
     assertThat(nodes)
         .filteredOn(SlowNodesTest::isSlow)
         .hasSize(MINORITY)
-        .allSatisfy(node -> assertThat(node.sentBytes).hasValueLessThan(TRIAL_BYTES + 1));
+        .allSatisfy(node -> assertThat(node.sentBytes).hasValueLessThan(ENTRY_BYTES));
   }
 }

@@ -23,7 +23,7 @@ public final class SegmentReader {
   private WeakReference<byte[]> spare = new WeakReference<>(null);
 
   private long chain;
-  private long left;
+  private List<String> left = new ArrayList<>();
 
   /** A reader with a catalog of its own, of any size. */
   public SegmentReader(Hash fingerprint) {
@@ -38,9 +38,11 @@ public final class SegmentReader {
     numbering = new Numbering(catalog, budgetBytes);
   }
 
-  /** How many entries it has left out. */
-  public long left() {
-    return left;
+  /** The routine of each entry that it has left out since the last call. */
+  public List<String> takeLeft() {
+    List<String> taken = left;
+    left = new ArrayList<>();
+    return taken;
   }
 
   /** The {@link Segment#chain} of the last segment read, or 0. */
@@ -93,9 +95,10 @@ public final class SegmentReader {
     for (Received entry : all) {
       if (target.translateParts(entry.parts())) {
         entries.add(entry);
+      } else {
+        left.add(entry.routine());
       }
     }
-    left += all.length - entries.size();
     return entries;
   }
 

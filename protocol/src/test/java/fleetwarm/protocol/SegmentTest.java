@@ -81,7 +81,7 @@ class SegmentTest {
       }
 
       expected.forEach((entry, fields) -> assertThat(text(entry)).isEqualTo(fields));
-      long left = readers.stream().mapToLong(SegmentReader::left).sum();
+      long left = readers.stream().mapToLong(each -> (long) each.takeLeft().size()).sum();
       assertThat(expected.size() + left).isEqualTo(600);
       assertThat(catalog.heldBytes()).isLessThanOrEqualTo(budget);
       assertThat(left == 0).isEqualTo(budget == Long.MAX_VALUE);

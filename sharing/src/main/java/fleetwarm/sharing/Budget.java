@@ -57,10 +57,9 @@ final class Budget {
   /** Notes that the cache has an entry for a routine that is not in memory here. */
   synchronized void mark(String routine) {
     marks.set(markOf(routine));
-    left++;
   }
 
-  /** Notes that a filed entry has been dropped. */
+  /** Notes that an entry has been dropped. */
   synchronized void countLeft() {
     left++;
   }

@@ -2,6 +2,7 @@ package fleetwarm.sharing;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Keeper;
+import fleetwarm.client.OwnThread;
 import fleetwarm.client.Publication;
 import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Received;
@@ -135,14 +136,13 @@ public final class ClientTransport implements Transport {
 
     @Override
     public void run() {
+      OwnThread.begin();
       while (!closed) {
         try {
           sleep(TICK_MS);
           inbox.tick();
-        } catch (InterruptedException e) {
-          return;
-        } catch (OutOfMemoryError e) {
-          // The guest has filled the heap, and hears of it. The next tick does as well.
+        } catch (InterruptedException | OutOfMemoryError notForUs) {
+          // Both are the program's affair. The next tick does as well.
         }
       }
     }
@@ -173,6 +173,11 @@ public final class ClientTransport implements Transport {
     }
 
     @Override
+    public void left(String routine) {
+      inbox.left(routine);
+    }
+
+    @Override
     public void booted() {
       inbox.packEnds();
     }
@@ -188,8 +193,8 @@ public final class ClientTransport implements Transport {
     public void crowd(int instances) {
       inbox.crowd(instances);
       if (!ticking) {
-        ticking = true;
         new Ticker(inbox).start();
+        ticking = true;
       }
     }
 

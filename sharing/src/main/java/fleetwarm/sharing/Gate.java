@@ -93,13 +93,17 @@ final class Gate<W> {
     return installed != null;
   }
 
-  /** Tells whether an entry of at least this grade holds here, or if not {@code now}, yet may. */
+  /**
+   * Tells whether an entry of at least this grade holds here, or if not {@code now}, yet may. That
+   * entry is relied on from then on.
+   */
   boolean hasCached(int grade, boolean now) {
     for (int next = 0; next < candidates.size(); ) {
       Code code = candidates.get(next);
       if (code.isFromCache()
           && code.grade >= grade
           && (code == installed || (check(code) && (!now || code.allHold())))) {
+        relyOn(code);
         return true;
       }
       next = after(code, next);
@@ -321,6 +325,7 @@ final class Gate<W> {
       sharing.counts.installedFromCache++;
       sharing.counts.claimsCovered += code.ticket().claimCount();
       report(code, true);
+      relyOn(code);
     }
     if (outcome == Outcome.INSTALLED) {
       code.local = null;
@@ -338,7 +343,9 @@ final class Gate<W> {
   /** The last claim that a candidate waited for has come true. */
   private void wake(Code code) {
     setWaiting(code, false);
-    if (code.isFromCache() && code.grade >= slot.pendingGrade()) {
+    int draftGrade = slot.pendingGrade();
+    if (code.isFromCache() && draftGrade != Grade.NONE && code.grade >= draftGrade) {
+      relyOn(code);
       slot.withdrawDraft();
     }
     offer();
@@ -381,6 +388,10 @@ final class Gate<W> {
     }
     report(code, false);
     end(code, claim, words);
+  }
+
+  private void relyOn(Code code) {
+    sharing.reliances.add(routine, sharing.stock.variant(code.entry));
   }
 
   private void report(Code code, boolean useful) {

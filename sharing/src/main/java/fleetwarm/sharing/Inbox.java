@@ -79,13 +79,32 @@ public final class Inbox {
     for (Offer offer : offers) {
       long bytes = Budget.bytesOf(offer.payload().remaining(), offer.parts().length);
       if (budget.take(bytes)) {
-        news.add(new Arrival(offer, blocks, bytes));
+        add(offer, bytes);
       } else {
-        budget.mark(offer.routine());
-        transport.forget(offer.variant());
+        decline(offer);
       }
     }
     wake.run();
+  }
+
+  private void add(Offer offer, long bytes) {
+    try {
+      news.add(new Arrival(offer, blocks, bytes));
+    } catch (OutOfMemoryError e) {
+      budget.give(bytes);
+      decline(offer);
+    }
+  }
+
+  private void decline(Offer offer) {
+    budget.mark(offer.routine());
+    budget.countLeft();
+    transport.forget(offer.variant());
+  }
+
+  /** Says that the transport has left out an entry, which it can fetch if it is asked to. */
+  public void left(String routine) {
+    budget.mark(routine);
   }
 
   /** Says that the boot pack is complete, or empty. What follows leaves no variant out. */
@@ -106,7 +125,11 @@ public final class Inbox {
   /** Has the machine run, for what is due by the clock. Call it about twice a second. */
   public void tick() {
     if (!crowdInLine.getAndSet(true)) {
-      news.add(Signal.CROWD);
+      try {
+        news.add(Signal.CROWD);
+      } catch (OutOfMemoryError e) {
+        crowdInLine.set(false);
+      }
     }
     wake.run();
   }

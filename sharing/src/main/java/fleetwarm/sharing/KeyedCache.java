@@ -10,6 +10,7 @@ import fleetwarm.protocol.Hash;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -26,6 +27,9 @@ public final class KeyedCache<V> implements AutoCloseable {
   private static final long PACK_WAIT_NS = 180_000_000;
 
   private static final long RECHECK_NS = 1_000_000;
+
+  /** Keys may take half as much again as the budget, which makes an eighth of the heap in all. */
+  private static final int HEAP_SHARES = 12;
 
   /** A key that is longer, or not plain ASCII, is named by its hash. */
   private static final int NAME_CHARS = 200;
@@ -65,9 +69,9 @@ public final class KeyedCache<V> implements AutoCloseable {
             });
     machine.lock();
     try {
-      sharing =
-          Sharing.start(
-              ledger, new Observer<>() {}, new Sharing.Wiring(transport, this::wake), startNs);
+      long budget = Runtime.getRuntime().maxMemory() / HEAP_SHARES;
+      Sharing.Wiring wiring = new Sharing.Wiring(transport, this::wake, budget, new Random());
+      sharing = Sharing.start(ledger, new Observer<>() {}, wiring, startNs);
     } finally {
       machine.unlock();
     }
@@ -92,7 +96,10 @@ public final class KeyedCache<V> implements AutoCloseable {
     return statistics;
   }
 
-  /** Waits until all that was compiled here is saved. Returns why it is not, or "". */
+  /**
+   * Waits until a majority has every value that was compiled or fetched here. Returns why it has
+   * not, or "".
+   */
   public String save(long timeoutMs) throws InterruptedException {
     return sharing.save(timeoutMs);
   }

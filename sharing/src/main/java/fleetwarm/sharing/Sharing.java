@@ -66,10 +66,11 @@ public final class Sharing<W> {
   final Turns turns;
   final Drafts drafts;
   final Refiner<W> refiner;
+  final Reliances reliances;
+  final Budget budget;
 
   private final boolean connected;
   private final Crowd crowd;
-  private final Budget budget;
   private final Inbox inbox;
 
   /** Gates with a candidate that may go in now. */
@@ -97,6 +98,7 @@ public final class Sharing<W> {
     turns = new Turns(crowd, nowNs);
     drafts = new Drafts(wiring.transport(), crowd);
     refiner = new Refiner<>(crowd);
+    reliances = new Reliances(wiring.memory(), routines.names);
     stockroom = new Stockroom<>(this, budget);
   }
 
@@ -148,9 +150,7 @@ public final class Sharing<W> {
     Slot<W> slot = new Slot<>(this, number, installer);
     routines.setSlot(number, slot);
     routines.setResting(number, false);
-    if (budget.hasMarks() && budget.isMarked(routine(number))) {
-      routines.dropped(number, Grade.EARLY);
-    }
+    slot.readMark();
     if (slot.installed() == null && routines.droppedGrade(number) > slot.gate.bestGrade()) {
       routines.setLacksVariants(number, true);
       slot.requestVariants();
@@ -310,8 +310,12 @@ public final class Sharing<W> {
     return isResting(number) || (known != null && known.isSaved(number));
   }
 
-  /** Tells the cache what share of recent work ran in code that {@link Slot#isSaved}. */
+  /**
+   * Tells the cache what share of recent work ran in code that {@link Slot#isSaved}. It is stored
+   * once a majority is known to have the received code too.
+   */
   public void reportSeeded(double share) {
+    reliances.tell(transport);
     transport.reportSeeded(share);
   }
 
@@ -335,9 +339,11 @@ public final class Sharing<W> {
   }
 
   /**
-   * For a seeder: waits until all drafts are saved. Returns why they are not, or "". Any thread.
+   * For a seeder: waits until a majority has all drafts, and all received code that was used in
+   * place of one. Returns why it has not, or "". Any thread.
    */
   public String save(long timeoutMs) throws InterruptedException {
+    reliances.tell(transport);
     Spool known = spool;
     return known == null ? transport.save(timeoutMs) : known.save(timeoutMs);
   }

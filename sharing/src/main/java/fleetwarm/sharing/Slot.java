@@ -31,6 +31,7 @@ public final class Slot<W> {
   private long neededNs;
 
   private boolean needed;
+  private boolean hasReadMark;
 
   /** Whether this instance is to compile it for the others, until it next has code. */
   private boolean inTurn;
@@ -95,6 +96,7 @@ public final class Slot<W> {
 
   /** Asks the cache for variants that the pack or the budget left out, if it may have any. */
   public void requestVariants() {
+    readMark();
     if (sharing.routines.lacksVariants(number)) {
       sharing.routines.setLacksVariants(number, false);
       sharing.transport.requestVariants(routine());
@@ -141,6 +143,7 @@ public final class Slot<W> {
       Draft next = new Draft(routine(), hotness, turn.grade(), code);
       // Code that was compiled on behalf of the others has had its turn.
       draft = sharing.drafts.add(next, turn.instances() > 1 ? 0 : lot, neededNs, nowNs);
+      sharing.reliances.remove(number);
     }
   }
 
@@ -154,7 +157,10 @@ public final class Slot<W> {
     return gate.hasCached(nextGrade(), false);
   }
 
-  /** Tells whether the cache has this routine's code: it came from there, or a draft is saved. */
+  /**
+   * For {@link Sharing#reportSeeded}: tells whether a draft is saved, or this routine's code came
+   * from the cache. Only {@link Sharing#save} tells whether a majority has the latter.
+   */
   public boolean isSaved() {
     Candidate<W> installed = gate.installed();
     if (installed != null && installed.isFromCache()) {
@@ -168,6 +174,14 @@ public final class Slot<W> {
   /** Tells whether its code has been discarded so often that its facts are not worth claiming. */
   public boolean isUnsteady() {
     return sharing.routines.isUnsteady(number);
+  }
+
+  /** Learns, once, that an entry was left out before it could be filed. */
+  void readMark() {
+    if (!hasReadMark && sharing.budget.hasMarks() && sharing.budget.isMarked(routine())) {
+      hasReadMark = true;
+      sharing.routines.dropped(number, Grade.EARLY);
+    }
   }
 
   int nextGrade() {

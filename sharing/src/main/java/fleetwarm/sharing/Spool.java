@@ -7,6 +7,7 @@ import fleetwarm.codec.Ints;
 import fleetwarm.codec.Memory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
@@ -76,7 +77,13 @@ final class Spool {
 
   /** Hands the transport as many as have been saved since. */
   synchronized void advance(long nowNs) {
-    collect();
+    for (Iterator<Sent> all = window.iterator(); all.hasNext(); ) {
+      Sent sent = all.next();
+      if (!sent.parcel.isPending()) {
+        all.remove();
+        sent.finish();
+      }
+    }
     send(WINDOW, nowNs);
   }
 
@@ -98,7 +105,7 @@ final class Spool {
       advance(System.nanoTime());
       String problem = transport.save(leftMs);
       leftMs = timeoutMs - (System.nanoTime() - startNs) / 1_000_000;
-      if (!problem.isEmpty() || backlog() == 0 || leftMs <= 0) {
+      if (isIdle() || leftMs <= 0) {
         return describe(problem);
       }
     }
@@ -107,6 +114,11 @@ final class Spool {
   synchronized void addTo(Map<String, Number> statistics) {
     statistics.put("publishes_spooled", backlog());
     statistics.put("publishes_overflowed", overflowed);
+  }
+
+  private synchronized boolean isIdle() {
+    collect();
+    return window.isEmpty() && backlog() == 0;
   }
 
   private synchronized int backlog() {
@@ -118,6 +130,8 @@ final class Spool {
     List<String> problems = new ArrayList<>();
     if (!problem.isEmpty()) {
       problems.add(problem);
+    } else if (!window.isEmpty()) {
+      problems.add("some publishes are not saved yet");
     }
     if (backlog() > 0) {
       problems.add(backlog() + " publishes have not been sent");
@@ -125,7 +139,7 @@ final class Spool {
     if (overflowed > 0) {
       problems.add(overflowed + " publishes were dropped because the cache was too far behind");
     }
-    if (refused > 0) {
+    if (refused > 0 && problem.isEmpty()) {
       problems.add(refused + " publishes were refused");
     }
     return String.join("; ", problems);
@@ -144,7 +158,7 @@ final class Spool {
     }
   }
 
-  /** The transport works in order, so only the first need be asked. */
+  /** The transport works mostly in order, so between advances only the first is asked. */
   private void collect() {
     while (!window.isEmpty() && !window.element().parcel.isPending()) {
       window.remove().finish();

@@ -37,6 +37,7 @@ final class Stockroom<W> {
       if (!budget.hasRoomForName(routines.names.heldBytes())) {
         stock.decline(arrival);
         budget.mark(text);
+        budget.countLeft();
         sharing.transport.forget(arrival.variant);
         return false;
       }

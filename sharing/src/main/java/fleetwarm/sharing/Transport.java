@@ -36,6 +36,12 @@ public interface Transport {
   /** Tells the cache whether a variant was of use here. */
   default void report(long variant, boolean useful) {}
 
+  /**
+   * Notes that a received variant stands in for a publish, in place of any earlier one of its
+   * routine. {@link #save} and the seeded share wait until it is saved. Any thread may call this.
+   */
+  default void relyOn(String routine, long variant) {}
+
   /** Tells the cache what share of this instance's work, from 0 to 1, runs in saved code. */
   default void reportSeeded(double share) {}
 

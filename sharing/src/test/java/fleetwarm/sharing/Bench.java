@@ -15,6 +15,7 @@ final class Bench implements Transport, Observer<Flags> {
   final Flags world = new Flags();
   final List<HeldParcel> outbox = new ArrayList<>();
   final List<String> asked = new ArrayList<>();
+  final Map<String, Long> reliedOn = new HashMap<>();
   final List<Long> forgotten = new ArrayList<>();
   final List<String> reports = new ArrayList<>();
   final List<String> arrived = new ArrayList<>();
@@ -123,6 +124,11 @@ final class Bench implements Transport, Observer<Flags> {
   @Override
   public void requestVariants(String routine) {
     asked.add(routine);
+  }
+
+  @Override
+  public void relyOn(String routine, long variant) {
+    reliedOn.put(routine, variant);
   }
 
   @Override

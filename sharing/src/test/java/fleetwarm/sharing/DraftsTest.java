@@ -9,6 +9,7 @@ import static fleetwarm.sharing.Grade.EARLY;
 import static fleetwarm.sharing.Grade.FULL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DraftsTest {
@@ -101,6 +102,17 @@ class DraftsTest {
 
     assertThat(routine.compile()).isNull();
     assertThat(routine.runs).isEqualTo("1");
+  }
+
+  @Test
+  void save_entriesStandInForDrafts_hasTheTransportMakeSureOfThem() throws InterruptedException {
+    routine.compile();
+    bench.want("installed");
+    bench.deliver(entry("a", 1, FULL), entry("installed", 2, FULL), entry("unwanted", 3, FULL));
+
+    bench.sharing.save(0);
+
+    assertThat(bench.reliedOn).isEqualTo(Map.of("a", 1L, "installed", 2L));
   }
 
   @Test

@@ -112,6 +112,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       announced = (int) length;
       received = 0;
       deadline.expectBody(announced);
+      if (hasShownKey) {
+        deadline.followBody(() -> received);
+      }
     }
   }
 
@@ -234,7 +237,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     send(response);
     send(Unpooled.wrappedBuffer(first));
     if (rest != null) {
-      send(new StretchRegion(rest));
+      StretchRegion region = new StretchRegion(rest);
+      deadline.followAnswer(region::transferred);
+      send(region);
     }
     var unused =
         socket.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(done -> onWritten());

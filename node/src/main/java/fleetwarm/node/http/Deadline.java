@@ -5,12 +5,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Closes a connection that stays too long in one phase. The limit is on the whole phase, so bytes
- * that trickle in or out do not extend it. It stands before the HTTP decoder, to see the first
- * byte.
+ * that trickle in or out do not extend it. Only a caller with a key, whose link may be slow, gets
+ * more time for headway. It stands before the HTTP decoder, to see the first byte.
  */
 final class Deadline extends ChannelInboundHandlerAdapter {
   private static final long FIRST_REQUEST_MS = 10_000;
@@ -19,12 +20,17 @@ final class Deadline extends ChannelInboundHandlerAdapter {
   private static final long BODY_BYTES_PER_MS = 1_024;
   private static final long ANSWER_MS = 60_000;
   private static final long LINGER_MS = 500;
+  private static final long MORE_READ_MS = 15_000;
+  private static final long HEADWAY_BYTES = 8 << 10;
 
   private final Channel channel;
   private @Nullable Future<?> timer;
   private long checkNs;
   private long deadlineNs;
   private boolean idle = true;
+  private @Nullable LongSupplier moved;
+  private long movedBefore;
+  private long renewalMs;
 
   Deadline(Channel channel) {
     this.channel = channel;
@@ -55,6 +61,22 @@ final class Deadline extends ChannelInboundHandlerAdapter {
     deadlineNs += TimeUnit.MILLISECONDS.toNanos(bytes / BODY_BYTES_PER_MS);
   }
 
+  /** Lets a body take longer, for as long as this count of its bytes keeps growing. */
+  void followBody(LongSupplier bytes) {
+    follow(bytes, MORE_READ_MS);
+  }
+
+  /** The same for an answer. */
+  void followAnswer(LongSupplier bytes) {
+    follow(bytes, ANSWER_MS);
+  }
+
+  private void follow(LongSupplier bytes, long ms) {
+    moved = bytes;
+    movedBefore = bytes.getAsLong();
+    renewalMs = ms;
+  }
+
   void answering() {
     allow(ANSWER_MS);
   }
@@ -72,6 +94,7 @@ final class Deadline extends ChannelInboundHandlerAdapter {
 
   /** Sets the timer anew only if it would be late, so most requests leave it alone. */
   private void allow(long ms) {
+    moved = null;
     deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ms);
     if (timer == null || deadlineNs - checkNs < 0) {
       arm();
@@ -97,10 +120,14 @@ final class Deadline extends ChannelInboundHandlerAdapter {
   }
 
   private void check() {
-    if (System.nanoTime() - deadlineNs >= 0) {
-      var unused = channel.close();
-    } else {
+    if (System.nanoTime() - deadlineNs < 0) {
       arm();
+    } else if (moved != null && moved.getAsLong() - movedBefore >= HEADWAY_BYTES) {
+      movedBefore = moved.getAsLong();
+      deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(renewalMs);
+      arm();
+    } else {
+      var unused = channel.close();
     }
   }
 }

@@ -1,0 +1,62 @@
+package fleetwarm.client;
+
+import java.io.IOException;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses among the addresses of one host. It remembers which have failed and not their places,
+ * since name servers change the order. Any thread may call it.
+ */
+final class Route {
+  private static final int MAX_SUSPECTS = 64;
+
+  private final Resolver resolver;
+  private final String host;
+
+  /** The addresses whose last use failed, the latest last. */
+  private final List<String> suspects = new ArrayList<>();
+
+  Route(Resolver resolver, String host) {
+    this.resolver = resolver;
+    this.host = host;
+  }
+
+  /** Looks the host up. Returns the most promising address that was not tried, if there is one. */
+  @Nullable String next(List<String> tried) throws IOException {
+    List<String> failed = suspects();
+    String best = null;
+    for (String literal : resolver.resolve(host, failed)) {
+      if (!tried.contains(literal)
+          && (best == null || failed.indexOf(literal) < failed.indexOf(best))) {
+        best = literal;
+      }
+    }
+    return best;
+  }
+
+  /** Why a host was not reached, in words for the user. */
+  static String describe(Exception cause) {
+    return cause instanceof UnknownHostException
+        ? "the name does not resolve"
+        : String.valueOf(cause.getMessage());
+  }
+
+  synchronized void worked(String literal) {
+    suspects.remove(literal);
+  }
+
+  synchronized void failed(String literal) {
+    suspects.remove(literal);
+    suspects.add(literal);
+    if (suspects.size() > MAX_SUSPECTS) {
+      suspects.remove(0);
+    }
+  }
+
+  private synchronized List<String> suspects() {
+    return new ArrayList<>(suspects);
+  }
+}

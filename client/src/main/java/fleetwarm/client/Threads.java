@@ -1,0 +1,43 @@
+package fleetwarm.client;
+
+/**
+ * How the client's threads start and wait. They live in somebody else's process, whose interrupts
+ * and full heap are not meant for them: only closing the client ends one.
+ */
+final class Threads {
+  private Threads() {}
+
+  /** Throws {@link OutOfMemoryError} if the process may have no more threads. */
+  static Thread start(String job, Runnable body) {
+    Thread thread =
+        new Thread(body, "fleetwarm-" + job) {
+          @Override
+          public void run() {
+            OwnThread.begin();
+            super.run();
+          }
+        };
+    thread.setDaemon(true);
+    thread.start();
+    return thread;
+  }
+
+  /** Like {@link Object#wait(long)}, which may return early too. */
+  @SuppressWarnings("WaitNotInLoop")
+  static void await(Object lock, long ms) {
+    try {
+      lock.wait(ms);
+    } catch (InterruptedException | OutOfMemoryError notForUs) {
+      // An interrupt that finds the heap full comes as the latter.
+    }
+  }
+
+  /** An interrupt only cuts it short. */
+  static void sleep(long ms) {
+    try {
+      Thread.sleep(ms);
+    } catch (InterruptedException | OutOfMemoryError notForUs) {
+      // As above.
+    }
+  }
+}
