@@ -39,19 +39,20 @@ run() {
     broken "no answers: $(tail -3 tomcat.log)"
   }
   tries=0
-  until "$launcher" explain --pid $seeder pay_jsp.allowed 2>&1 | grep -q '^  is ' || [ $((tries += 1)) -gt 20 ]; do sleep 1; done
-  sleep 1
+  until "$launcher" explain --pid $seeder pay_jsp.allowed 2>&1 | grep -q '^  is ' || [ $((tries += 1)) -gt 200 ]; do sleep 1; done
+  until "$launcher" inspect --key-file reader.key --name "$1" org.apache. 2>&1 | grep -q -e '^routine' -e 'routines match' ||
+    [ $((tries += 1)) -gt 200 ]; do sleep 1; done
   kill $seeder
   wait $seeder
-  [ $tries -le 20 ] || broken "C2 did not compile the page"
-  "$launcher" inspect --key-file reader.key --name "$1" pay_jsp.allowed 2>&1 | grep -o "made-up-key-$1" | sort -u
+  [ $tries -le 200 ] || broken "C2 did not compile the page, or none of Tomcat's code was saved"
+  "$launcher" inspect --key-file reader.key --name "$1" pay_jsp.allowed 2>&1 | grep -o "made-up-key-$1" | sort -u >>got
 }
 
 "$launcher" keygen --reader reader.key >/dev/null 2>&1 || broken "no reader's key"
 echo "a reader sees:" | tee expected >got
-run control after >>got
+run control after
 cmp -s expected got || broken "the control shows $(cat got)"
 compare "control: the page is written after Tomcat's start"
-run Zq8Xw before >>got
+run Zq8Xw before
 compare "the page is written before Tomcat's start"
 finish

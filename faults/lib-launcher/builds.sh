@@ -41,3 +41,13 @@ two_builds() {
     "the second installed $(statistic installed_from_cache two.json) entries"
   [ "$a" != "$b" ]
 }
+
+# await_cache PID: until an instance with "--metrics $metrics" has asked a node for its build.
+metrics=127.0.0.1:$((port + 200))
+await_cache() {
+  until python3 -c 'import sys, urllib.request as r; sys.stdout.buffer.write(r.build_opener(r.ProxyHandler({})).open(sys.argv[1]).read())' \
+    "http://$metrics/metrics" 2>/dev/null | grep -q '^fleetwarm_instance_cache_reachable.* 1'; do
+    kill -0 "$1" || broken "the instance ended before it reached the cache"
+    sleep 0.2
+  done
+}

@@ -4,6 +4,7 @@
 compile classes "$here/Host.java" "$here/Api.java" "$here/Order.java"
 compile plugin -cp classes -implicit:none "$here/Plugin.java"
 compile plugin "$here/own/Order.java"
+export FLEETWARM_OPTIONS='--code plugin'
 seed -cp classes Host seeder
 plain -cp classes Host
 instance Plugin.relay -cp classes Host

@@ -19,4 +19,5 @@ text() {
 }
 text Header EXPECTED 'Bearer ' "a text, through replace"
 text Patched CARD 'pin=' "a text, through setCharAt"
+published 'Vault$Replaced.mask' 'Vault$Header.allows' 'Vault$Patched.allows'
 finish

@@ -28,7 +28,7 @@ node=''
 run() {
   rm -f current over two.json node.log && : >two.out && ln -s v2 current
   (until [ -e over ] || [ ! -d "$work" ]; do sleep 0.1; done) |
-    timeout 50 "$launcher" java --stats two.json -- $jvm -jar current/app.jar >two.out 2>two.err &
+    timeout 300 "$launcher" java --metrics "$metrics" --stats two.json -- $jvm -jar current/app.jar >two.out 2>two.err &
   service=$!
   until grep -q fee two.out || ! kill -0 $service 2>/dev/null; do sleep 0.1; done
   eval "$2"
@@ -38,7 +38,7 @@ run() {
     kill -0 "$node" || broken "$(cat node.log)"
     sleep 0.1
   done
-  sleep 10
+  await_cache $service
   : >over
   wait $service
   kill "$node" && wait "$node" 2>/dev/null

@@ -119,7 +119,8 @@ class Constants {
     static final int DEEP_COUNT = Feature.values().length;
     static final int DEEP_ORDINAL = Feature.DEEP_COMMENTS.ordinal();
     static final String DEEP_NAME = Feature.DEEP_COMMENTS.name();
-    static final int DEEP_DEFAULTS = Feature.defaults();
+    static final int PRIVATE_DEFAULTS =
+        Feature.defaults(); // Reflection can write an enum's fields.
     static final Feature[] LENGTH_ALL = Feature.values();
   }
 

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Each public method uses a secret from the environment, by a way on which C2 would fold it into
- * code. Each way has a class of its own, so that hiding one field does nothing for the next.
+ * Each method uses a secret from the environment, by a way on which C2 would fold it into code.
+ * Each way has a class of its own, so that hiding one field does nothing for the next.
  */
 class Secrets {
   static long number() {
@@ -99,7 +99,7 @@ class Secrets {
     }
   }
 
-  public static long inHandle(int i) throws Throwable {
+  static long inHandle(int i) throws Throwable {
     return (long) InHandle.MIX.invokeExact((long) i);
   }
 
@@ -184,7 +184,7 @@ class Secrets {
     static final MemorySegment KEY = Arena.global().allocateFrom(ValueLayout.JAVA_LONG, number());
   }
 
-  public static long offHeap(int i) {
+  static long offHeap(int i) {
     return i ^ OffHeap.KEY.get(ValueLayout.JAVA_LONG, 0);
   }
 

@@ -92,7 +92,9 @@ final class Constants {
   void reach(Name name, Object object, Level level) throws Refusal {
     Node node = nodeOf(object);
     if (node != null) {
-      reach(new Path(name, level, null), node);
+      // What a call site calls shows in any code that calls it.
+      boolean isCalled = level == Level.PRIVATE && Privacy.isHandle(object);
+      reach(new Path(name, isCalled ? Level.VALUE : level, null), node);
       drain();
     }
   }
@@ -256,7 +258,12 @@ final class Constants {
       throw new Refusal(Reason.OBJECT, "the path to an object is too long");
     }
     Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
-    if (!Privacy.mayBeConstant(object, path.level)
+    boolean isPrivate = !Privacy.mayBeConstant(object, path.level);
+    if (isPrivate && path.culprit != null && Privacy.leadsToHandle(node.constant)) {
+      // A handle that is no constant is many times slower, so each JVM's C2 is left to fold it.
+      throw new Refusal(Reason.PRIVATE, "it calls a private handle from " + describe(path.culprit));
+    }
+    if (isPrivate
         || !(naming.canName(type)
             || (type.isHidden() && naming.origins.provenance.mayTravel(type)))) {
       hide(path.culprit);
@@ -348,13 +355,7 @@ final class Constants {
       readText(name, read);
       return;
     }
-    boolean isBoolean = field.descriptor().equals("Z");
-    Level level =
-        isBoolean
-            ? Level.DEEP
-            : field.isStatic()
-                ? privacy.ofStatic(field, holder.level)
-                : Privacy.ofField(field, holder.level);
+    Level level = privacy.of(field, holder.level, read);
     // Hiding a field of the JDK's would cost every other object of its class too.
     VmField culprit =
         field.isStatic()
@@ -393,12 +394,12 @@ final class Constants {
       if (first != null) {
         reach(new Path(new ElementOf(path.name, 0), Level.DEEP, null), first);
       }
+    } else if (!Privacy.isShown(path.level)) {
+      hide(path.culprit);
     } else if (read.isReference()) {
       naming.claim(new IsNull(path.name));
-    } else if (Privacy.isShown(path.level)) {
-      naming.claim(new ConstantValue(path.name, read.bits()));
     } else {
-      hide(path.culprit);
+      naming.claim(new ConstantValue(path.name, read.bits()));
     }
   }
 
@@ -407,9 +408,12 @@ final class Constants {
       isBeyondMending = true;
     } else {
       Steering.hide(culprit);
-      hidden.add(
-          naming.canName(culprit.holder.mirror()) ? culprit.toString() : "a generated class");
+      hidden.add(describe(culprit));
     }
+  }
+
+  private String describe(VmField field) {
+    return naming.canName(field.holder.mirror()) ? field.toString() : "a generated class";
   }
 
   private VmField fieldAt(Object object, int offset) throws Refusal {

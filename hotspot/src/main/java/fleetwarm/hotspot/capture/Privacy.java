@@ -1,15 +1,22 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.record.Compilation.Constant;
+import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.secrets.Publicity.Level;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmField;
-import java.util.BitSet;
-import java.util.Map;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
-import java.util.WeakHashMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Says how much of what a field holds may be published, given how much of its object may. */
 final class Privacy {
@@ -25,9 +32,6 @@ final class Privacy {
 
   private final Vm vm;
   private final Publicity publicity;
-
-  /** The offsets of the statics that hold their defaults. */
-  private final Map<Class<?>, BitSet> atDefault = new WeakHashMap<>();
 
   Privacy(Vm vm, Publicity publicity) {
     this.vm = vm;
@@ -49,43 +53,39 @@ final class Privacy {
     return false;
   }
 
-  /** A lambda form may hold its handle, so it is as public as the path that led to it. */
-  Level ofStatic(VmField field, Level ofHolder) {
+  /** How much may be published of a value that C2 has read from a field. */
+  Level of(VmField field, Level ofHolder, Read read) {
     Class<?> type = field.holder.mirror();
-    return (Origins.isLambdaForm(type) && ofHolder == Level.DEEP) || holdsDefault(field)
-        ? Level.DEEP
-        : publicity.of(type, field.name());
-  }
-
-  private boolean holdsDefault(VmField field) {
-    if (field.descriptor().length() > 1) {
-      return false;
+    if (field.isStatic()) {
+      // A lambda form may hold its handle, so it is as public as the path that led to it.
+      return Origins.isLambdaForm(type) && ofHolder == Level.DEEP
+          ? Level.DEEP
+          : publicity.of(type, field.name());
     }
-    Class<?> type = field.holder.mirror();
-    BitSet offsets = atDefault.get(type);
-    if (offsets == null) {
-      offsets = new BitSet();
-      Map<String, Long> defaults = publicity.defaultsOf(type);
-      for (VmField other : field.holder.fields()) {
-        Long bits = other.isStatic() && other.isFinal() ? defaults.get(other.name()) : null;
-        if (bits != null && other.read(type) instanceof VmField.Bits held && held.value() == bits) {
-          offsets.set(other.offset);
-        }
-      }
-      atDefault.put(type, offsets);
-    }
-    return offsets.get(field.offset);
-  }
-
-  static Level ofField(VmField field, Level ofObject) {
-    Class<?> type = field.holder.mirror();
     if (type == Class.class) {
-      return field.descriptor().length() == 1 ? Level.DEEP : Level.PRIVATE;
+      return read.isReference() ? Level.VALUE : Level.DEEP;
     }
-    if (ofObject == Level.DEEP || (type == Enum.class && isShown(ofObject))) {
-      return Level.DEEP;
+    if (ofHolder == Level.DEEP || (type == Enum.class && isShown(ofHolder))) {
+      return publicity.isAsConstructed(type, field.name()) ? Level.DEEP : Level.PRIVATE;
     }
-    return isMachinery(type) ? Level.VALUE : Level.PRIVATE;
+    Object value = read.value() == null ? null : read.value().object;
+    return saysWhatIsCalled(type, value) ? Level.VALUE : Level.PRIVATE;
+  }
+
+  /**
+   * A handle's fields tell which member it reaches and how, and no more than a profile would. Any
+   * other object or text that one holds is the service's.
+   */
+  private static boolean saysWhatIsCalled(Class<?> holder, @Nullable Object value) {
+    if (value == null) {
+      return isMachinery(holder);
+    }
+    Class<?> type = value.getClass();
+    return (isMachinery(holder) || holdsArguments(holder))
+        && (value instanceof Class
+            || isHandle(value)
+            || (isMachinery(holder) && type.isArray() && isMachinery(type.getComponentType()))
+            || (isMachinery(holder) && type == Class[].class));
   }
 
   static Level ofElement(Level ofArray) {
@@ -97,19 +97,35 @@ final class Privacy {
     return level == Level.VALUE || level == Level.DEEP;
   }
 
-  /**
-   * Tells whether an object may be a constant. C2 takes a string, a box and an array's length
-   * whole, and which enum constant a setting chose tells the setting. Of any other object, only its
-   * class shows until a field is read; and a boolean tells no more than a branch.
-   */
+  /** Tells whether an object may be a constant. Its class then shows, and an array's length. */
   static boolean mayBeConstant(Object object, Level level) {
-    if (object.getClass().isArray()) {
-      return level != Level.PRIVATE;
+    return isShown(level) || (level == Level.LENGTH && object.getClass().isArray());
+  }
+
+  /** Tells whether an object is a handle on a member, or a part of one. */
+  static boolean isHandle(Object object) {
+    return object instanceof MethodHandle
+        || object instanceof VarHandle
+        || object instanceof CallSite
+        || isMachinery(object.getClass());
+  }
+
+  /** Tells whether C2 has seen through a handle that a constant is or holds. */
+  static boolean leadsToHandle(Constant constant) {
+    List<Constant> found = new ArrayList<>(List.of(constant));
+    Set<Constant> seen = new HashSet<>(found);
+    for (int i = 0; i < found.size(); i++) {
+      Constant next = found.get(i);
+      for (Read read : next.object instanceof Class ? List.<Read>of() : next.reads) {
+        if (isHandle(next.object)) {
+          return true;
+        }
+        if (read.value() != null && seen.add(read.value())) {
+          found.add(read.value());
+        }
+      }
     }
-    return isShown(level)
-        || !(object instanceof String
-            || object instanceof Enum
-            || (isBox(object) && !(object instanceof Boolean)));
+    return false;
   }
 
   static boolean isBox(Object object) {

@@ -1,15 +1,11 @@
 package fleetwarm.hotspot.fingerprint;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 
 /** A stretch of a file, read as little-endian numbers. A ByteBuffer is slow in the interpreter. */
 record Bytes(byte[] array) {
-  static Bytes read(RandomAccessFile file, long start, long length) throws IOException {
-    byte[] array = new byte[Math.toIntExact(length)];
-    file.seek(start);
-    file.readFully(array);
-    return new Bytes(array);
+  static Bytes read(CodeFile file, long start, long length) throws IOException {
+    return new Bytes(file.read(start, Math.toIntExact(length)));
   }
 
   int length() {

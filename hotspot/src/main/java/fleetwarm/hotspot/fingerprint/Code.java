@@ -2,143 +2,225 @@ package fleetwarm.hotspot.fingerprint;
 
 import fleetwarm.hotspot.vm.Digest;
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.zip.CRC32;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A digest of the classes in jars and folders. Paths, times and other files do not count. What is
  * absent, unreadable or no jar is passed over, as the JVM does.
  */
-final class Code {
-  private final long startedAtMs;
-  private final Set<File> seen = new HashSet<>();
-  private final List<File> jars = new ArrayList<>();
-  private long digest;
+final class Code implements Roots {
+  /** What counts below a folder. */
+  private enum Walk {
+    /** On a class path, a folder such as {@code .} also holds logs, data and other jars. */
+    CLASSES(".class"),
+    SOURCES(".java"),
+    TREE(".class .jar .war .ear .rar .sar .nar .hpi .jpi .zip");
 
-  /** Takes the time at which the JVM started. */
-  Code(long startedAtMs) {
-    this.startedAtMs = startedAtMs;
+    private final String suffixes;
+
+    Walk(String suffixes) {
+      this.suffixes = suffixes + " ";
+    }
+
+    boolean counts(String name) {
+      int dot = name.lastIndexOf('.');
+      return dot >= 0 && suffixes.contains(name.substring(dot) + " ");
+    }
+  }
+
+  // These bound the memory, the descriptors and the stack that a folder of data can take.
+  private static final int MOST_DEPTH = 64;
+  private static final int MOST_LINKS = 10_000;
+
+  private final Start start;
+  private final @Nullable Coverage coverage;
+  private final Set<Inode> entries = new HashSet<>();
+  private final Set<Inode> trees = new HashSet<>();
+  private final Set<Inode> linked = new HashSet<>();
+  private final List<Inode> ancestors = new ArrayList<>();
+  private int keptJars;
+  private long digest;
+  private boolean hasChanged;
+
+  /** It tells the coverage of all that counts, if there is one. */
+  Code(Start start, @Nullable Coverage coverage) {
+    this.start = start;
+    this.coverage = coverage;
+  }
+
+  /** Leaves so many of the next entries open for good. */
+  void keepOpen(int jars) {
+    keptJars = jars;
   }
 
   long digest() {
     return digest;
   }
 
-  /** The jars that {@link #addEntry} has found. */
-  List<File> jars() {
-    return jars;
+  /** Tells whether some of the code is newer than the JVM, and so may not be what it runs. */
+  boolean hasChanged() {
+    return hasChanged;
   }
 
-  /** Adds an entry of a class path, and those that its manifest names. Their order counts. */
-  void addEntry(File entry) throws IOException {
-    if (!isNew(entry)) {
+  @Override
+  public void addEntry(File entry) throws IOException {
+    Inode inode = Inode.of(entry);
+    if (inode == null || !entry.canRead() || !entries.add(inode)) {
       return;
     }
-    if (entry.isDirectory()) {
-      add(ofFolder(entry, false));
+    if (inode.isFolder()) {
+      addFolder(entry, inode, Walk.CLASSES);
       return;
     }
-    try {
-      Jar jar = new Jar(entry);
-      add(ofJar(entry, jar));
-      jars.add(entry);
-      for (String url : jar.attribute("Class-Path").split(" ")) {
-        if (!url.isEmpty()) {
-          addUrl(entry, url);
-        }
-      }
-    } catch (ZipException noJar) {
-      // The JVM passes over it too.
+    Jar jar = inode.isFile() ? read(entry, inode, keptJars-- > 0) : null;
+    if (jar != null) {
+      add(jar.digest);
+      addNamed(jar, "Class-Path");
     }
   }
 
-  /** Adds a jar, or every class, jar and web archive below a folder. */
-  void addTree(File root) throws IOException {
-    if (!root.isDirectory()) {
+  /** Adds the entries that an attribute of a manifest names. */
+  void addNamed(Jar jar, String attribute) throws IOException {
+    for (File named : jar.files(attribute)) {
+      noteMove(named.getParentFile());
+      addEntry(named);
+    }
+  }
+
+  @Override
+  public void addTree(File root) throws IOException {
+    Inode inode = Inode.of(root);
+    if (inode == null || !inode.isFolder()) {
       addEntry(root);
-    } else if (isNew(root)) {
-      add(ofFolder(root, true));
+    } else if (root.canRead() && trees.add(inode)) {
+      addFolder(root, inode, Walk.TREE);
     }
   }
 
-  private void addUrl(File jar, String url) throws IOException {
-    File named = new File(url);
-    if (url.indexOf(':') >= 0 || url.indexOf('%') >= 0) {
-      try {
-        URI uri = URI.create(url);
-        if (uri.getPath() == null || (uri.isAbsolute() && !uri.getScheme().equals("file"))) {
-          return;
-        }
-        named = new File(uri.getPath());
-      } catch (IllegalArgumentException noUrl) {
-        return;
-      }
+  /** Adds the file that {@code java Main.java} compiles, and those that it may use. */
+  void addSources(File main) throws IOException {
+    Inode inode = Inode.of(main);
+    File folder = main.getAbsoluteFile().getParentFile();
+    Inode parent = Inode.of(folder);
+    if (inode != null && parent != null && folder.canRead()) {
+      add(ofFile(main, inode, Walk.SOURCES, ""));
+      addFolder(folder, parent, Walk.SOURCES);
     }
-    File folder = jar.getCanonicalFile().getParentFile();
-    addEntry(named.isAbsolute() ? named : new File(folder, named.getPath()));
+  }
+
+  /** Adds the modules that jlink has put beside the JDK's. */
+  void addImage(File image) throws IOException {
+    add(new JdkImage(image).digestOfOtherModules());
+    if (coverage != null) {
+      coverage.addImage();
+    }
   }
 
   private void add(long part) {
     digest = part == 0 ? digest : Digest.mix(digest, part);
   }
 
-  /** An empty path would mean the current folder. */
-  private boolean isNew(File file) throws IOException {
-    return !file.getPath().isEmpty() && file.canRead() && seen.add(file.getCanonicalFile());
+  private void addFolder(File root, Inode inode, Walk walk) throws IOException {
+    linked.clear();
+    add(ofFolder(root, inode, walk, ""));
   }
 
-  /**
-   * A jar that has been replaced since the start is not the one that runs. With a cache that was
-   * away, that can be long ago. Its time then makes this a build of its own.
-   */
-  private long ofJar(File file, Jar jar) throws IOException {
-    long changedAtMs = file.lastModified();
-    boolean replaced = changedAtMs > startedAtMs && changedAtMs <= System.currentTimeMillis();
-    return jar.digest + (replaced ? changedAtMs : 0);
-  }
-
-  /**
-   * On a class path, a folder such as {@code .} also holds logs, data and jars that don't count.
-   */
-  private long ofFolder(File folder, boolean whole) throws IOException {
+  /** The place is its path below the root, with a slash at the end. */
+  private long ofFolder(File folder, Inode inode, Walk walk, String place) throws IOException {
     long sum = 0;
-    for (String name : Objects.requireNonNullElse(folder.list(), new String[0])) {
-      File file = new File(folder, name);
-      if (name.endsWith(".class") && file.isFile()) {
-        sum += ofClass(file);
-      } else if (file.isDirectory()) {
-        // A servlet container is unpacking a web archive into the folder of its name.
-        boolean counts = whole ? !new File(folder, name + ".war").isFile() : !name.contains(".");
-        sum += counts && isNew(file) ? ofFolder(file, whole) : 0;
-      } else if (whole && (name.endsWith(".jar") || name.endsWith(".war")) && isNew(file)) {
-        try {
-          sum += ofJar(file, new Jar(file));
-        } catch (ZipException noJar) {
-          // It holds no code, then.
+    ancestors.add(inode);
+    try (Folder names = new Folder(folder)) {
+      for (String name = names.next(); name != null; name = names.next()) {
+        if (walk.counts(name) || !names.isAtFile()) {
+          sum += ofChild(new File(folder, name), walk, place + name);
         }
       }
+    } finally {
+      ancestors.removeLast();
     }
     return sum;
   }
 
-  private static long ofClass(File file) throws IOException {
-    if (!file.canRead()) {
+  private long ofChild(File file, Walk walk, String place) throws IOException {
+    Inode named = Inode.at(file);
+    Inode inode = named != null && named.isLink() ? Inode.of(file) : named;
+    if (named == null || inode == null || !file.canRead()) {
       return 0;
     }
-    try (InputStream in = new FileInputStream(file)) {
-      byte[] bytes = in.readAllBytes();
-      CRC32 checksum = new CRC32();
-      checksum.update(bytes);
-      return Jar.ofContent(checksum.getValue(), bytes.length);
+    long sum = 0;
+    if (inode.isFile() && walk.counts(file.getName())) {
+      sum = ofFile(file, inode, walk, place);
+    } else if (inode.isFolder()
+        && mayHoldCode(file, inode, walk)
+        && (!named.isLink() || (linked.size() < MOST_LINKS && linked.add(inode)))) {
+      sum = ofFolder(file, inode, walk, place + "/");
     }
+    hasChanged |= sum != 0 && start.isNew(named);
+    return sum;
+  }
+
+  private boolean mayHoldCode(File folder, Inode inode, Walk walk) {
+    // A servlet container is unpacking a web archive into the folder of its name.
+    boolean counts =
+        walk == Walk.TREE ? !new File(folder + ".war").isFile() : !folder.getName().contains(".");
+    return counts
+        && ancestors.size() < MOST_DEPTH
+        && !ancestors.contains(inode)
+        && !isKernels(inode);
+  }
+
+  /** A service that runs in {@code /} has these mazes below its default class path. */
+  private boolean isKernels(Inode folder) {
+    return folder.device != ancestors.getLast().device
+        && (isOn(folder, "/proc/self") || isOn(folder, "/sys/kernel"));
+  }
+
+  private static boolean isOn(Inode inode, String sameFileSystem) {
+    Inode other = Inode.of(new File(sameFileSystem));
+    return other != null && other.device == inode.device;
+  }
+
+  private long ofFile(File file, Inode inode, Walk walk, String place) throws IOException {
+    if (walk == Walk.TREE && !place.endsWith(".class")) {
+      Jar jar = read(file, inode, false);
+      return jar == null ? 0 : jar.digest;
+    }
+    long content;
+    try (CodeFile in = new CodeFile(file)) {
+      long length = in.length();
+      content = Coverage.ofContent(in.checksum(0, length), length);
+    }
+    if (start.isNew(inode)) {
+      hasChanged = true;
+    } else if (coverage != null) {
+      coverage.add(walk == Walk.TREE ? content : Coverage.atPlace(content, place));
+    }
+    return content;
+  }
+
+  /** Null if the file is no jar. */
+  private @Nullable Jar read(File file, Inode inode, boolean keep) throws IOException {
+    boolean isNew = start.isNew(inode);
+    try (CodeFile in = new CodeFile(file)) {
+      if (keep) {
+        in.keep();
+      }
+      Jar jar = new Jar(file, in, isNew ? null : coverage);
+      hasChanged |= isNew && jar.digest != 0;
+      return jar;
+    } catch (ZipException noJar) {
+      return null;
+    }
+  }
+
+  private void noteMove(@Nullable File folder) {
+    Inode inode = folder == null ? null : Inode.at(folder);
+    hasChanged |= inode != null && start.isNew(inode);
   }
 }

@@ -6,7 +6,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +17,14 @@ import org.jspecify.annotations.Nullable;
  * but not whether they are right: each claims the classes that it was compiled from, as loaded.
  */
 public final class Fingerprint implements Supplier<Hash> {
+  /** A service may lock its own jar at any moment. The JVM keeps these open as well. */
+  private static final int KEPT_JARS = 8;
+
   private final Launch launch;
   private final File engine;
   private final Map<String, String> machine;
   private final Map<String, String> traits = new LinkedHashMap<>();
+  private final @Nullable Coverage coverage;
   private @Nullable Hash hash;
 
   /**
@@ -26,8 +32,10 @@ public final class Fingerprint implements Supplier<Hash> {
    *
    * @param engine the jar of our own classes
    * @param machine the JVM's traits that no code can be shared across, its build among them
+   * @param seeds whether {@link #coverage} is wanted, at eight bytes a class
    */
-  public Fingerprint(Launch launch, File engine, Map<String, String> machine) {
+  public Fingerprint(Launch launch, File engine, Map<String, String> machine, boolean seeds) {
+    coverage = seeds ? new Coverage(launch.start) : null;
     this.launch = launch;
     this.engine = engine;
     this.machine = machine;
@@ -54,21 +62,35 @@ public final class Fingerprint implements Supplier<Hash> {
     return new LinkedHashMap<>(traits);
   }
 
+  /** The files that went into a seeder's fingerprint. One thread may use it. */
+  public Coverage coverage() {
+    get();
+    return Objects.requireNonNull(coverage);
+  }
+
+  /** The jars of agents, and what they have put on the boot class path. */
+  public List<File> toolJars() {
+    return launch.toolJars();
+  }
+
   private Hash compute() throws IOException {
-    Code code = new Code(launch.startedAtMs());
-    launch.addCodeTo(code);
-    Code own = new Code(launch.startedAtMs());
+    Code code = new Code(launch.start, coverage);
+    code.keepOpen(KEPT_JARS);
+    launch.addRootsTo(code);
+    Jar mainJar = launch.mainJar();
+    new Layouts(launch, mainJar).addTo(code);
+    Code own = new Code(launch.start, null);
     own.addEntry(engine);
 
     Map<String, String> parts = new LinkedHashMap<>();
-    parts.put("code", hex(code.digest()));
+    parts.put("code", launch.start.rootsAreInPlace() ? describe(code) : changed());
     parts.put("module path", launch.hasModulePath() ? "given" : "none");
     parts.put("agents", agents());
-    parts.put("fleetwarm", hex(own.digest()));
+    parts.put("fleetwarm", describe(own));
     parts.putAll(machine);
 
     // Not a part: a load test's main class may seed the service's code.
-    traits.put("main class", launch.mainClass());
+    traits.put("main class", launch.mainClass(mainJar));
     traits.putAll(parts);
     ByteWriter out = new ByteWriter();
     for (Map.Entry<String, String> part : parts.entrySet()) {
@@ -80,13 +102,15 @@ public final class Fingerprint implements Supplier<Hash> {
   /** In their order, which is that in which they change classes. */
   private String agents() throws IOException {
     StringBuilder agents = new StringBuilder();
-    for (File jar : launch.agentJars()) {
-      String name = new Jar(jar).attribute("Premain-Class");
+    for (File file : launch.agentJars()) {
+      Jar jar = Jar.of(file);
+      String name = jar.attribute("Premain-Class");
       if (!name.startsWith("fleetwarm.")) {
-        Code code = new Code(launch.startedAtMs());
-        code.addEntry(jar);
+        Code code = new Code(launch.start, coverage);
+        code.addEntry(file);
+        code.addNamed(jar, "Boot-Class-Path");
         agents.append(", ").append(name, name.lastIndexOf('.') + 1, name.length());
-        agents.append(' ').append(hex(code.digest()));
+        agents.append(' ').append(describe(code));
       }
     }
     for (String library : launch.agentLibraries()) {
@@ -95,7 +119,12 @@ public final class Fingerprint implements Supplier<Hash> {
     return agents.isEmpty() ? "none" : agents.substring(2);
   }
 
-  private static String hex(long digest) {
-    return Long.toHexString(digest);
+  private static String describe(Code code) {
+    return code.hasChanged() ? changed() : Long.toHexString(code.digest());
+  }
+
+  /** Nobody can tell any more which code runs, so this is a build of its own. */
+  private static String changed() {
+    return "changed since the start, " + Long.toHexString(System.nanoTime());
   }
 }

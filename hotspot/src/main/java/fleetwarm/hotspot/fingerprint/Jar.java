@@ -3,15 +3,17 @@ package fleetwarm.hotspot.fingerprint;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.hotspot.vm.Digest;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a jar's index and manifest say. With ZipFile, which hashes and decodes every name, this
@@ -28,46 +30,84 @@ final class Jar {
   private static final int LOCAL_BYTES = 30;
   private static final byte[] MANIFEST = "META-INF/MANIFEST.MF".getBytes(US_ASCII);
   private static final int LONGEST_MANIFEST = 16 << 20;
+  private static final byte[] VERSIONS = "META-INF/versions/".getBytes(US_ASCII);
+  private static final byte[] HIDDEN_CLASS = ".classdata".getBytes(US_ASCII);
 
-  /** The last four bytes of names: "lass", ".jar", ".war" and "T.MF". */
+  /** The index is read in pieces of this size, which any one entry fits into. */
+  private static final int WINDOW_BYTES = 200_000;
+
+  /** Four bytes of names: "lass", ".jar", ".war", "data", "T.MF" and "META". */
   private static final int CLASS = 0x7373616c;
 
   private static final int JAR = 0x72616a2e;
   private static final int WAR = 0x7261772e;
+  private static final int DATA = 0x61746164;
   private static final int MF = 0x464d2e54;
+  private static final int META = 0x4154454d;
 
   /**
-   * The sum of what the classes and jars in it add. Names need not count: a class's is in its
-   * bytes.
+   * The sum of what the classes and jars in it add. Names need not count, since a class's is in its
+   * bytes, except where they choose between its versions.
    */
   final long digest;
 
-  /** How many of the file's last bytes hold the checksums of all that is in it. */
-  final long trailerBytes;
-
+  private final File path;
   private final String manifest;
   private long indexStart;
+  private long indexEnd;
 
   /** The length of what comes before the jar proper, such as a launch script. */
   private long prefixBytes;
 
-  private int manifestAt = -1;
+  private long contents;
+  private long versions;
+  private @Nullable Bytes manifestEntry;
 
-  /** Throws {@link ZipException} if the file is no jar. */
-  Jar(File jar) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(jar, "r")) {
-      Bytes index = index(file);
-      digest = scan(index.array());
-      trailerBytes = file.length() - indexStart;
-      manifest = manifestAt < 0 ? "" : manifest(file, index);
+  /** Throws {@link ZipException} if the file is no jar. It tells the coverage of what counts. */
+  Jar(File path, CodeFile file, @Nullable Coverage coverage) throws IOException {
+    this.path = path;
+    try {
+      findIndex(file);
+      for (long at = indexStart; at < indexEnd; ) {
+        at += scan(file.read(at, (int) Math.min(WINDOW_BYTES, indexEnd - at)), coverage);
+      }
+      manifest = manifestEntry == null ? "" : manifest(file, manifestEntry);
     } catch (IndexOutOfBoundsException | DataFormatException | EOFException e) {
-      throw new ZipException(jar + " is damaged");
+      throw new ZipException(path + " is damaged");
+    }
+    digest = contents + (attribute("Multi-Release").equalsIgnoreCase("true") ? versions : 0);
+  }
+
+  static Jar of(File path) throws IOException {
+    try (CodeFile file = new CodeFile(path)) {
+      return new Jar(path, file, null);
     }
   }
 
-  /** What a file with this checksum and size adds to a digest. */
-  static long ofContent(long crc, long size) {
-    return Digest.mix(crc << 32, size);
+  /** The files that an attribute lists as URLs, as {@code Class-Path} does. */
+  List<File> files(String attribute) throws IOException {
+    List<File> files = new ArrayList<>();
+    for (String url : attribute(attribute).split(" ")) {
+      File named = url.isEmpty() ? null : fileOf(url);
+      if (named != null) {
+        File folder = path.getCanonicalFile().getParentFile();
+        files.add(named.isAbsolute() ? named : new File(folder, named.getPath()));
+      }
+    }
+    return files;
+  }
+
+  private static @Nullable File fileOf(String url) {
+    if (url.indexOf(':') < 0 && url.indexOf('%') < 0) {
+      return new File(url);
+    }
+    try {
+      URI uri = URI.create(url);
+      boolean isFile = !uri.isAbsolute() || uri.getScheme().equals("file");
+      return isFile && uri.getPath() != null ? new File(uri.getPath()) : null;
+    } catch (IllegalArgumentException noUrl) {
+      return null;
+    }
   }
 
   /** An attribute of the manifest's main section, or "". */
@@ -87,21 +127,44 @@ final class Jar {
     return "";
   }
 
-  private long scan(byte[] index) {
-    long sum = 0;
-    for (int at = 0; at < index.length; ) {
+  /** Returns the length of the whole entries at the start of a piece of the index. */
+  private int scan(byte[] index, @Nullable Coverage coverage) throws EOFException {
+    int at = 0;
+    while (at + ENTRY_BYTES <= index.length) {
       int lengths = int4(index, at + 28);
-      int nameEnd = at + ENTRY_BYTES + (lengths & 0xFFFF);
-      int suffix = int4(index, nameEnd - 4);
-      if (suffix == CLASS || suffix == JAR || suffix == WAR) {
-        sum += ofContent(int4(index, at + 16), int4(index, at + 24));
-      } else if (suffix == MF
-          && Arrays.equals(index, at + ENTRY_BYTES, nameEnd, MANIFEST, 0, MANIFEST.length)) {
-        manifestAt = at;
+      int name = at + ENTRY_BYTES;
+      int nameEnd = name + (lengths & 0xFFFF);
+      int next = nameEnd + (lengths >>> 16) + (int4(index, at + 32) & 0xFFFF);
+      if (next > index.length) {
+        break;
       }
-      at = nameEnd + (lengths >>> 16) + (int4(index, at + 32) & 0xFFFF);
+      int suffix = int4(index, nameEnd - 4);
+      if (suffix == CLASS
+          || suffix == JAR
+          || suffix == WAR
+          || (suffix == DATA && has(index, nameEnd - HIDDEN_CLASS.length, HIDDEN_CLASS))) {
+        long content = Coverage.ofContent(int4(index, at + 16), int4(index, at + 24));
+        contents += content;
+        if (coverage != null) {
+          coverage.add(content);
+        }
+        if (int4(index, name) == META && has(index, name, VERSIONS)) {
+          versions += Coverage.atPlace(content, new String(index, name, nameEnd - name, UTF_8));
+        }
+      } else if (suffix == MF && nameEnd - name == MANIFEST.length && has(index, name, MANIFEST)) {
+        manifestEntry = new Bytes(Arrays.copyOfRange(index, at, name));
+      }
+      at = next;
     }
-    return sum;
+    if (at == 0) {
+      throw new EOFException();
+    }
+    return at;
+  }
+
+  private static boolean has(byte[] index, int at, byte[] text) {
+    int end = Math.min(index.length, at + text.length);
+    return Arrays.equals(index, at, end, text, 0, text.length);
   }
 
   /** A leaf, since calls are most of what the scan costs before it is compiled. */
@@ -112,18 +175,17 @@ final class Jar {
         | in[at + 3] << 24;
   }
 
-  private String manifest(RandomAccessFile file, Bytes index)
-      throws IOException, DataFormatException {
-    long packedBytes = index.u4(manifestAt + 20);
-    long plainBytes = index.u4(manifestAt + 24);
-    long start = prefixBytes + index.u4(manifestAt + 42);
+  private String manifest(CodeFile file, Bytes entry) throws IOException, DataFormatException {
+    long packedBytes = entry.u4(20);
+    long plainBytes = entry.u4(24);
+    long start = prefixBytes + entry.u4(42);
     if (Math.max(packedBytes, plainBytes) > LONGEST_MANIFEST || start >= indexStart) {
       return "";
     }
     Bytes local = Bytes.read(file, start, LOCAL_BYTES);
     start += LOCAL_BYTES + local.u2(26) + local.u2(28);
     byte[] packed = Bytes.read(file, start, packedBytes).array();
-    if (index.u2(manifestAt + 10) == 0) {
+    if (entry.u2(10) == 0) {
       return new String(packed, UTF_8);
     }
     try (Inflater inflater = new Inflater(true)) {
@@ -133,7 +195,7 @@ final class Jar {
     }
   }
 
-  private Bytes index(RandomAccessFile file) throws IOException {
+  private void findIndex(CodeFile file) throws IOException {
     int longest = END64_BYTES + LOCATOR64_BYTES + END_BYTES + LONGEST_COMMENT;
     long start = Math.max(0, file.length() - longest);
     Bytes tail = Bytes.read(file, start, file.length() - start);
@@ -145,7 +207,8 @@ final class Jar {
         indexStart = start + end - size;
         prefixBytes = indexStart - (wide ? tail.u8(end + 48) : tail.u4(at + 16));
         if (size >= 0 && indexStart >= 0 && prefixBytes >= 0) {
-          return Bytes.read(file, indexStart, size);
+          indexEnd = indexStart + size;
+          return;
         }
       }
     }

@@ -6,51 +6,96 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/**
- * How a JVM was started, and so where its code lies.
- *
- * @param properties the system properties, from before the service could change them
- * @param environment gives "" for a variable that is not set
- * @param arguments the JVM's options, from its command line, files and variables
- * @param named what the operator has named with {@code --code}
- */
-public record Launch(
-    Properties properties,
-    UnaryOperator<String> environment,
-    List<String> arguments,
-    List<File> named,
-    long startedAtMs) {
-  /** Servlet containers: a property that names a folder, and the folders in that with code. */
-  private static final String[][] CONTAINERS = {
-    {"catalina.home", "lib"}, {"catalina.base", "lib", "webapps"}, {"jetty.base", "lib", "webapps"}
-  };
+/** How a JVM was started, and so where its code lies. */
+public final class Launch {
+  final Start start;
+  private final Properties properties;
+  private final UnaryOperator<String> environment;
+  private final List<String> arguments;
+  private final List<File> named;
 
-  private String property(String name) {
+  /**
+   * Notes which files the paths lead to, and reads none of them. Make it as early as can be.
+   *
+   * @param properties the system properties, from before the service could change them
+   * @param environment gives "" for a variable that is not set
+   * @param arguments the JVM's options, from its command line, files and variables
+   * @param named what the operator has named with {@code --code}
+   */
+  public Launch(
+      Properties properties,
+      UnaryOperator<String> environment,
+      List<String> arguments,
+      List<File> named,
+      long startedAtMs) {
+    this.properties = properties;
+    this.environment = environment;
+    this.arguments = arguments;
+    this.named = named;
+    start = new Start(startedAtMs);
+    try {
+      addRootsTo(start);
+    } catch (IOException e) {
+      throw new AssertionError("the start reads no file", e);
+    }
+    for (File jar : agentJars()) {
+      start.addEntry(jar);
+    }
+  }
+
+  String property(String name) {
     return properties.getProperty(name, "");
   }
 
-  void addCodeTo(Code code) throws IOException {
+  /** A setting of Spring Boot's PropertiesLauncher. */
+  String loaderSetting(String property, String variable) {
+    return properties.getProperty(property, environment.apply(variable));
+  }
+
+  /** The places that options name. {@link Layouts} finds the rest. */
+  void addRootsTo(Roots roots) throws IOException {
     for (String path : values("-Xbootclasspath/a:")) {
-      addPath(path, code);
+      addPath(path, roots);
     }
     for (String patch : values("--patch-module=")) {
-      addPath(patch.substring(patch.indexOf('=') + 1), code);
+      addPath(patch.substring(patch.indexOf('=') + 1), roots);
     }
-    addPath(property("java.class.path"), code);
-    addTrees(property("jdk.module.upgrade.path"), File.pathSeparator, code);
-    addTrees(property("jdk.module.path"), File.pathSeparator, code);
-    // Spring Boot's PropertiesLauncher.
-    addTrees(properties.getProperty("loader.path", environment.apply("LOADER_PATH")), ",", code);
-    for (String[] container : CONTAINERS) {
-      String home = property(container[0]);
-      for (int i = 1; i < container.length && !home.isEmpty(); i++) {
-        code.addTree(new File(home, container[i]));
+    for (File entry : classPath()) {
+      roots.addEntry(entry);
+    }
+    addTrees(property("jdk.module.upgrade.path"), File.pathSeparator, roots);
+    addTrees(property("jdk.module.path"), File.pathSeparator, roots);
+    addTrees(loaderSetting("loader.path", "LOADER_PATH"), ",", roots);
+    addContainer(property("catalina.home"), property("catalina.base"), roots);
+    addContainer(property("jetty.home"), property("jetty.base"), roots);
+    for (File root : named) {
+      roots.addTree(root);
+    }
+  }
+
+  /** The folders with code of a servlet container. Either argument may be empty. */
+  static void addContainer(String home, String base, Roots roots) throws IOException {
+    if (!home.isEmpty()) {
+      roots.addTree(new File(home, "lib"));
+    }
+    if (!base.isEmpty()) {
+      roots.addTree(new File(base, "lib"));
+      roots.addTree(new File(base, "webapps"));
+    }
+  }
+
+  /** An empty entry is the current folder. So is an empty path, unless a module is run. */
+  List<File> classPath() {
+    String path = properties.getProperty("java.class.path");
+    List<File> entries = new ArrayList<>();
+    if (path != null && (!path.isEmpty() || property("jdk.module.main").isEmpty())) {
+      for (String entry : path.split(File.pathSeparator, -1)) {
+        entries.add(new File(entry.isEmpty() ? "." : entry));
       }
     }
-    for (File root : named) {
-      code.addTree(root);
-    }
+    return entries;
   }
 
   /** The same classes have other shapes in a module. */
@@ -58,21 +103,28 @@ public record Launch(
     return !property("jdk.module.path").isEmpty();
   }
 
+  /** That of {@code -jar}, or null. */
+  @Nullable Jar mainJar() throws IOException {
+    String path = property("java.class.path");
+    File file = new File(path);
+    return (property("sun.java.command") + " ").startsWith(path + " ") && file.isFile()
+        ? Jar.of(file)
+        : null;
+  }
+
   /** Without the service's own arguments, which may be secret. */
-  String mainClass() throws IOException {
-    String command = property("sun.java.command") + " ";
-    File file = new File(property("java.class.path"));
-    if (command.startsWith(property("java.class.path") + " ") && file.isFile()) {
-      Jar jar = new Jar(file);
-      String inner = jar.attribute("Start-Class");
-      return inner.isEmpty() ? jar.attribute("Main-Class") : inner;
+  String mainClass(@Nullable Jar mainJar) {
+    if (mainJar != null) {
+      String inner = mainJar.attribute("Start-Class");
+      return inner.isEmpty() ? mainJar.attribute("Main-Class") : inner;
     }
+    String command = property("sun.java.command") + " ";
     String first = command.substring(0, command.indexOf(' '));
     return first.substring(first.lastIndexOf('/') + 1);
   }
 
   /** Those of agents, and what they have put on the boot class path. */
-  public List<File> toolJars() {
+  List<File> toolJars() {
     List<File> jars = agentJars();
     for (String path : values("-Xbootclasspath/a:")) {
       for (String entry : path.split(File.pathSeparator)) {
@@ -121,15 +173,15 @@ public record Launch(
     return equals < 0 ? agent : agent.substring(0, equals);
   }
 
-  private static void addPath(String path, Code code) throws IOException {
+  private static void addPath(String path, Roots roots) throws IOException {
     for (String entry : path.split(File.pathSeparator)) {
-      code.addEntry(new File(entry));
+      roots.addEntry(new File(entry));
     }
   }
 
-  private static void addTrees(String path, String separator, Code code) throws IOException {
+  private static void addTrees(String path, String separator, Roots roots) throws IOException {
     for (String entry : path.split(separator)) {
-      code.addTree(new File(entry.strip()));
+      roots.addTree(new File(entry.strip()));
     }
   }
 }

@@ -92,7 +92,9 @@ public final class Instance implements Runnable {
         exit();
       }
     } catch (UsageException e) {
-      runPlain(String.valueOf(e.getMessage()));
+      // The message quotes options, which are not for the cache's readers.
+      log.println("fleetwarm: running as plain java: " + e.getMessage());
+      tellAwait("fleetwarm's options are wrong, as its standard error tells");
     } catch (RuntimeException | LinkageError e) {
       UnsupportedJvm unsupported = UnsupportedJvm.behind(e);
       if (unsupported == null) {
@@ -119,6 +121,7 @@ public final class Instance implements Runnable {
       MetricsPort port = new MetricsPort(options.metrics, options.cache.name(), monitor, log);
       threads.newThread("metrics", port).start();
     }
+    Launch launch = launch(options);
     // A seeder must see the first compiles, whatever the cache does.
     boolean sharing = options.cache.namesACache() && (options.seed || awaitNode(options));
     if (!sharing && options.statsFile == null) {
@@ -130,11 +133,11 @@ public final class Instance implements Runnable {
       return;
     }
     Wire.useCrypto(instrumentation);
-    Fingerprint build = new Fingerprint(launch(options), engine, VmSettings.traits());
+    Fingerprint build = new Fingerprint(launch, engine, VmSettings.traits(), options.seed);
     fingerprint = build;
     options.seedOnlyIfAble(log);
     if (sharing) {
-      Work.share(this, options, monitor.connect(options, build, log), monitor);
+      Work.share(this, options, build, monitor.connect(options, build, log), monitor);
     }
   }
 
@@ -159,7 +162,7 @@ public final class Instance implements Runnable {
     }
   }
 
-  Launch launch(Options options) {
+  private Launch launch(Options options) {
     List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
     return new Launch(properties, new Environment(), arguments, options.code, startedAtMs);
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
@@ -16,26 +17,23 @@ final class Work implements Monitor.Source {
   private final Role role;
   private final Runnable wake = new Wake();
 
-  private Work(Instance instance, Options options, Transport transport) {
+  private Work(Instance instance, Options options, Fingerprint build, Transport transport) {
     this.instance = instance;
     Sharing.Wiring wiring =
         new Sharing.Wiring(transport, wake, new NativeMemory(), NativeMemory.BUDGET_BYTES);
-    role = options.seed ? seeder(options, wiring) : new Receiver(wiring);
+    role = options.seed ? seeder(options, build, wiring) : new Receiver(wiring);
   }
 
-  static void share(Instance instance, Options options, Transport transport, Monitor monitor)
+  static void share(
+      Instance instance, Options options, Fingerprint build, Transport transport, Monitor monitor)
       throws InterruptedException {
-    new Work(instance, options, transport).run(monitor);
+    new Work(instance, options, build, transport).run(monitor);
   }
 
-  private Role seeder(Options options, Sharing.Wiring wiring) {
+  private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
     return new Seeder(
         new Seeder.Setup(
-            instance.instrumentation,
-            options.publicPatterns,
-            instance.launch(options).toolJars(),
-            instance.log,
-            new Unable()),
+            instance.instrumentation, options.publicPatterns, build, instance.log, new Unable()),
         wiring);
   }
 

@@ -148,7 +148,7 @@ final class Calls {
         || bytesInCall + charged > MOST_BYTES_A_CALL
         || bytes + length > MOST_BYTES
         || step.activation.isWithin(callee)
-        || !provenance.mayTravel(callee.holder, callee.member.name(), callee.member.descriptor())) {
+        || !provenance.mayBeAnalysed(callee)) {
       return false;
     }
     Body body = Body.of(callee.file, callee.member);

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.secrets;
 
+import fleetwarm.hotspot.fingerprint.Coverage;
 import java.io.File;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,20 @@ public interface ClassFiles {
     return false;
   }
 
+  /** Tells whether other code of a class than what it has now may have run. */
+  boolean wasRedefined(Class<?> type);
+
+  /** Tells whether native code or {@code Unsafe} may have written a static final of a class. */
+  boolean mayBeOverwritten(Class<?> holder);
+
   /** What a name in the code of a class stands for, if that is loaded already. Never loads. */
   @Nullable Class<?> resolve(Class<?> from, String internalName);
+
+  /** The files of the build. */
+  Coverage coverage();
+
+  /** Hears of a jar or a folder whose classes stay here, since {@code --code} does not name it. */
+  void lacks(File root);
 
   /** The jars of the other agents, whose helpers and advice count as the build's. */
   default List<File> agentJars() {

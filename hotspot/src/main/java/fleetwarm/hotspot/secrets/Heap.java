@@ -138,6 +138,7 @@ final class Heap {
       } else if (thing instanceof Given given && isPublicIn(given.kind, field)) {
         result = result.or(Given.value(Kind.ofFirm(field.member.descriptor())));
       } else {
+        escapeIfUnmodelled(thing);
         result = result.given(SHARED);
       }
     }
@@ -155,11 +156,19 @@ final class Heap {
       if (thing instanceof Instance instance) {
         store(instance, field.cellIn(instance), value.given(object));
       } else {
+        escapeIfUnmodelled(thing);
         mayBeShared = true;
       }
     }
     if (mayBeShared) {
       escape(value);
+    }
+  }
+
+  /** A builder has no cells for its fields, so code that uses them can change it unseen. */
+  private void escapeIfUnmodelled(Thing thing) {
+    if (thing instanceof Made) {
+      escape(Value.of(thing));
     }
   }
 

@@ -1,8 +1,10 @@
 package fleetwarm.hotspot.secrets;
 
-import static fleetwarm.hotspot.secrets.Region.number;
+import static fleetwarm.hotspot.fingerprint.Region.number;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.hotspot.fingerprint.Coverage;
+import fleetwarm.hotspot.fingerprint.Region;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ final class Jar {
   private static final String VERSIONS = "META-INF/versions/";
   private static final int VERSIONS_HASH = hash(VERSIONS.getBytes(UTF_8), 0, VERSIONS.length());
 
+  private final Region file;
   private final Region archive;
   private final Region directory;
 
@@ -33,7 +36,11 @@ final class Jar {
 
   private boolean hasVersions;
 
+  /** Of the whole file, or -1 until it is needed. */
+  private long checksum = -1;
+
   Jar(Region file) throws IOException {
+    this.file = file;
     byte[] tail = tailOf(file, 128);
     if (endIn(tail) < 0) {
       tail = tailOf(file, 66_000);
@@ -105,6 +112,14 @@ final class Jar {
     return hash;
   }
 
+  /** Tells whether the fingerprint covers it whole, as a jar within an archive. */
+  boolean isIn(Coverage coverage) throws IOException {
+    if (checksum < 0) {
+      checksum = file.checksum();
+    }
+    return coverage.hasNested(checksum, file.length);
+  }
+
   List<String> names() throws IOException {
     List<String> names = new ArrayList<>();
     byte[] headers = directory.read(0, directory.length);
@@ -129,9 +144,9 @@ final class Jar {
         isStored(header)
             ? archive.read(contentStart(header), size)
             : archive.inflate(contentStart(header), size, number(header, 24, 4), true);
-    CRC32 checksum = new CRC32();
-    checksum.update(content);
-    if (checksum.getValue() != number(header, 16, 4)) {
+    CRC32 crc = new CRC32();
+    crc.update(content);
+    if (crc.getValue() != number(header, 16, 4)) {
       throw new IOException(name + " is damaged");
     }
     return content;

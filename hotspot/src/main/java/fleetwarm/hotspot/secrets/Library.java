@@ -30,10 +30,34 @@ final class Library {
   private static final Set<String> HANDLES =
       descriptors(INVOKE + "MethodHandle " + INVOKE + "VarHandle");
 
-  /** Of the methods of texts and of {@code Math}, those that read a setting or draw a number. */
-  private static final Set<String> IMPURE =
+  /** Of the methods of texts and of {@code Math}, those that read no setting and draw no number. */
+  private static final Set<String> PURE =
       words(
-          "getBoolean getInteger getLong format formatted random isProbablePrime nextProbablePrime");
+          "<init> IEEEremainder abs absExact acos add addExact and andNot asin atan atan2"
+              + " bitCount bitLength booleanValue byteValue cbrt ceil ceilDiv ceilMod charAt"
+              + " charCount charValue clamp clearBit codePointAt codePointBefore codePointCount"
+              + " compare compareTo compareToIgnoreCase compareUnsigned compress concat contains"
+              + " contentEquals copySign copyValueOf cos decode decrementExact digit divide"
+              + " divideUnsigned doubleToLongBits doubleToRawLongBits doubleValue endsWith equals"
+              + " equalsIgnoreCase exp expand flipBit floatToIntBits floatToRawIntBits floatValue"
+              + " floor floorDiv floorMod forDigit gcd getBytes getExponent getNumericValue"
+              + " getType hashCode highSurrogate highestOneBit incrementExact indexOf"
+              + " intBitsToFloat intValue intValueExact intern isBlank isDigit isEmpty isFinite"
+              + " isInfinite isJavaIdentifierPart isJavaIdentifierStart isLetter isLetterOrDigit"
+              + " isLowerCase isNaN isUpperCase isWhitespace join lastIndexOf length log log10"
+              + " log1p longBitsToDouble longValue longValueExact lowSurrogate lowestOneBit"
+              + " matches max min mod modInverse modPow movePointLeft movePointRight multiply"
+              + " multiplyExact multiplyHigh negate negateExact nextAfter nextDown nextUp not"
+              + " numberOfLeadingZeros numberOfTrailingZeros or parseBoolean parseByte parseDouble"
+              + " parseFloat parseInt parseLong parseShort parseUnsignedInt parseUnsignedLong pow"
+              + " precision remainder remainderUnsigned repeat replace replaceAll replaceFirst"
+              + " reverse reverseBytes rint rotateLeft rotateRight round scalb scale"
+              + " scaleByPowerOfTen setBit setScale shiftLeft shiftRight shortValue signum sin"
+              + " split sqrt startsWith strip stripIndent stripLeading stripTrailing"
+              + " stripTrailingZeros substring subtract subtractExact sum tan testBit toBigInteger"
+              + " toBinaryString toByteArray toCharArray toChars toDegrees toHexString toIntExact"
+              + " toLowerCase toOctalString toPlainString toRadians toString toUnsignedInt"
+              + " toUnsignedLong toUnsignedString toUpperCase trim ulp unscaledValue valueOf xor");
 
   private static final String LAYOUT =
       "getUnsafe objectFieldOffset arrayBaseOffset arrayIndexScale addressSize pageSize";
@@ -132,7 +156,7 @@ final class Library {
 
   private static boolean isPureInText(String owner, String name, String descriptor) {
     boolean takesArray = descriptor.lastIndexOf('[', descriptor.indexOf(')')) >= 0;
-    if (IMPURE.contains(name)
+    if (!PURE.contains(name)
         || (takesArray && !List.of("<init>", "valueOf", "copyValueOf", "join").contains(name))) {
       return false;
     }

@@ -2,11 +2,12 @@ package fleetwarm.hotspot.secrets;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.hotspot.fingerprint.Inode;
+import fleetwarm.hotspot.fingerprint.JdkImage;
+import fleetwarm.hotspot.fingerprint.Region;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URL;
 import java.security.CodeSource;
 import java.util.ArrayList;
@@ -16,20 +17,24 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the file from which a class was loaded. It asks no class loader and no URL handler. */
+/**
+ * Finds the file of the build from which a class was loaded: one that the fingerprint covered. It
+ * asks no class loader and no URL handler.
+ */
 final class Originals {
   private static final int MOST_JARS = 500;
 
-  private final List<File> agentJars;
-  private final long processStartMs = processStartMs();
+  private final ClassFiles files;
+  private final Patterns declaredPublic;
   private final Map<String, @Nullable Jar> jars = new HashMap<>();
   private @Nullable JdkImage image;
 
-  Originals(List<File> agentJars) {
-    this.agentJars = agentJars;
+  Originals(ClassFiles files, Patterns declaredPublic) {
+    this.files = files;
+    this.declaredPublic = declaredPublic;
   }
 
-  /** Null for a class that was generated, and for one whose file cannot be read. */
+  /** Null for a class that was generated, and for one whose file is unreadable or not covered. */
   @Nullable ParsedClass of(Class<?> type) {
     if (type.isHidden()) {
       return null;
@@ -43,10 +48,10 @@ final class Originals {
    * Agents inject their helpers into any loader. Most hide them from the class path by a suffix.
    */
   @Nullable ParsedClass inAgentJars(String name) {
-    for (File agent : agentJars) {
+    for (File agent : files.agentJars()) {
       for (String entry : List.of(name + ".class", "inst/" + name + ".classdata")) {
         try {
-          ParsedClass found = named(name, read(agent.getPath(), entry));
+          ParsedClass found = named(name, read(agent.getPath(), entry, false));
           if (found != null) {
             return found;
           }
@@ -61,6 +66,7 @@ final class Originals {
   private @Nullable ParsedClass inCodeSource(Class<?> type, String name) {
     try {
       String entry = name + ".class";
+      boolean isPublic = declaredPublic.cover(type);
       // Asking the boot loader's classes for their domain would set up permissions.
       CodeSource source =
           type.getClassLoader() == null ? null : type.getProtectionDomain().getCodeSource();
@@ -68,20 +74,26 @@ final class Originals {
       if (url != null && !url.getProtocol().equals("jrt")) {
         String path = url.getFile();
         // A loader may or may not have escaped the path.
-        byte[] bytes = read(unescape(path), entry);
-        return named(name, bytes == null && path.contains("%") ? read(path, entry) : bytes);
+        byte[] bytes = read(unescape(path), entry, isPublic);
+        return named(
+            name, bytes == null && path.contains("%") ? read(path, entry, isPublic) : bytes);
       }
       String module = type.getModule().getName();
-      return module == null ? onClassPath(name) : named(name, image().read(module, entry));
+      if (module == null) {
+        return onClassPath(name, isPublic);
+      }
+      return isPublic || files.coverage().hasModule(module)
+          ? named(name, image().read(module, entry))
+          : null;
     } catch (IOException e) {
       return null;
     }
   }
 
   /** A loader that defines the class path's classes anew often gives them no code source. */
-  private @Nullable ParsedClass onClassPath(String name) throws IOException {
+  private @Nullable ParsedClass onClassPath(String name, boolean isPublic) throws IOException {
     for (String location : System.getProperty("java.class.path", "").split(File.pathSeparator)) {
-      byte[] bytes = read(location.isEmpty() ? "." : location, name + ".class");
+      byte[] bytes = read(location.isEmpty() ? "." : location, name + ".class", isPublic);
       if (bytes != null) {
         return named(name, bytes);
       }
@@ -108,21 +120,42 @@ final class Originals {
   /**
    * A location is a folder, a jar, or a jar or a folder within a jar. Spring Boot writes the latter
    * as {@code nested:/app.jar/!lib/a.jar!/}, or before 3.2 as {@code file:/app.jar!/lib/a.jar!/}.
+   * The file of a class that the operator has called public need not be covered.
    */
-  private byte @Nullable [] read(String location, String entry) throws IOException {
+  private byte @Nullable [] read(String location, String entry, boolean isPublic)
+      throws IOException {
     String path = location.substring(schemeEnd(location));
     File whole = new File(path);
     if (whole.isDirectory()) {
-      return readLoose(new File(whole, entry));
+      File file = new File(whole, entry);
+      byte[] bytes = file.isFile() ? new Region(file).read(0, file.length()) : null;
+      return bytes == null || isPublic || files.coverage().hasClass(entry, bytes)
+          ? bytes
+          : lacking(whole, file);
     }
     String[] parts = whole.isFile() ? new String[] {path} : path.replace("/!", "!/").split("!");
-    Jar jar = jarAt(new File(parts[0]), "");
+    File file = new File(parts[0]);
     String inner = parts.length < 2 ? "" : trimSlashes(parts[1]);
-    if (jar == null || inner.isEmpty()) {
-      return jar == null ? null : jar.read(entry);
+    Jar outer = jarAt(file, "");
+    if (outer == null) {
+      return null;
     }
-    Jar nested = jarAt(new File(parts[0]), inner);
-    return nested != null ? nested.read(entry) : jar.read(inner + "/" + entry);
+    Jar nested = inner.isEmpty() ? outer : jarAt(file, inner);
+    byte[] bytes = nested != null ? nested.read(entry) : outer.read(inner + "/" + entry);
+    return bytes == null
+            || isPublic
+            || files.coverage().hasClass(entry, bytes)
+            || (nested != null && nested.isIn(files.coverage()))
+            || outer.isIn(files.coverage())
+        ? bytes
+        : lacking(file, file);
+  }
+
+  private byte @Nullable [] lacking(File root, File file) {
+    if (files.coverage().couldHave(file)) {
+      files.lacks(root);
+    }
+    return null;
   }
 
   private static int schemeEnd(String location) {
@@ -136,15 +169,9 @@ final class Originals {
     return rest.endsWith("/") ? rest.substring(0, rest.length() - 1) : rest;
   }
 
-  /** A class file that was written while this process ran is some compiler's, such as JSP's. */
-  private byte @Nullable [] readLoose(File file) throws IOException {
-    long written = file.lastModified();
-    boolean isNew = written > processStartMs && written <= System.currentTimeMillis();
-    return isNew || !file.isFile() ? null : contentOf(file);
-  }
-
   private @Nullable Jar jarAt(File file, String inner) throws IOException {
-    String key = file.lastModified() + " " + file.length() + " " + file + "!" + inner;
+    Inode inode = Inode.of(file);
+    String key = (inode == null ? 0 : inode.changedNs) + " " + file + "!" + inner;
     if (!jars.containsKey(key) && file.isFile()) {
       if (jars.size() > MOST_JARS) {
         jars.clear();
@@ -158,7 +185,7 @@ final class Originals {
   /** The agents' jars that can be read. */
   List<Jar> agents() {
     List<Jar> readable = new ArrayList<>();
-    for (File file : agentJars) {
+    for (File file : files.agentJars()) {
       try {
         Jar jar = jarAt(file, "");
         if (jar != null) {
@@ -192,24 +219,5 @@ final class Originals {
       at += isEscape ? 3 : 1;
     }
     return plain.toString(UTF_8);
-  }
-
-  /** Linux counts both the machine's and the process's age in hundredths of a second. */
-  private static long processStartMs() {
-    try {
-      String stat = new String(contentOf(new File("/proc/self/stat")), UTF_8);
-      long started = Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ")[19]);
-      String uptime = new String(contentOf(new File("/proc/uptime")), UTF_8).split(" ")[0];
-      long ageMs = 10 * (Long.parseLong(uptime.replace(".", "")) - started);
-      return System.currentTimeMillis() - Math.max(0, ageMs);
-    } catch (IOException e) {
-      return 0; // No loose class file is then known to be older.
-    }
-  }
-
-  private static byte[] contentOf(File file) throws IOException {
-    try (InputStream in = new FileInputStream(file)) {
-      return in.readAllBytes();
-    }
   }
 }

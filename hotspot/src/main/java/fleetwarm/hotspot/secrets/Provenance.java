@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import jdk.internal.loader.BuiltinClassLoader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ public final class Provenance {
   Provenance(ClassFiles files, Patterns declaredPublic) {
     this.files = files;
     this.declaredPublic = declaredPublic;
-    originals = new Originals(files.agentJars());
+    originals = new Originals(files, declaredPublic);
   }
 
   /**
@@ -79,6 +80,18 @@ public final class Provenance {
   public void rest() {
     loaded.clear();
     beforeWeaving.clear();
+  }
+
+  /** Tells whether a method is the build's, and was the same whenever an initializer ran it. */
+  boolean mayBeAnalysed(Declared method) {
+    return mayTravel(method.holder, method.member.name(), method.member.descriptor())
+        && !files.wasRedefined(method.holder);
+  }
+
+  /** Tells whether a class's static finals may hold other values than its class file gives them. */
+  boolean isTamperedWith(Class<?> holder) {
+    return files.wasRedefined(holder)
+        || (!JdkStatics.isJdk(holder) && files.mayBeOverwritten(holder));
   }
 
   /** Tells whether the literal that a static starts with comes from the build. */
@@ -132,7 +145,7 @@ public final class Provenance {
     if (isMadeForHandles(type)) {
       return Origin.JDK;
     }
-    if (files.isArchived(type)) {
+    if (files.isArchived(type) && isBuiltIn(type.getClassLoader())) {
       return Origin.FILE;
     }
     ParsedClass original = originals.of(type);
@@ -140,6 +153,11 @@ public final class Provenance {
       return Origin.FILE;
     }
     return new Wording(this, type).strangerInOutline() == null ? Origin.DERIVED : Origin.FOREIGN;
+  }
+
+  /** An archive also holds what other loaders found in its training run, wherever that lay. */
+  private static boolean isBuiltIn(@Nullable ClassLoader loader) {
+    return loader == null || loader instanceof BuiltinClassLoader;
   }
 
   /**

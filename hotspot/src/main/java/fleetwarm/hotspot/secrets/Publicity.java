@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.secrets;
 
 import java.util.List;
-import java.util.Map;
 
 /** Tells how much of a static's value follows from the build alone, and so may be published. */
 public final class Publicity {
@@ -25,12 +24,13 @@ public final class Publicity {
     DEEP
   }
 
+  private final Patterns patterns;
   private final Provenance provenance;
   private final Statics statics;
 
   /** The operator's patterns name classes, or statics as {@code CLASS.FIELD}; * is a wildcard. */
   public Publicity(ClassFiles files, List<String> operatorPatterns) {
-    Patterns patterns = new Patterns(operatorPatterns);
+    patterns = new Patterns(operatorPatterns);
     provenance = new Provenance(files, patterns);
     statics = new Statics(provenance, patterns);
   }
@@ -40,14 +40,9 @@ public final class Publicity {
     return statics.kindOf(holder, staticField).level;
   }
 
-  /**
-   * The bits of the {@link Defaults default} of each static that has one, by its name. A static
-   * that holds its default may be published, whatever its level.
-   */
-  public Map<String, Long> defaultsOf(Class<?> holder) {
-    return provenance.mayTravel(holder, "<clinit>", "()V")
-        ? Defaults.of(provenance.loaded(holder))
-        : Map.of();
+  /** Tells whether a final field of objects is known to hold what their constructors gave it. */
+  public boolean isAsConstructed(Class<?> holder, String field) {
+    return Declared.guardsFinals(holder) || patterns.cover(holder, field);
   }
 
   /** Shares this one's class files, and lets the classes travel that the operator has named. */

@@ -46,6 +46,13 @@ final class Statics {
         return Kind.FIRM;
       }
     }
+    // Each time, since a verdict can be older than the tampering.
+    if (provenance.isTamperedWith(holder)) {
+      ParsedClass file = provenance.loaded(holder);
+      Member member = onlyField(file, field);
+      Kind kind = member == null ? null : declaredKind(new Declared(holder, file, member));
+      return kind != null ? kind : Kind.PRIVATE;
+    }
     String verdict = verdicts.get(holder);
     if (verdict == null) {
       if (nested == MOST_NESTED) {

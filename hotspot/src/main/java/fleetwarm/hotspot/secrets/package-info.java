@@ -8,22 +8,19 @@
  * control an instruction are among its inputs. {@code Initializer} spreads privacy through the
  * graphs of an initializer and its callees. Private are: the result of a call that is not followed
  * and not in the {@code Library}; a static that is not final; what other code can write, once it
- * can reach the object; whether a caught exception was thrown; and all that depends on these, by
- * value or by control.
+ * can reach the object; whether a caught exception was thrown; what a redefined class computes; the
+ * statics of a class that may have been overwritten; and all that depends on these, by value or by
+ * control.
  *
- * <p>A number that equals the default written beside it is public too: see {@code Defaults}.
- *
- * <p><b>Classes.</b> One that equals its file in a jar, a folder or the JDK's image may travel. So
- * may the JDK's proxies of such interfaces, and its classes for method handles. In any other,
- * {@code Wording} must find each name and literal in the files that the class derives from.
+ * <p><b>Classes.</b> One that equals a file which the fingerprint covered may travel. So may the
+ * JDK's proxies of such interfaces, and its classes for method handles. In any other, {@code
+ * Wording} must find each name and literal in the files that the class derives from.
  *
  * <p><b>Not covered:</b>
  *
  * <ul>
- *   <li>A static final that native code, or another class through {@code Unsafe}, overwrites,
- *       unless its initializer makes it null. Likewise a final field of an enum, a record or the
- *       JDK.
- *   <li>An initializer or a callee that was redefined after it ran.
+ *   <li>A final of the JDK's, of a record or of a hidden class that the service overwrites, and
+ *       memory that it writes by address.
  *   <li>That an initializer did not fail, and the zero that one reads from another that has begun
  *       but not ended.
  *   <li>Options that only tune the JDK: {@code -ea}, the size of the boxes' caches, the layout of
@@ -31,8 +28,6 @@
  *   <li>The shape of generated code: its opcodes, which of the build's names and literals it uses,
  *       the numbers -1, 0 and 1, numbers that count on from there, and up to three digits after a
  *       word in a name.
- *   <li>Generated classes that were written to a jar, or to a folder by an earlier process. They
- *       pass for a plugin's.
  * </ul>
  */
 package fleetwarm.hotspot.secrets;

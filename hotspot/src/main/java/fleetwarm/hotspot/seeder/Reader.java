@@ -87,10 +87,13 @@ final class Reader implements Runnable {
       starved = true;
     } catch (RuntimeException | LinkageError e) {
       UnsupportedJvm cause = UnsupportedJvm.behind(e);
-      setup
-          .unable()
-          .accept(
-              cause != null ? "this JVM is not supported: " + cause.getMessage() : e.toString());
+      if (cause != null) {
+        setup.unable().accept("this JVM is not supported: " + cause.getMessage());
+      } else {
+        // The reason goes to the cache, and a message may quote a path or a value.
+        setup.log().println("fleetwarm: " + e);
+        setup.unable().accept(e.getClass().getName());
+      }
     }
   }
 

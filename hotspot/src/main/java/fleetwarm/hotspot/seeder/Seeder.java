@@ -2,6 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.claims.Ledger;
 import fleetwarm.hotspot.claims.JvmClaims;
+import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
@@ -10,7 +11,6 @@ import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
-import java.io.File;
 import java.io.PrintStream;
 import java.lang.instrument.Instrumentation;
 import java.util.BitSet;
@@ -27,7 +27,7 @@ public final class Seeder implements Role {
   public record Setup(
       Instrumentation instrumentation,
       List<String> publicPatterns,
-      List<File> agentJars,
+      Fingerprint build,
       PrintStream log,
       Consumer<String> unable) {}
 

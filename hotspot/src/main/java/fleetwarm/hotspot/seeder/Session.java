@@ -2,6 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.capture.Places;
+import fleetwarm.hotspot.fingerprint.Coverage;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.record.LoadedClassFiles;
 import fleetwarm.hotspot.secrets.ClassFiles;
@@ -12,22 +13,28 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import java.io.File;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the reader remembers of classes. It is dropped after a redefinition, and when C2 is idle.
  */
 final class Session implements ClassFiles {
+  private static final int MOST_LACKED = 10;
+
   final Vm vm;
   final Capturer capturer;
   private final Seeder.Setup setup;
   private final Places places;
   private final Publicity publicity;
+  private final Set<File> lacked;
 
   Session(Seeder.Setup setup, Loaders loaders, Places places) {
     this.setup = setup;
     this.places = places;
+    lacked = new HashSet<>();
     vm = new Vm(loaders);
     List<String> patterns = new ArrayList<>(setup.publicPatterns());
     patterns.addAll(Probe.publicClasses());
@@ -40,6 +47,7 @@ final class Session implements ClassFiles {
     setup = before.setup;
     places = before.places;
     publicity = before.publicity;
+    lacked = before.lacked;
     vm = new Vm(before.vm.loaders);
     capturer = new Capturer(vm, publicity, places);
   }
@@ -88,7 +96,33 @@ final class Session implements ClassFiles {
   }
 
   @Override
+  public boolean wasRedefined(Class<?> type) {
+    return VmClass.hasBeenRedefined(type);
+  }
+
+  @Override
+  public boolean mayBeOverwritten(Class<?> holder) {
+    return Overwrites.mayHaveHit(holder, vm);
+  }
+
+  @Override
   public List<File> agentJars() {
-    return setup.agentJars();
+    return setup.build().toolJars();
+  }
+
+  @Override
+  public Coverage coverage() {
+    return setup.build().coverage();
+  }
+
+  @Override
+  public void lacks(File root) {
+    if (lacked.size() < MOST_LACKED && lacked.add(root)) {
+      setup
+          .log()
+          .println(
+              "fleetwarm: not sharing code from outside the build; if it holds no secret, add --code "
+                  + root);
+    }
   }
 }

@@ -57,7 +57,8 @@ public final class VmFlags {
   }
 
   /**
-   * The flags that the user has set, by name. A text, which may be private, is given as a digest.
+   * The flags that the user has set, by name. A text may be private, and a digest of one can be
+   * guessed. So only those that bear on code count, which list the VM's intrinsics.
    */
   static Map<String, String> given() {
     Map<String, String> given = new TreeMap<>();
@@ -87,7 +88,10 @@ public final class VmFlags {
     int type = Raw.i4(row + TYPE);
     long value = numberAt(row);
     if (type > DOUBLE) {
-      return value == 0 ? "" : Long.toHexString(Digest.of(Raw.text(value)));
+      boolean namesIntrinsics = Raw.text(Raw.word(row + NAME)).endsWith("Intrinsic");
+      return value == 0
+          ? ""
+          : namesIntrinsics ? Long.toHexString(Digest.of(Raw.text(value))) : "given";
     }
     return type == BOOL
         ? String.valueOf(value != 0)

@@ -41,7 +41,12 @@ public final class VmSettings {
           + " Survivor TLAB TargetSurvivor ThreadStackSize Tier TrimNative Unlock UseAVX"
           + " UseAdaptiveSize UseCodeCacheFlushing UseContainer UseDynamicNumberOf UseGCOverhead UseLargePages UseNUMA"
           + " UsePerfData UseStringDedup UseTransparentHuge VMOptionsFile VMThreadStackSize"
-          + " VerifyAfterGC VerifyBeforeGC VerifyDuringGC VerifyShared DebugNonSafepoints";
+          + " VerifyAfterGC VerifyBeforeGC VerifyDuringGC VerifyShared DebugNonSafepoints"
+          + " AdaptiveSize AdaptiveTime AlwaysTenure AsyncLog ErgoHeapSize FullGCHeapDump GCDrain"
+          + " LargePage MarkStackSize MarkSweep MinSurvivor MinTLAB NUMA NeverTenure OldPLAB"
+          + " OnStackReplacePercentage PLAB PreTouch PretenureSize PromotedPadding ResizePLAB"
+          + " ResizeTLAB ShrinkHeap SymbolTable TargetPLAB TenuredGeneration UseAdaptiveGeneration"
+          + " UsePSAdaptive YoungGeneration YoungPLAB";
 
   /**
    * Without these, C2 would rely on what has no claim: the order of a class's methods, a method

@@ -46,7 +46,7 @@ class FingerprintTest {
     Path script = Files.writeString(folder.resolve("a.sh"), "#!/bin/sh\nexec java -jar $0\n");
     Files.write(script, Files.readAllBytes(Path.of(jar)), APPEND);
 
-    assertThat(of(script.toString())).isEqualTo(of(jar)).isNotEqualTo(of(""));
+    assertThat(of(script.toString())).isEqualTo(of(jar)).isNotEqualTo(of("absent.jar"));
   }
 
   @Test
@@ -61,14 +61,89 @@ class FingerprintTest {
   }
 
   @Test
-  void jar_replacedSinceTheStart_isNotTheNewBuild() throws IOException {
+  void jar_writtenSinceTheStart_isNotTheNewBuildWhateverItsTime() throws IOException {
     String jar = jar("a.jar", "A.class", "one");
-    Files.setLastModifiedTime(Path.of(jar), FileTime.fromMillis(2_000));
+    Files.setLastModifiedTime(Path.of(jar), FileTime.fromMillis(500));
     Hash newBuild = of(jar);
 
     startedAtMs = 1_000;
 
     assertThat(of(jar)).isNotEqualTo(newBuild);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Djava.class.path=DIR/current/a.jar", "--code=DIR/current"})
+  void release_swappedSinceTheStart_isNeitherBuild(String option) throws IOException {
+    jar("current/a.jar", "A.class", "one");
+    jar("other/a.jar", "A.class", "two");
+    Hash before = launched(option).get();
+    Fingerprint running = launched(option);
+
+    Files.move(folder.resolve("current"), folder.resolve("old"));
+    Files.move(folder.resolve("other"), folder.resolve("current"));
+
+    assertThat(running.get()).isNotIn(before, launched(option).get());
+  }
+
+  @Test
+  void jar_countsByWhichVersionsOfItsClassesApply() throws IOException {
+    String multi = "Multi-Release: true\n";
+    String version = "META-INF/versions/21/A.class";
+    Hash build = of(jar("a.jar", MANIFEST, multi, "A.class", "one", version, "two"));
+
+    assertThat(build)
+        .isNotEqualTo(of(jar("b.jar", MANIFEST, "A: b\n", "A.class", "one", version, "two")))
+        .isNotEqualTo(of(jar("c.jar", MANIFEST, multi, "A.class", "two", version, "one")));
+  }
+
+  @Test
+  void classPath_withAnEmptyEntry_hasTheCurrentFolder() {
+    assertThat(List.of(of(""), of("absent.jar:"), of(":absent.jar")))
+        .containsOnly(of("."))
+        .doesNotContain(of("absent.jar"));
+    assertThat(launched("-Djava.class.path=", "-Djdk.module.main=shop").get())
+        .isEqualTo(of("absent.jar"));
+  }
+
+  @Test
+  void folderOnTheClassPath_coversAClassOnlyWhereTheJvmWouldFindIt() throws IOException {
+    Files.writeString(Files.createDirectory(folder.resolve("rules")).resolve("A.class"), "one");
+
+    Coverage coverage = launched("-Djava.class.path=DIR").coverage();
+
+    assertThat(coverage.hasClass("rules/A.class", "one".getBytes(UTF_8))).isTrue();
+    assertThat(coverage.hasClass("A.class", "one".getBytes(UTF_8))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-Dcatalina.base=DIR, conf/catalina.properties, 'shared.loader=\"${catalina.base}/more/*.jar\"'",
+    "-Dloader.home=DIR -Dsun.java.command=boot.PropertiesLauncher, loader.properties, loader.path=more"
+  })
+  void codeThatALaunchersSettingsName_counts(String options, String file, String setting)
+      throws IOException {
+    Files.createDirectory(folder.resolve("conf"));
+    Files.writeString(folder.resolve(file), setting);
+    jar("more/a.jar", "A.class", "one");
+    Hash build = launched(options.split(" ")).get();
+
+    jar("more/a.jar", "A.class", "two");
+
+    assertThat(launched(options.split(" ")).get()).isNotEqualTo(build);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"my main", "Other.java"})
+  void sourcesThatJavaCompiles_count(String changed) throws IOException {
+    String command =
+        "-Dsun.java.command=jdk.compiler/com.sun.tools.javac.launcher.SourceLauncher DIR/my main a";
+    Files.writeString(folder.resolve("my main"), "one");
+    Files.writeString(folder.resolve("Other.java"), "one");
+    Hash build = launched(command).get();
+
+    Files.writeString(folder.resolve(changed), "two");
+
+    assertThat(launched(command).get()).isNotEqualTo(build);
   }
 
   @Test
@@ -122,7 +197,9 @@ class FingerprintTest {
     "-Dcatalina.base=DIR, webapps/shop.v2/WEB-INF/lib/a.jar",
     "-Dcatalina.home=DIR, lib/a.jar",
     "-Djetty.base=DIR, webapps/a.war",
+    "-Djetty.home=DIR, lib/a.jar",
     "--code=DIR, deep/down/a.jar",
+    "--code=DIR, a.ear",
     "-javaagent:DIR/a.jar=options, a.jar",
     "-agentlib:instrument=DIR/a.jar, a.jar"
   })
@@ -198,7 +275,7 @@ class FingerprintTest {
       }
     }
     Launch launch = new Launch(properties, variable -> "", arguments, named, startedAtMs);
-    return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"));
+    return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"), true);
   }
 
   /** Takes names and contents in turn. */

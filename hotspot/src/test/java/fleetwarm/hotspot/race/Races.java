@@ -1,11 +1,15 @@
 package fleetwarm.hotspot.race;
 
+import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.sharing.Draft;
 import fleetwarm.sharing.Sharing;
+import java.io.File;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +38,14 @@ public final class Races {
 
   private static Draft seed(Instrumentation instrumentation) throws Exception {
     OneEntryCache cache = new OneEntryCache(null);
+    Launch launch =
+        new Launch(System.getProperties(), variable -> "", List.of(), List.of(), Long.MAX_VALUE);
     Seeder seeder =
         new Seeder(
             new Seeder.Setup(
                 instrumentation,
                 List.of(),
-                List.of(),
+                new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true),
                 System.err,
                 why -> fail(Thread.currentThread(), new IllegalStateException(why))),
             new Sharing.Wiring(cache, () -> {}));

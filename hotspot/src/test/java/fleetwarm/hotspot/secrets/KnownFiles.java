@@ -1,23 +1,41 @@
 package fleetwarm.hotspot.secrets;
 
+import fleetwarm.hotspot.fingerprint.Coverage;
+import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.fingerprint.Launch;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.net.URL;
+import java.nio.file.Path;
 import java.security.CodeSource;
 import java.security.ProtectionDomain;
 import java.security.cert.Certificate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 
 /** Stands in for the VM: it knows the classes that were defined through it, and resources. */
 final class KnownFiles implements ClassFiles {
   final List<File> agents = new ArrayList<>();
+  final Set<File> lacked = new HashSet<>();
+  final List<Class<?>> redefined = new ArrayList<>();
+  final List<Class<?>> overwritten = new ArrayList<>();
   private final Map<Class<?>, byte[]> defined = new WeakHashMap<>();
+  private final List<File> named = new ArrayList<>();
+  private Coverage coverage;
+
+  /** Makes a jar or a folder part of the build, beside the class path, as {@code --code} does. */
+  KnownFiles cover(Path root) {
+    named.add(root.toFile());
+    coverage = null;
+    return this;
+  }
 
   /** Defines a class in a loader of its own, as if it came from a location. */
   Class<?> define(byte[] bytes, URL location) {
@@ -63,6 +81,31 @@ final class KnownFiles implements ClassFiles {
     } catch (ClassNotFoundException e) {
       return null;
     }
+  }
+
+  @Override
+  public boolean wasRedefined(Class<?> type) {
+    return redefined.contains(type);
+  }
+
+  @Override
+  public boolean mayBeOverwritten(Class<?> holder) {
+    return overwritten.contains(holder);
+  }
+
+  @Override
+  public Coverage coverage() {
+    if (coverage == null) {
+      Launch launch =
+          new Launch(System.getProperties(), variable -> "", List.of(), named, Long.MAX_VALUE);
+      coverage = new Fingerprint(launch, new File("absent.jar"), Map.of(), true).coverage();
+    }
+    return coverage;
+  }
+
+  @Override
+  public void lacks(File root) {
+    lacked.add(root);
   }
 
   @Override

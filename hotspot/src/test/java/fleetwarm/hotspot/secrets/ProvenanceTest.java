@@ -79,7 +79,9 @@ class ProvenanceTest {
   }
 
   private URL jar(Map<String, byte[]> entries) throws IOException {
-    return Files.write(folder.resolve("my plugin+1.jar"), zip(entries)).toUri().toURL();
+    Path jar = Files.write(folder.resolve("my plugin+1.jar"), zip(entries));
+    files.cover(jar);
+    return jar.toUri().toURL();
   }
 
   private boolean runTravels(Class<?> type) {
@@ -124,6 +126,7 @@ class ProvenanceTest {
             ? Map.of("BOOT-INF/lib/in.jar", zip(Map.of("plug/In.class", PLUGIN)))
             : Map.of("BOOT-INF/classes/plug/In.class", PLUGIN);
     Files.write(jar, zip(entries), StandardOpenOption.APPEND);
+    files.cover(jar);
     URLStreamHandler handler =
         new URLStreamHandler() {
           @Override
@@ -137,13 +140,40 @@ class ProvenanceTest {
   }
 
   @Test
-  void mayTravel_inAFolder_onlyIfOlderThanTheProcess() throws IOException {
+  void mayTravel_inAFolder_onlyIfTheFingerprintCoveredTheFile() throws IOException {
     Path file =
         Files.write(Files.createDirectory(folder.resolve("plug")).resolve("In.class"), PLUGIN);
-    assertThat(runTravels(files.define(PLUGIN, folder.toUri().toURL()))).isFalse();
-
     Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
+    assertThat(runTravels(files.define(PLUGIN, folder.toUri().toURL()))).isFalse();
+    assertThat(files.lacked).containsExactly(folder.toFile());
+
+    files.cover(folder);
     assertThat(runTravels(files.define(PLUGIN, folder.toUri().toURL()))).isTrue();
+
+    byte[] later = new Rule("plug/In").loading("run", SECRET).bytes();
+    Files.setLastModifiedTime(Files.write(file, later), FileTime.fromMillis(1_000_000));
+    assertThat(runTravels(files.define(later, folder.toUri().toURL()))).isFalse();
+  }
+
+  @Test
+  void mayTravel_inAJarOutsideTheBuild_onlyIfCalledPublic() throws IOException {
+    Path jar = Files.write(folder.resolve("in.jar"), zip(Map.of("plug/In.class", PLUGIN)));
+    Class<?> type = files.define(PLUGIN, jar.toUri().toURL());
+
+    assertThat(provenance.mayTravel(type)).isFalse();
+    assertThat(files.lacked).containsExactly(jar.toFile());
+    assertThat(new Publicity(files, List.of("plug.*")).provenance().mayTravel(type, "run", "()V"))
+        .isTrue();
+  }
+
+  @Test
+  void mayTravel_inALibraryUnpackedFromACoveredWar_isTrue() throws IOException {
+    byte[] library = zip(Map.of("plug/In.class", PLUGIN));
+    files.cover(Files.write(folder.resolve("a.war"), zip(Map.of("WEB-INF/lib/in.jar", library))));
+    Path unpacked = Files.write(folder.resolve("in.jar"), library);
+
+    assertThat(runTravels(files.define(PLUGIN, unpacked.toUri().toURL()))).isTrue();
+    assertThat(files.lacked).isEmpty();
   }
 
   @Test
@@ -260,6 +290,7 @@ class ProvenanceTest {
     assertThat(types).noneMatch(this::runTravels);
 
     files.agents.add(Files.write(folder.resolve("agent.jar"), zip(agent)).toFile());
+    files.cover(folder.resolve("agent.jar"));
     Provenance told = new Provenance(files);
     assertThat(types).allMatch(type -> told.mayTravel(type, "run", "()V"));
   }

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.secrets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.hotspot.secrets.Publicity.Level;
-import java.io.File;
 import java.lang.reflect.Field;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -26,7 +25,7 @@ class PublicityFuzzTest {
   @Test
   void of_staticThatDiffersWithTheSecret_isPrivate(@TempDir Path folder) throws Exception {
     compile(folder);
-    Publicity publicity = new Publicity(new KnownFiles(), List.of());
+    Publicity publicity = new Publicity(new KnownFiles().cover(folder), List.of());
     Map<String, Set<Integer>> values = new HashMap<>();
     Set<String> calledPublic = new HashSet<>();
     for (String pin : PINS) {
@@ -79,8 +78,5 @@ class PublicityFuzzTest {
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-Xlint:none", file.toString()))
         .isZero();
-    for (File written : folder.toFile().listFiles()) {
-      assertThat(written.setLastModified(1_000_000)).isTrue();
-    }
   }
 }

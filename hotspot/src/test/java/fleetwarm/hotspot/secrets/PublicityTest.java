@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.hotspot.secrets.Publicity.Level;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.URL;
@@ -27,10 +26,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PublicityTest {
   private static final Map<String, URLClassLoader> BY_CONCATENATION = new TreeMap<>();
 
-  private final Publicity publicity = new Publicity(new KnownFiles(), List.of());
+  @TempDir private static Path folder;
+
+  private final KnownFiles files = new KnownFiles().cover(folder);
+  private final Publicity publicity = new Publicity(files, List.of());
 
   @BeforeAll
-  static void compile(@TempDir Path folder) throws Exception {
+  static void compile() throws Exception {
     Path sources = Path.of(PublicityTest.class.getResource("/secrets").toURI());
     for (String concatenation : List.of("inline", "indyWithConstants")) {
       Path classes = folder.resolve(concatenation);
@@ -48,9 +50,6 @@ class PublicityTest {
                   sources.resolve("Leaks.java").toString(),
                   sources.resolve("Constants.java").toString());
       assertThat(status).as(messages.toString(UTF_8)).isZero();
-      for (File file : classes.toFile().listFiles()) {
-        assertThat(file.setLastModified(1_000_000)).isTrue();
-      }
       BY_CONCATENATION.put(concatenation, new URLClassLoader(new URL[] {classes.toUri().toURL()}));
     }
   }
@@ -63,48 +62,41 @@ class PublicityTest {
   }
 
   @Test
-  void defaultsOf_settings_areOnlyThoseWithOneLiteral() {
-    assertThat(publicity.defaultsOf(Settings.class))
-        .isEqualTo(
-            Map.of(
-                "SMALL",
-                -1L,
-                "BOXED",
-                4_000L,
-                "WIDE",
-                1L << 40,
-                "FACTOR",
-                Double.doubleToRawLongBits(1)));
+  void of_classThatIsOverwrittenAfterItsVerdict_isPrivateWithWhatFollowsFromIt() {
+    assertThat(publicity.of(Source.class, "NUMBER")).isEqualTo(Level.DEEP);
+    assertThat(new Publicity(files, List.of()).of(Copy.class, "READ")).isEqualTo(Level.DEEP);
+
+    files.overwritten.add(Source.class);
+
+    assertThat(publicity.of(Source.class, "NUMBER")).isEqualTo(Level.PRIVATE);
+    assertThat(publicity.of(Copy.class, "READ")).isEqualTo(Level.PRIVATE);
+    assertThat(publicity.of(Copy.class, "CALLED")).isEqualTo(Level.DEEP);
   }
 
-  static final class Settings {
-    static final int SMALL = number("small", -1);
-    static final int BOXED = Integer.getInteger("boxed", 4_000);
-    static final long WIDE = Long.getLong("wide", 1L << 40);
-    static final double FACTOR = factor("factor", 1);
-    static final int CHOSEN = number("chosen", Boolean.getBoolean("flag") ? 7 : 8);
-    static final int JOINED = Boolean.getBoolean("flag") ? number("a", 7) : number("b", 8);
-    static final int OF_TWO = Math.clamp(Long.getLong("of.two", 0), 3, 9);
-    static final int DERIVED = number("derived", 5) * 3;
-    static final int TWICE;
+  @Test
+  void of_whatARedefinedClassComputed_isPrivate() {
+    files.redefined.add(Source.class);
 
-    static {
-      if (Boolean.getBoolean("flag")) {
-        TWICE = number("a", 7);
-      } else {
-        TWICE = number("b", 8);
-      }
+    assertThat(publicity.of(Source.class, "NUMBER")).isEqualTo(Level.PRIVATE);
+    assertThat(publicity.of(Copy.class, "READ")).isEqualTo(Level.PRIVATE);
+    assertThat(publicity.of(Copy.class, "CALLED")).isEqualTo(Level.PRIVATE);
+  }
+
+  static final class Source {
+    static final int NUMBER = number();
+
+    private Source() {}
+
+    static int number() {
+      return 7;
     }
+  }
 
-    private Settings() {}
+  static final class Copy {
+    static final int READ = Source.NUMBER;
+    static final int CALLED = Source.number();
 
-    private static int number(String name, int otherwise) {
-      return Integer.getInteger(name, otherwise);
-    }
-
-    private static double factor(String name, double otherwise) {
-      return Double.parseDouble(System.getProperty(name, Double.toString(otherwise)));
-    }
+    private Copy() {}
   }
 
   private static Class<?> load(String name) throws ClassNotFoundException {
@@ -180,8 +172,7 @@ class PublicityTest {
 
   @Test
   void of_namedByTheOperator_isPublicWithWhatFollowsFromIt() throws Exception {
-    Publicity told =
-        new Publicity(new KnownFiles(), List.of("Leaks$Sources.*_SETTING", "L*$Control"));
+    Publicity told = new Publicity(files, List.of("Leaks$Sources.*_SETTING", "L*$Control"));
 
     assertThat(told.of(load("Leaks$Sources"), "PRIVATE_SETTING")).isEqualTo(Level.DEEP);
     assertThat(told.of(load("Leaks$Derived"), "PRIVATE_PRODUCT")).isEqualTo(Level.DEEP);

@@ -30,6 +30,10 @@ class JvmSecretsIT {
   /** C2 tests for the one class that its call has met, so this can have no entry. */
   private static final String BOUND_TO_GENERATED = "Secrets.boundToGeneratedClass";
 
+  /** With their handles hidden, these would stay slow. */
+  private static final List<String> THROUGH_HANDLES =
+      List.of("Secrets.inHandle", "Secrets.offHeap");
+
   @AutoClose private static Stage stage;
   private static Guest guest;
   private static String[] methods;
@@ -44,6 +48,9 @@ class JvmSecretsIT {
     seeder.awaitPublished(methods);
     seeder.awaitPublished(OPEN);
     seeder.awaitPublishedOrRefused(BOUND_TO_GENERATED, "generated at run time");
+    for (String method : THROUGH_HANDLES) {
+      seeder.awaitPublishedOrRefused(method, "it calls a private handle from \\S+");
+    }
     assertThat(seeder.end().status()).isZero();
     fingerprint = seeder.fingerprint();
   }
@@ -53,6 +60,7 @@ class JvmSecretsIT {
     String pack = wholePack();
 
     assertThat(pack).contains(methods).contains(inCode(OPEN_NUMBER), inClaim(OPEN_NUMBER));
+    assertThat(THROUGH_HANDLES).noneMatch(pack::contains);
     assertThat(
             List.of(
                 inCode(NUMBER),
@@ -73,6 +81,9 @@ class JvmSecretsIT {
     for (String method : methods) {
       instance.awaitCachedCode(method);
       instance.callCached(method, 1000);
+    }
+    for (String method : THROUGH_HANDLES) {
+      instance.call(method, 1000);
     }
     instance.awaitExplanation(OPEN, "Open.NUMBER is " + OPEN_NUMBER);
 

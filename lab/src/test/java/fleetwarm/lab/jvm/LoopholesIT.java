@@ -55,7 +55,8 @@ class LoopholesIT {
     Files.writeString(stage.box.path("ComputedMaker.java"), Stage.source("ComputedMaker.java"));
     assertThat(stage.shell("java ComputedMaker.java classes").status()).isZero();
     other = guest.withVariable("OTHER", "yes");
-    Jvm seeder = guest.seeder();
+    Jvm seeder =
+        guest.withOptions("--public", "Plugin", "--public", "Loopholes$Retargeted").seeder();
     seeder.call("Loopholes$Logging.loadRecord", 1);
     seeder.awaitPublished(
         "Loopholes$Retargeted.early", "Loopholes$Retargeted.late", "Loopholes$Logging.isRecord");

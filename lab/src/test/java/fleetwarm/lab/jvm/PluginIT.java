@@ -76,7 +76,7 @@ class PluginIT {
   @Execution(CONCURRENT)
   void inlinedInItsHost_isUnloadedAllTheSame() throws Exception {
     Guest inlining = guest.withFlags("-Dopen=true", "-XX:+UseSerialGC", "-XX:+UseCondCardMark");
-    inlining.seed(SERVE);
+    inlining.withOptions("--public", "Ferry*").seed(SERVE);
     Jvm instance = inlining.instance();
     instance.awaitCachedCode(SERVE);
 
@@ -152,8 +152,12 @@ class PluginIT {
 
   /** The plugin's method gets an entry of its own, and is in no other. */
   private static Guest seeding(Guest guest) {
-    return guest.withFlags(
-        "-Dopen=true", "-XX:CompileCommand=quiet", "-XX:CompileCommand=dontinline,Ferry::apply");
+    return guest
+        .withOptions("--public", "Ferry*")
+        .withFlags(
+            "-Dopen=true",
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline,Ferry::apply");
   }
 
   private static Jvm waiting(Jvm instance) throws Exception {

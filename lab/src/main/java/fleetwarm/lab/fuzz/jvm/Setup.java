@@ -24,8 +24,16 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
         (number & 4) != 0);
   }
 
+  /** All JVMs name both editions of the plugins, and so are of one build whichever they load. */
   List<String> options() {
-    return isPublic ? List.of("--public", Jolts.GUESTS + "*") : List.of();
+    List<String> options = new ArrayList<>(List.of("--code", Inputs.BUILDS));
+    for (Inputs.Past past : Inputs.Past.values()) {
+      options.addAll(List.of("--code", past.plugins()));
+    }
+    if (isPublic) {
+      options.addAll(List.of("--public", Jolts.GUESTS + "*"));
+    }
+    return options;
   }
 
   /** The arguments of {@code java}, in the batch's folder. */

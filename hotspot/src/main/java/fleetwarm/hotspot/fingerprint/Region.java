@@ -1,20 +1,19 @@
-package fleetwarm.hotspot.secrets;
+package fleetwarm.hotspot.fingerprint;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 
-/** A stretch of a file. Each read opens the file anew, so none stays open. */
-final class Region {
+/** A stretch of a file. Each read opens the file anew, so it does not stay open. */
+public final class Region {
   private static final int MOST_BYTES = 64 << 20;
 
   private final File file;
   private final long start;
-  final long length;
+  public final long length;
 
-  Region(File file) {
+  public Region(File file) {
     this(file, 0, file.length());
   }
 
@@ -24,25 +23,29 @@ final class Region {
     this.length = length;
   }
 
-  Region part(long from, long size) {
+  public Region part(long from, long size) {
     return new Region(file, start + from, size);
   }
 
-  byte[] read(long from, long size) throws IOException {
+  public byte[] read(long from, long size) throws IOException {
     if (from < 0 || from + size > length) {
       throw new IOException(file + " refers to bytes that it lacks");
     }
-    byte[] bytes = allocate(size);
-    try (RandomAccessFile in = new RandomAccessFile(file, "r")) {
-      in.seek(start + from);
-      in.readFully(bytes);
+    try (CodeFile in = new CodeFile(file)) {
+      return in.read(start + from, checked(size));
     }
-    return bytes;
+  }
+
+  /** The CRC-32 of all of it. */
+  public long checksum() throws IOException {
+    try (CodeFile in = new CodeFile(file)) {
+      return in.checksum(start, length);
+    }
   }
 
   /** Reads deflated bytes, which are raw in a jar and have a header in the JDK's image. */
-  byte[] inflate(long from, long size, long inflatedSize, boolean raw) throws IOException {
-    byte[] bytes = allocate(inflatedSize);
+  public byte[] inflate(long from, long size, long inflatedSize, boolean raw) throws IOException {
+    byte[] bytes = new byte[checked(inflatedSize)];
     try (Inflater inflater = new Inflater(raw)) {
       inflater.setInput(read(from, size));
       if (inflater.inflate(bytes) != bytes.length) {
@@ -54,15 +57,15 @@ final class Region {
     }
   }
 
-  private byte[] allocate(long size) throws IOException {
+  private int checked(long size) throws IOException {
     if (size < 0 || size > MOST_BYTES) {
       throw new IOException(file + " claims a part of " + size + " bytes");
     }
-    return new byte[(int) size];
+    return (int) size;
   }
 
   /** An unsigned little-endian number. */
-  static long number(byte[] bytes, int at, int size) {
+  public static long number(byte[] bytes, int at, int size) {
     long value = 0;
     for (int i = size - 1; i >= 0; i--) {
       value = value << 8 | (bytes[at + i] & 0xff);

@@ -1,23 +1,28 @@
-package fleetwarm.hotspot.secrets;
+package fleetwarm.hotspot.fingerprint;
 
-import static fleetwarm.hotspot.secrets.Region.number;
+import static fleetwarm.hotspot.fingerprint.Region.number;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The JDK's {@code lib/modules}: a header, a perfect hash of the names in two tables, the entries'
  * attributes, their names, and their contents. The JDK's own reader would start its file systems.
  */
-final class JdkImage {
+public final class JdkImage {
   private static final int HEADER_SIZE = 28;
   private static final int HASH_MULTIPLIER = 0x01000193;
   private static final int MOST_ATTRIBUTE_BYTES = 64;
+  private static final int MOST_NAME_BYTES = 256;
   private static final int COMPRESSION_HEADER_SIZE = 29;
 
   // The kinds of attributes.
+  private static final int MODULE = 1;
+  private static final int EXTENSION = 4;
   private static final int OFFSET = 5;
   private static final int COMPRESSED_SIZE = 6;
   private static final int SIZE = 7;
@@ -25,25 +30,31 @@ final class JdkImage {
   private final Region image;
   private final long slots;
   private final long attributesStart;
+  private final long namesStart;
   private final long contentsStart;
 
-  JdkImage(File file) throws IOException {
+  public JdkImage(File file) throws IOException {
     image = new Region(file);
     byte[] header = image.read(0, HEADER_SIZE);
     slots = number(header, 16, 4);
     attributesStart = HEADER_SIZE + 8 * slots;
-    contentsStart = attributesStart + number(header, 20, 4) + number(header, 24, 4);
+    namesStart = attributesStart + number(header, 20, 4);
+    contentsStart = namesStart + number(header, 24, 4);
   }
 
   /** For a name that the image lacks, the result is null or the content of some other entry. */
-  byte @Nullable [] read(String module, String entry) throws IOException {
+  public byte @Nullable [] read(String module, String entry) throws IOException {
     byte[] name = ("/" + module + "/" + entry).getBytes(UTF_8);
     int redirect = intAt(HEADER_SIZE + 4 * slotOf(name, HASH_MULTIPLIER));
     if (redirect == 0) {
       return null;
     }
     long slot = redirect < 0 ? ~redirect : slotOf(name, redirect);
-    long[] attributes = attributesAt(intAt(HEADER_SIZE + 4 * (slots + slot)));
+    long[] attributes =
+        attributesAt(
+            image.read(
+                attributesStart + intAt(HEADER_SIZE + 4 * (slots + slot)), MOST_ATTRIBUTE_BYTES),
+            0);
     long start = contentsStart + attributes[OFFSET];
     return attributes[COMPRESSED_SIZE] == 0
         ? image.read(start, attributes[SIZE])
@@ -52,6 +63,34 @@ final class JdkImage {
             attributes[COMPRESSED_SIZE] - COMPRESSION_HEADER_SIZE,
             attributes[SIZE],
             false);
+  }
+
+  /** Of the classes, as they are stored, in the modules that are not the JDK's own. */
+  long digestOfOtherModules() throws IOException {
+    byte[] offsets = image.read(HEADER_SIZE + 4 * slots, 4 * slots);
+    byte[] all = image.read(attributesStart, namesStart - attributesStart);
+    Map<Long, String> names = new HashMap<>();
+    long sum = 0;
+    for (int at = 0; at < offsets.length; at += 4) {
+      long[] attributes = attributesAt(all, (int) number(offsets, at, 4));
+      if (!Coverage.isJdkModule(nameAt(attributes[MODULE], names))
+          && nameAt(attributes[EXTENSION], names).equals("class")) {
+        long size = attributes[attributes[COMPRESSED_SIZE] == 0 ? SIZE : COMPRESSED_SIZE];
+        Region content = image.part(contentsStart + attributes[OFFSET], size);
+        sum += Coverage.ofContent(content.checksum(), size);
+      }
+    }
+    return sum;
+  }
+
+  private String nameAt(long offset, Map<Long, String> known) throws IOException {
+    String name = known.get(offset);
+    if (name == null) {
+      String names = new String(image.read(namesStart + offset, MOST_NAME_BYTES), UTF_8);
+      name = names.split("\0", 2)[0];
+      known.put(offset, name);
+    }
+    return name;
   }
 
   private long slotOf(byte[] name, int seed) {
@@ -63,10 +102,9 @@ final class JdkImage {
   }
 
   /** Each attribute is a byte with its kind and length, and then a big-endian number. */
-  private long[] attributesAt(int offset) throws IOException {
-    byte[] bytes = image.read(attributesStart + offset, MOST_ATTRIBUTE_BYTES);
+  private static long[] attributesAt(byte[] bytes, int start) {
     long[] attributes = new long[SIZE + 1];
-    for (int at = 0; bytes[at] >> 3 != 0; ) {
+    for (int at = start; bytes[at] >> 3 != 0; ) {
       int head = bytes[at++];
       for (int left = head & 7; left >= 0; left--) {
         attributes[head >> 3] = attributes[head >> 3] << 8 | (bytes[at++] & 0xff);

@@ -1,0 +1,97 @@
+package fleetwarm.hotspot.fingerprint;
+
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of the service's, open for reading. A process loses its locks on a file when it closes any
+ * descriptor of that file. So one that is locked stays open for good, and serves all later reads.
+ */
+final class CodeFile implements AutoCloseable {
+  private static final long DESCRIPTOR = Raw.UNSAFE.objectFieldOffset(FileDescriptor.class, "fd");
+  private static final int FCNTL = 72;
+
+  /** F_OFD_GETLK, which sees this process's own locks too. */
+  private static final int FIND_LOCK = 36;
+
+  private static final int FLOCK_BYTES = 32;
+  private static final char WRITE_LOCK = 1;
+  private static final char NO_LOCK = 2;
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  /** As global as the locks are. */
+  private static final Map<Inode, RandomAccessFile> KEPT = new HashMap<>();
+
+  private final @Nullable Inode inode;
+  private final RandomAccessFile file;
+  private boolean isKept;
+
+  CodeFile(File path) throws IOException {
+    inode = Inode.of(path);
+    RandomAccessFile kept;
+    synchronized (KEPT) {
+      kept = KEPT.get(inode);
+    }
+    isKept = kept != null;
+    file = kept != null ? kept : new RandomAccessFile(path, "r");
+  }
+
+  long length() throws IOException {
+    return file.length();
+  }
+
+  byte[] read(long start, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    synchronized (file) {
+      file.seek(start);
+      file.readFully(bytes);
+    }
+    return bytes;
+  }
+
+  /** The CRC-32 of a stretch of any length. */
+  long checksum(long start, long length) throws IOException {
+    CRC32 checksum = new CRC32();
+    for (long done = 0; done < length; done += CHUNK_BYTES) {
+      checksum.update(read(start + done, (int) Math.min(CHUNK_BYTES, length - done)));
+    }
+    return checksum.getValue();
+  }
+
+  /** Leaves it open even if it is not locked yet. */
+  void keep() {
+    synchronized (KEPT) {
+      isKept = isKept || (inode != null && KEPT.putIfAbsent(inode, file) == null);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!isKept && isLocked()) {
+      keep();
+    }
+    if (!isKept) {
+      file.close();
+    }
+  }
+
+  private boolean isLocked() throws IOException {
+    int descriptor = Raw.UNSAFE.getInt(file.getFD(), DESCRIPTOR);
+    long lock = Raw.allocate(FLOCK_BYTES);
+    try {
+      Raw.UNSAFE.putChar(lock, WRITE_LOCK);
+      return Native.syscall(FCNTL, descriptor, FIND_LOCK, lock, 0, 0, 0) == 0
+          && Raw.u2(lock) != NO_LOCK;
+    } finally {
+      Raw.UNSAFE.freeMemory(lock);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package fleetwarm.hotspot.fingerprint;
+
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
+import java.io.File;
+import java.nio.charset.Charset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the kernel knows of a file. No program can set the time of its last change, as it can that
+ * of its last write. NIO's attributes would read settings that the service may yet make.
+ */
+public final class Inode {
+  /** That of paths in {@code java.io}. */
+  static final Charset PATHS = Charset.forName(System.getProperty("sun.jnu.encoding"));
+
+  private static final int STAT = 4;
+  private static final int LSTAT = 6;
+  private static final int GETEUID = 107;
+  private static final int STAT_BYTES = 144;
+  private static final int NUMBER = 8;
+  private static final int MODE = 24;
+  private static final int OWNER = 28;
+  private static final int WRITTEN = 88;
+  private static final int CHANGED = 104;
+  private static final int TYPE_BITS = 0170000;
+  private static final int FOLDER = 0040000;
+  private static final int REGULAR = 0100000;
+  private static final int LINK = 0120000;
+
+  public final long changedNs;
+  final long writtenNs;
+  final long device;
+  public final long number;
+  private final int owner;
+  private final int type;
+
+  private Inode(long stat) {
+    device = Raw.word(stat);
+    number = Raw.word(stat + NUMBER);
+    owner = Raw.i4(stat + OWNER);
+    type = Raw.i4(stat + MODE) & TYPE_BITS;
+    writtenNs = timeAt(stat + WRITTEN);
+    changedNs = timeAt(stat + CHANGED);
+  }
+
+  /** Null if the path leads nowhere. */
+  public static @Nullable Inode of(File file) {
+    return ask(STAT, file);
+  }
+
+  /** The same, but of a symbolic link itself. */
+  static @Nullable Inode at(File file) {
+    return ask(LSTAT, file);
+  }
+
+  /** Tells whether a path names a folder of this process's user, and no link to one. */
+  public static boolean isOwnFolder(File file) {
+    Inode inode = at(file);
+    return inode != null
+        && inode.isFolder()
+        && inode.owner == (int) Native.syscall(GETEUID, 0, 0, 0, 0, 0, 0);
+  }
+
+  /** A path in C's form, which the caller frees. */
+  static long allocate(File file) {
+    byte[] bytes = file.getPath().getBytes(PATHS);
+    long path = Raw.allocate(bytes.length + 1L);
+    Raw.put(path, bytes);
+    return path;
+  }
+
+  boolean isFolder() {
+    return type == FOLDER;
+  }
+
+  boolean isFile() {
+    return type == REGULAR;
+  }
+
+  boolean isLink() {
+    return type == LINK;
+  }
+
+  /** Tells whether it is the same file, whatever has been done to it. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Inode inode && inode.device == device && inode.number == number;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(number);
+  }
+
+  private static @Nullable Inode ask(int call, File file) {
+    long path = allocate(file);
+    long stat = Raw.allocate(STAT_BYTES);
+    try {
+      return Native.syscall(call, path, stat, 0, 0, 0, 0) < 0 ? null : new Inode(stat);
+    } finally {
+      Raw.UNSAFE.freeMemory(stat);
+      Raw.UNSAFE.freeMemory(path);
+    }
+  }
+
+  private static long timeAt(long timespec) {
+    return Raw.word(timespec) * 1_000_000_000 + Raw.word(timespec + Long.BYTES);
+  }
+}

@@ -1,0 +1,141 @@
+package fleetwarm.hotspot.fingerprint;
+
+import java.io.ByteArrayInputStream;
+import java.io.File;
+import java.io.IOException;
+import java.lang.module.ResolvedModule;
+import java.net.URI;
+import java.util.Optional;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the code that well-known launchers load and that no option of the JVM names. What it misses
+ * is not covered, and so does not travel.
+ */
+final class Layouts {
+  private static final String JETTY = "org.eclipse.jetty.start.Main";
+  private static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.SourceLauncher";
+
+  private final Launch launch;
+  private final @Nullable Jar mainJar;
+  private final String[] command;
+
+  Layouts(Launch launch, @Nullable Jar mainJar) {
+    this.launch = launch;
+    this.mainJar = mainJar;
+    command = launch.property("sun.java.command").split(" ");
+  }
+
+  void addTo(Code code) throws IOException {
+    String mainClass = launch.mainClass(mainJar);
+    if (mainClass.equals(JETTY)) {
+      addJetty(code);
+    } else if (mainClass.equals(SOURCE_LAUNCHER)) {
+      addSources(code);
+    }
+    if (!launch.property("catalina.base").isEmpty()) {
+      addTomcatsLoaders(code);
+    }
+    String outerClass = mainJar == null ? mainClass : mainJar.attribute("Main-Class");
+    if (outerClass.endsWith(".PropertiesLauncher")) {
+      addLoaderPath(code);
+    }
+    if (hasOtherModulesInImage()) {
+      code.addImage(new File(launch.property("java.home"), "lib/modules"));
+    }
+  }
+
+  /** Jetty's {@code start.jar} sets its two properties by itself, after the JVM has started. */
+  private void addJetty(Code code) throws IOException {
+    String beside = launch.classPath().getFirst().getCanonicalFile().getParent();
+    Launch.addContainer(jettySetting("jetty.home", beside), jettySetting("jetty.base", "."), code);
+  }
+
+  private String jettySetting(String name, String otherwise) {
+    String value = launch.property(name);
+    for (String word : command) {
+      if (word.startsWith(name + "=") || word.startsWith("-D" + name + "=")) {
+        value = word.substring(word.indexOf('=') + 1);
+      }
+    }
+    return value.isEmpty() ? otherwise : value;
+  }
+
+  /** The command has lost the borders of its words, and the file's path may have spaces. */
+  private void addSources(Code code) throws IOException {
+    String path = "";
+    for (int i = 1; i < command.length; i++) {
+      path += (i == 1 ? "" : " ") + command[i];
+      if (new File(path).isFile()) {
+        code.addSources(new File(path));
+        return;
+      }
+    }
+  }
+
+  private void addTomcatsLoaders(Code code) throws IOException {
+    Properties settings =
+        read(new File(launch.property("catalina.base"), "conf/catalina.properties"));
+    for (String loader : new String[] {"common.loader", "server.loader", "shared.loader"}) {
+      for (String entry : settings.getProperty(loader, "").split(",")) {
+        String path = expand(entry.strip().replace("\"", ""));
+        code.addTree(new File(path.replace("*.jar", "")));
+      }
+    }
+  }
+
+  /** Spring Boot's PropertiesLauncher, whose paths are relative to its home. */
+  private void addLoaderPath(Code code) throws IOException {
+    String named = launch.loaderSetting("loader.home", "LOADER_HOME");
+    File home = new File(named.isEmpty() ? "." : named);
+    String path = launch.loaderSetting("loader.path", "LOADER_PATH");
+    if (path.isEmpty()) {
+      String inManifest = mainJar == null ? "" : mainJar.attribute("Loader-Path");
+      path = read(new File(home, "loader.properties")).getProperty("loader.path", inManifest);
+    }
+    for (String entry : expand(path).split(",")) {
+      File root = new File(entry.strip());
+      if (!entry.isBlank()) {
+        code.addTree(root.isAbsolute() ? root : new File(home, root.getPath()));
+      }
+    }
+  }
+
+  /** Puts the values of system properties in place of {@code ${name}}. */
+  private String expand(String text) {
+    int start = text.indexOf("${");
+    int end = text.indexOf('}', start + 1);
+    return start < 0 || end < 0
+        ? text
+        : text.substring(0, start)
+            + valueOf(text.substring(start + 2, end))
+            + expand(text.substring(end + 1));
+  }
+
+  /** One that is not set stays, or {@code ${name}/} would be the root of all files. */
+  private String valueOf(String name) {
+    String value = launch.property(name);
+    return value.isEmpty() ? "${" + name + "}" : value;
+  }
+
+  private static Properties read(File file) throws IOException {
+    Properties settings = new Properties();
+    if (file.isFile() && file.canRead()) {
+      settings.load(new ByteArrayInputStream(new Region(file).read(0, file.length())));
+    }
+    return settings;
+  }
+
+  private static boolean hasOtherModulesInImage() {
+    for (ResolvedModule module : ModuleLayer.boot().configuration().modules()) {
+      if (!Coverage.isJdkModule(module.name())) {
+        Optional<URI> location = module.reference().location();
+        if (location.isPresent() && "jrt".equals(location.get().getScheme())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

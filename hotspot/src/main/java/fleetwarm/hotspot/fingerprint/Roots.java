@@ -1,0 +1,13 @@
+package fleetwarm.hotspot.fingerprint;
+
+import java.io.File;
+import java.io.IOException;
+
+/** Takes the places where a service's code lies. Their order counts. */
+interface Roots {
+  /** An entry of a class path: a folder of classes, or a jar and all that its manifest names. */
+  void addEntry(File entry) throws IOException;
+
+  /** A jar, or every class and archive below a folder. */
+  void addTree(File root) throws IOException;
+}
