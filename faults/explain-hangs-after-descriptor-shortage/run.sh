@@ -12,8 +12,10 @@ try() {
   ) &
   service=$!
   exec 3>input
-  sleep 5
-  ask || broken "explain fails at first: $(cat answer)"
+  tries=0
+  until sleep 1 && ask; do
+    [ $((tries += 1)) -lt 100 ] || broken "explain fails at first: $(cat answer)"
+  done
   echo >&3
   sleep 1
   timeout 3 "$launcher" explain --pid "$service" >/dev/null 2>&1

@@ -11,6 +11,10 @@ import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
+import jdk.net.ExtendedSocketOptions;
 
 /** {@code fleetwarm explain}. */
 final class ExplainCommand {
@@ -57,6 +61,11 @@ final class ExplainCommand {
       throw new UsageException("--pid needs the number of a process, not '" + pid + "'");
     }
     try (SocketChannel jvm = SocketChannel.open(ExplainSocket.of(Long.parseLong(pid)))) {
+      // Anybody can make a folder in /tmp.
+      UserPrincipal listener = jvm.getOption(ExtendedSocketOptions.SO_PEERCRED).user();
+      if (!listener.equals(Files.getOwner(Path.of("/proc", pid)))) {
+        throw new IOException("another user, " + listener + ", listens in its place");
+      }
       jvm.write(UTF_8.encode(routine));
       jvm.shutdownOutput();
       return new String(Channels.newInputStream(jvm).readAllBytes(), UTF_8);

@@ -2,7 +2,9 @@ package fleetwarm.hotspot.instance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.client.OwnThread;
 import fleetwarm.client.Socket;
+import fleetwarm.hotspot.fingerprint.Inode;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.wire.Linux;
 import fleetwarm.hotspot.wire.Listener;
@@ -13,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +26,15 @@ final class Explainer implements Runnable {
   /** The socket opens only once the service's own start has had its turn. */
   private static final long DELAY_NS = 3_000_000_000L;
 
+  private static final long RETRY_NS = 500_000_000L;
   private static final int MAX_FILTER_BYTES = 4096;
   private static final int QUESTION_MS = 5_000;
 
   private final Role role;
   private final Runnable wake;
-  private final long openNs = System.nanoTime() + DELAY_NS;
   private final Queue<Runnable> questions = new ConcurrentLinkedQueue<>();
-  private final File path = new File(ExplainSocket.path(Linux.pid()));
-  private boolean triedToOpen;
+  private final File path = new File(ExplainSocket.path(Linux.pid(), namespace()));
+  private long openNs = System.nanoTime() + DELAY_NS;
   private volatile @Nullable Listener listener;
 
   Explainer(Role role, Runnable wake) {
@@ -41,8 +44,8 @@ final class Explainer implements Runnable {
 
   /** On the gate's thread. */
   void work(long nowNs) {
-    if (!triedToOpen && nowNs - openNs >= 0) {
-      triedToOpen = true;
+    if (listener == null && nowNs - openNs >= 0) {
+      openNs = nowNs + DELAY_NS;
       open();
     }
     for (Runnable question = questions.poll(); question != null; question = questions.poll()) {
@@ -54,6 +57,7 @@ final class Explainer implements Runnable {
   void close() {
     Listener open = listener;
     if (open != null) {
+      listener = null;
       open.close();
       remove();
     }
@@ -66,26 +70,35 @@ final class Explainer implements Runnable {
       Thread thread = new Thread(this, "fleetwarm-explain");
       thread.setDaemon(true);
       thread.start();
-    } catch (IOException noSuchFolder) {
+    } catch (IOException notNow) {
       // The service needs no explanations. The command says that nobody answers.
     }
   }
 
   private void remove() {
-    if (path.delete()) {
+    if (Inode.isOwnFolder(path.getParentFile())) {
+      path.delete();
       path.getParentFile().delete();
     }
+  }
+
+  private static long namespace() {
+    Inode namespace = Inode.of(new File(ExplainSocket.NAMESPACE));
+    return namespace == null ? ExplainSocket.HOST : namespace.number;
   }
 
   /** The socket's thread. */
   @Override
   public void run() {
-    try {
-      for (Listener open = listener; open != null; ) {
+    OwnThread.begin();
+    for (Listener open = listener; open != null; open = listener) {
+      try {
         answer(open.accept());
+      } catch (IOException | OutOfMemoryError e) {
+        // The service has run out of descriptors or of heap for now, or the JVM exits.
+        var unused = Thread.interrupted();
+        LockSupport.parkNanos(RETRY_NS);
       }
-    } catch (IOException closed) {
-      // The JVM exits.
     }
   }
 
