@@ -117,9 +117,10 @@ final class Help {
         --name LABEL           A name for this build in status, await and retire.
         --cohort NAME          The traffic mix that this instance expects. Only a hint.
         --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or
-                               CLASS.FIELD ('*' is a wildcard). May be repeated.
+                               CLASS.FIELD ('*' is a wildcard), and share CLASS even if it is
+                               outside the fingerprint. May be repeated.
         --code PATH            A jar or folder with code that the service loads by itself, to be
-                               part of the build's fingerprint. May be repeated.
+                               part of the build's fingerprint and so be shared. May be repeated.
         --aot FOLDER           Start from the AOT cache of 'fleetwarm prepare --aot', if the jars
                                and the options are still the same.
         --metrics HOST:PORT    Offer the statistics to Prometheus.
