@@ -62,6 +62,6 @@ read_file() {
     pass_words "$words" "$3"
     open_files=$((open_files - 1))
   elif [ "$1" != /dev/null ]; then
-    obstacle="the launcher cannot read the options in $1"
+    obstacle="the launcher cannot read the options in a file" culprit=$1
   fi
 }
