@@ -1,10 +1,16 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmSymbol;
 
-/** Waits for one loader to have classes of some names. */
+/**
+ * Waits for one loader to have linked classes of some names. Until then none of their methods can
+ * run, and linking may still replace and free some.
+ */
 public final class ClassLookout extends Lookout {
   private static final long LOOK = look();
 
@@ -21,8 +27,9 @@ public final class ClassLookout extends Lookout {
   private static long look() {
     Looking each = new Looking();
     Procedure p = each.vm.code;
-    p.jumpUnlessZero(
-        p.call(VmLoader.FIND, each.vm.thread, p.load(each.row, 0), each.vm.one), each.due);
+    Word klass = p.call(VmLoader.FIND, each.vm.thread, p.load(each.row, 0), each.vm.one);
+    p.jumpIfZero(klass, each.notDue);
+    p.jumpIf(p.load(klass, VmClass.STATE, 1), Test.NOT_BELOW, Word.of(VmClass.LINKED), each.due);
     return each.finish();
   }
 }

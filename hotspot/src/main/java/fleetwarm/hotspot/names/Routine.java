@@ -54,10 +54,12 @@ public record Routine(
     return bci >= 0;
   }
 
-  /** Its method in its {@link #anchor}; for a lambda, the one with its site. */
+  /** Its method in its {@link #anchor}; for a lambda, the one with its site. Null if it may go. */
   public @Nullable VmMethod memberIn(VmClass anchor) {
     int parameters = member.indexOf('(');
-    return anchor.method(member.substring(0, parameters), member.substring(parameters));
+    return anchor.mayReplaceMethods()
+        ? null
+        : anchor.method(member.substring(0, parameters), member.substring(parameters));
   }
 
   public Name name() {

@@ -12,6 +12,7 @@ import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmLoader;
@@ -45,6 +46,9 @@ public final class Receiver implements Role, Observer<World> {
 
   /** So long after the last install, names are dropped if there are many; and later, entries. */
   private static final long SHED_NS = 3_000_000_000L;
+
+  /** By then a look also waits for the end of {@link Marking}, for which it looks this often. */
+  private static final long MARKING_PAUSE_NS = 20_000_000;
 
   private static final int FEW_NAMES = 2000;
   private static final long SHRINK_NS = 15_000_000_000L;
@@ -97,7 +101,9 @@ public final class Receiver implements Role, Observer<World> {
         restart();
       }
       drain();
-      if (nowNs - nextLookNs >= 0) {
+      if (nowNs - nextLookNs >= 0 && nowNs - lastInstallNs > SHED_NS && Marking.isUnderWay()) {
+        nextLookNs = nowNs + MARKING_PAUSE_NS;
+      } else if (nowNs - nextLookNs >= 0) {
         int changes = look(nowNs);
         drain();
         recheck();

@@ -8,6 +8,7 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import java.lang.ref.ReferenceQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,9 +36,10 @@ public final class Loaders {
   /** A service that makes more loaders than this between two looks may have one passed over. */
   private static final int SURVEYED = 256;
 
-  private final VmLoader boot = new VmLoader(null, VmLoader.BOOT, true);
+  private final ReferenceQueue<@Nullable ClassLoader> unloaded = new ReferenceQueue<>();
+  private final VmLoader boot = new VmLoader(null, VmLoader.BOOT, 0, unloaded);
   private final Map<String, VmLoader> byLabel = new HashMap<>();
-  private final LongMap<VmLoader> byData = new LongMap<>();
+  private final Map<Long, VmLoader> byData = new HashMap<>();
   private final long survey = Raw.allocate((long) Long.BYTES * SURVEYED);
 
   public Loaders() {
@@ -47,7 +49,7 @@ public final class Loaders {
           label.equals(VmLoader.APP)
               ? ClassLoaders.appClassLoader()
               : ClassLoaders.platformClassLoader();
-      byLabel.put(label, new VmLoader(loader, label, true));
+      byLabel.put(label, new VmLoader(loader, label, 0, unloaded));
     }
   }
 
@@ -59,7 +61,11 @@ public final class Loaders {
 
   public @Nullable VmLoader labelled(String label) {
     VmLoader loader = byLabel.get(label);
-    return loader == null || loader.isUnloaded() ? null : loader;
+    if (loader == null || loader.isUnloaded()) {
+      return null;
+    }
+    loader.named = true;
+    return loader;
   }
 
   /** Has a label stand for this loader from now on. Returns the one that it stood for. */
@@ -69,6 +75,7 @@ public final class Loaders {
 
   /** The loaders that have defined classes and that this has not given before, the oldest first. */
   public List<VmLoader> discover() {
+    forgetUnloaded();
     long count = Native.run(SURVEY, null, null, survey, SURVEYED);
     List<VmLoader> found = new ArrayList<>(0);
     for (long at = survey + Long.BYTES * (count - 1); at >= survey; at -= Long.BYTES) {
@@ -88,10 +95,22 @@ public final class Loaders {
   private VmLoader of(ClassLoader loader) {
     VmLoader known = known(loader);
     if (known == null) {
-      known = new VmLoader(loader, Objects.requireNonNullElse(VmLoader.labelOf(loader), ""), false);
-      byData.put(Raw.UNSAFE.getLong(loader, DATA), known);
+      forgetUnloaded();
+      String label = Objects.requireNonNullElse(VmLoader.labelOf(loader), "");
+      known = new VmLoader(loader, label, Raw.UNSAFE.getLong(loader, DATA), unloaded);
+      byData.put(known.data, known);
     }
     return known;
+  }
+
+  /** A label that an entry has named stays, so that {@link #prefer} can tell of its successor. */
+  private void forgetUnloaded() {
+    while (unloaded.poll() instanceof VmLoader gone) {
+      byData.remove(gone.data, gone);
+      if (!gone.named) {
+        byLabel.remove(gone.label, gone);
+      }
+    }
   }
 
   private @Nullable VmLoader known(ClassLoader loader) {

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -35,7 +36,6 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   public final String label;
 
   final long labelDigest;
-  private final boolean builtIn;
 
   /** Those of its first so many classes that are proxies. */
   private final List<WeakReference<Class<?>>> proxies = new ArrayList<>(0);
@@ -45,10 +45,20 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   /** Whether {@link Loaders#discover} has given it. */
   boolean discovered;
 
-  VmLoader(@Nullable ClassLoader loader, String label, boolean builtIn) {
-    super(loader);
+  /** Whether {@link Loaders#labelled} has given it, so that verdicts may rest on it. */
+  boolean named;
+
+  /** The address of the VM's record of it, or 0 for one of the JDK's three. */
+  final long data;
+
+  VmLoader(
+      @Nullable ClassLoader loader,
+      String label,
+      long data,
+      ReferenceQueue<@Nullable ClassLoader> unloaded) {
+    super(loader, unloaded);
     this.label = label;
-    this.builtIn = builtIn;
+    this.data = data;
     labelDigest = Digest.of(label);
   }
 
@@ -70,11 +80,11 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
 
   /** Tells whether it is one of the JDK's three, which live for good and delegate as specified. */
   public boolean isBuiltIn() {
-    return builtIn;
+    return data == 0;
   }
 
   public boolean isUnloaded() {
-    return !builtIn && refersTo(null);
+    return !isBuiltIn() && refersTo(null);
   }
 
   /** The class that this loader has given the VM for an internal name, or null. */
@@ -117,7 +127,7 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
 
   private long lookUp(long procedure, @Nullable ClassLoader loader, String name) {
     byte[] text = name.getBytes(StandardCharsets.UTF_8);
-    return loader == null && !builtIn ? 0 : Native.run(procedure, loader, text, text.length, 0);
+    return loader == null && !isBuiltIn() ? 0 : Native.run(procedure, loader, text, text.length, 0);
   }
 
   @SuppressWarnings("unchecked")

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
+import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
@@ -81,9 +82,9 @@ class SearchTest {
   }
 
   @Test
-  void lambda_isFoundOnceItsSiteHasRun() {
+  void lambda_isFoundOnceItsSiteHasRun() throws IllegalAccessException {
     int lambda = add("SearchTest$Maker.make()Ljava/util/function/IntSupplier; @0 getAsInt()I");
-    assertThat(Maker.class.getName()).isNotEmpty();
+    MethodHandles.lookup().ensureInitialized(Maker.class);
     assertThat(due()).isEmpty();
 
     call(() -> assertThat(Maker.make().getAsInt()).isOne());
