@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.client.OwnThread;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
@@ -51,6 +52,8 @@ public final class Instance implements Runnable {
 
   volatile boolean hurried;
 
+  final Room room = new Room(this);
+
   private final String words;
   private final File engine;
 
@@ -77,6 +80,15 @@ public final class Instance implements Runnable {
     ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     Instance instance = new Instance(words, engine, instrumentation);
+    try {
+      Room.addMetaspace();
+      Seclusion.arrange();
+    } catch (RuntimeException | LinkageError e) {
+      if (instance.runsPlainFor(e)) {
+        return;
+      }
+      throw e;
+    }
     Runtime.getRuntime().addShutdownHook(instance.threads.newThread("exit", instance));
     instance.gate.start();
   }
@@ -84,6 +96,7 @@ public final class Instance implements Runnable {
   /** The gate's thread or the exit's. What they throw goes to {@link OwnThreads}. */
   @Override
   public void run() {
+    OwnThread.begin();
     try {
       if (Thread.currentThread() == gate) {
         Wire.useSockets(instrumentation);
@@ -96,11 +109,9 @@ public final class Instance implements Runnable {
       log.println("fleetwarm: running as plain java: " + e.getMessage());
       tellAwait("fleetwarm's options are wrong, as its standard error tells");
     } catch (RuntimeException | LinkageError e) {
-      UnsupportedJvm unsupported = UnsupportedJvm.behind(e);
-      if (unsupported == null) {
+      if (!runsPlainFor(e)) {
         throw e;
       }
-      runPlain(String.valueOf(unsupported.getMessage()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -147,6 +158,15 @@ public final class Instance implements Runnable {
     tellAwait(why);
   }
 
+  /** Says so, if the JVM's make is what a failure comes from. */
+  private boolean runsPlainFor(Throwable failure) {
+    UnsupportedJvm unsupported = UnsupportedJvm.behind(failure);
+    if (unsupported != null) {
+      runPlain(String.valueOf(unsupported.getMessage()));
+    }
+    return unsupported != null;
+  }
+
   private void runPlain(String why) {
     log.println("fleetwarm: running as plain java: " + why);
     tellAwait(why);
@@ -167,11 +187,14 @@ public final class Instance implements Runnable {
     return new Launch(properties, new Environment(), arguments, options.code, startedAtMs);
   }
 
-  /** Returns once a node has answered, or false if the JVM exits first. */
+  /**
+   * Returns once a node has answered, or false if the JVM exits first. It also waits for heap, as
+   * classes start next, and one whose initializer finds none is broken for good.
+   */
   private boolean awaitNode(Options options) throws InterruptedException {
     SignOfLife life = new SignOfLife(options.cache.addresses(), log);
     awaited = life;
-    return !exiting && life.await();
+    return !exiting && life.await() && room.await(0);
   }
 
   /** Returns why this JVM can take no shared code, or null if it can. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.OwnThread;
 import fleetwarm.client.Socket;
 import fleetwarm.hotspot.wire.Listener;
 import fleetwarm.hotspot.wire.SystemSockets;
@@ -32,6 +33,7 @@ final class MetricsPort implements Runnable {
 
   @Override
   public void run() {
+    OwnThread.begin();
     Listener listener;
     try {
       String host = address.host().replace("[", "").replace("]", "");

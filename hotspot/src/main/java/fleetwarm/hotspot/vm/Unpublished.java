@@ -10,6 +10,14 @@ import java.util.List;
  * and instances get entries only from the very same build of the JVM.
  */
 public final class Unpublished {
+  static final int THREAD_BYTES = 0x8A8;
+  static final int THREAD_TERMINATED = 0x540;
+
+  /**
+   * {@code JavaThread::_is_disable_suspend}, one of the flags that stop a thread's JVMTI events.
+   */
+  static final int THREAD_HIDES_EVENTS = 0x54C;
+
   public static final int THREAD_RESOURCE_AREA = 0x400;
   public static final int ARENA_SIZE = 0x8;
   public static final int ARENA_CHUNK = 0x18;
@@ -127,6 +135,8 @@ public final class Unpublished {
   static void check() {
     expect("Thread::_osthread", 0x3F8);
     expect("JavaThread::_stack_base", 0x418);
+    expect("JavaThread::_terminated", THREAD_TERMINATED);
+    expect("JavaThread::_is_disable_suspend", THREAD_HIDES_EVENTS);
     expect("InstanceKlass::_nest_members", 0xF0);
     expect("InstanceKlass::_fieldinfo_stream", 0x1C0);
     expect("MethodData::_arg_returned", 0x88);
@@ -138,7 +148,7 @@ public final class Unpublished {
     expect("nmethod::_nul_chk_table_offset", 0xC0);
     expect("nmethod::_state", 0xDB);
     expect("CompileTask::_osr_bci", 0x18);
-    if (VmTables.sizeOf("JavaThread") != 0x8A8) {
+    if (VmTables.sizeOf("JavaThread") != THREAD_BYTES) {
       throw new UnsupportedJvm("its threads have another layout");
     }
     if (VmTables.sizeOf("nmethod") != 0xE0 || VmTables.sizeOf("InstanceKlass") != 0x1D8) {
