@@ -4,7 +4,6 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Traits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Decides which notes an instance still owes the cache: its name and its seeded share if it has a
@@ -82,15 +81,15 @@ final class Announcer {
   }
 
   synchronized void postpone() {
-    dueNs = Clock.after((long) PAUSE_MS + ThreadLocalRandom.current().nextInt(PAUSE_MS));
+    dueNs = Clock.after((long) PAUSE_MS + Chance.RANDOM.nextInt(PAUSE_MS));
   }
 
-  synchronized List<Note> news() {
+  synchronized List<Note> news(boolean withShare) {
     List<Note> notes = new ArrayList<>();
     if (owesName()) {
       notes.add(new Note(Note.Kind.NAME, name, System.currentTimeMillis() / 1_000));
     }
-    if (owesShare()) {
+    if (withShare && owesShare()) {
       notes.add(Note.seeded(name, percent));
     }
     if (owesTraits()) {
@@ -107,7 +106,7 @@ final class Announcer {
     return savedCode && !traitsStored && !traits.isEmpty();
   }
 
-  private boolean owesShare() {
+  synchronized boolean owesShare() {
     return !name.isEmpty() && percent > storedPercent && epoch == firstEpoch;
   }
 }

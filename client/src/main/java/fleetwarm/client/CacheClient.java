@@ -84,7 +84,7 @@ public final class CacheClient implements AutoCloseable {
    */
   public static CacheClient start(Callable<Config> config, Receiver receiver) {
     CacheClient client = new CacheClient(receiver, new Resolver(), Desk.standardBudget());
-    Network.startThread("follower", client.new Starter(config));
+    client.startThread(client.new Starter(config));
     return client;
   }
 
@@ -96,8 +96,27 @@ public final class CacheClient implements AutoCloseable {
   }
 
   CacheClient follow(Config config) {
-    Network.startThread("follower", open(config).follower);
+    try {
+      startThread(open(config).follower);
+    } catch (OutOfMemoryError noThread) {
+      giveUp(noThread);
+    }
     return this;
+  }
+
+  private void startThread(Runnable follower) {
+    try {
+      Threads.start("follower", follower);
+    } catch (OutOfMemoryError noThread) {
+      giveUp(noThread);
+    }
+  }
+
+  private void giveUp(Throwable cause) {
+    desk.meters.problem = cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    desk.inbox.unavailable(desk.meters.problem);
+    shut();
+    configured.countDown();
   }
 
   /** The claims and parts of every entry that this client delivers. */
@@ -127,7 +146,7 @@ public final class CacheClient implements AutoCloseable {
       }
       desk.outbox.add(publication);
     } catch (MalformedException pastALimit) {
-      desk.outbox.end(publication, State.REFUSED, 0);
+      desk.outbox.refuse(publication, "" + pastALimit.getMessage());
     }
     return publication;
   }
@@ -149,6 +168,15 @@ public final class CacheClient implements AutoCloseable {
     if (open != null) {
       open.variants.request(routine);
     }
+  }
+
+  /**
+   * Notes that a {@link Received#variant} stands in for a publish, in place of any earlier one of
+   * its routine. It may have come from a node that alone has it, so {@link #save} and the seeded
+   * share wait until a majority has.
+   */
+  public void relyOn(String routine, long variant) {
+    desk.borrowed.add(routine, variant);
   }
 
   /** Lets a {@link Received#variant} that the caller has dropped be delivered again. */
@@ -194,7 +222,8 @@ public final class CacheClient implements AutoCloseable {
   }
 
   /**
-   * For a seeder: sends what is held, and waits until the cache has answered and has saved it all.
+   * For a seeder: sends what is held, and waits until the cache has answered and has saved it all,
+   * with what is {@link #relyOn relied on}. Once a publish was refused or abandoned, it fails.
    *
    * @return the empty string, or else what went wrong in words for the user
    */
@@ -208,19 +237,29 @@ public final class CacheClient implements AutoCloseable {
     } else if (!mayPublish()) {
       return "the key is a reader's, which cannot publish";
     }
-    String lacking = lacking();
-    while (!lacking.isEmpty() && Clock.msUntil(deadlineNs) > 0) {
-      Thread.sleep(SAVE_CHECK_MS);
-      desk.outbox.release();
-      lacking = lacking();
-    }
-    int dropped = desk.outbox.overflowed();
-    if (lacking.isEmpty() && dropped > 0) {
-      lacking = dropped + " publishes were dropped while the outbox was full";
-    }
+    String lacking = awaitSaved(deadlineNs);
+    // Read last: a publish leaves the queue when it is lost, too.
+    String losses = desk.outbox.losses();
+    lacking = lacking.isEmpty() || losses.isEmpty() ? lacking + losses : losses + "; " + lacking;
     saveFailed = !lacking.isEmpty();
     String problem = counters().problem();
     return lacking.isEmpty() || problem.isEmpty() ? lacking : lacking + ": " + problem;
+  }
+
+  private String awaitSaved(long deadlineNs) throws InterruptedException {
+    desk.borrowed.countSaver(1);
+    try {
+      desk.outbox.wake();
+      String lacking = lacking(true);
+      while (!lacking.isEmpty() && Clock.msUntil(deadlineNs) > 0 && !desk.outbox.isShut()) {
+        Thread.sleep(SAVE_CHECK_MS);
+        desk.outbox.release();
+        lacking = lacking(true);
+      }
+      return lacking;
+    } finally {
+      desk.borrowed.countSaver(-1);
+    }
   }
 
   /**
@@ -229,6 +268,10 @@ public final class CacheClient implements AutoCloseable {
    */
   @Override
   public void close() {
+    close(Flush.ALLOWANCE_NS);
+  }
+
+  void close(long allowanceNs) {
     long startNs = System.nanoTime();
     desk.inbox.close();
     desk.outbox.release();
@@ -240,7 +283,7 @@ public final class CacheClient implements AutoCloseable {
       if (open != null) {
         open.follower.close();
         open.variants.close();
-        open.publisher.flush(startNs);
+        open.publisher.flush(startNs, allowanceNs);
         warnIfUnsaved(open.config);
       }
     } catch (InterruptedException e) {
@@ -251,16 +294,20 @@ public final class CacheClient implements AutoCloseable {
 
   /** Somebody may be waiting for a build that has a name. */
   private void warnIfUnsaved(Config config) {
-    String lacking = config.name().isEmpty() || saveFailed ? "" : lacking();
+    String lacking = config.name().isEmpty() || saveFailed ? "" : lacking(false);
     if (!lacking.isEmpty() && mayPublish()) {
       desk.inbox.warn("this run may not have seeded '" + config.name() + "': " + lacking);
     }
   }
 
-  private String lacking() {
+  private String lacking(boolean isSaving) {
     Counters now = counters();
-    if (now.queued() > 0) {
-      return now.queued() + " of " + (now.queued() + now.saved()) + " publishes are not saved";
+    String pending = desk.outbox.pending();
+    int borrowed = desk.borrowed.size();
+    if (!pending.isEmpty()) {
+      return pending;
+    } else if (borrowed > 0 && (isSaving || desk.announcer.owesShare())) {
+      return borrowed + " received entries are in use that no majority is known to have";
     } else if (desk.announcer.hasNews()) {
       return "the build's name, traits or seeded share are not saved";
     }
@@ -306,10 +353,7 @@ public final class CacheClient implements AutoCloseable {
       try {
         opened = open(config.call());
       } catch (Exception | Error e) {
-        desk.meters.problem = e.getMessage() == null ? e.toString() : e.getMessage();
-        desk.inbox.unavailable(desk.meters.problem);
-        shut();
-        configured.countDown();
+        giveUp(e);
         return;
       }
       opened.follower.run();

@@ -129,7 +129,9 @@ final class Courier {
   private PublishAttempt.State attempt(Parcel parcel) throws InterruptedException {
     diagnosis.begin();
     PublishAttempt attempt = new PublishAttempt(parcel.entries, parcel.chunks, links.size(), epoch);
-    Broadcast broadcast = new Broadcast(links, attempt.request(), patience.begin());
+    Request first = parcel.asksFirst ? attempt.bareRequest() : attempt.request();
+    Broadcast broadcast =
+        new Broadcast(links, first, patience.begin() + parcel.extraMs * 1_000_000);
     while (attempt.state() == PublishAttempt.State.PENDING) {
       Call.Event event = broadcast.next();
       if (event == null) {

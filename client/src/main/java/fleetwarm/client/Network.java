@@ -93,8 +93,4 @@ final class Network {
       link.close();
     }
   }
-
-  static Thread startThread(String job, Runnable body) {
-    return Threads.start(job, body);
-  }
 }

@@ -117,10 +117,6 @@ final class Outbox {
     return queue.due(most, System.nanoTime());
   }
 
-  synchronized int overflowed() {
-    return (int) overflowed;
-  }
-
   /** Ends a publish that can never be saved. */
   synchronized void refuse(Publication publication, String why) {
     if (publication.state() == State.QUEUED) {

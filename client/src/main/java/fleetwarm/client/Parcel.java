@@ -17,6 +17,12 @@ final class Parcel {
   final List<Entry> entries = new ArrayList<>();
   final Map<Hash, Chunk> chunks = new HashMap<>();
 
+  /** Whether no chunk is sent before a node has said that it lacks one. */
+  boolean asksFirst;
+
+  /** What an attempt may take beyond the usual. */
+  long extraMs;
+
   private long bytes;
 
   static Parcel of(List<Note> notes, CacheClient.Config config) {

@@ -16,6 +16,12 @@ final class Publisher extends Thread {
   private static final int MAX_BATCH = 256;
   private static final int IDLE_CHECK_MS = 1_000;
 
+  /** An attempt that fails after so long may have failed for the size of what it carried. */
+  private static final int STALL_MS = 1_500;
+
+  private static final int LARGE_BYTES = 64 << 10;
+  private static final int SLOWEST_BYTES_PER_MS = 2;
+
   /** Room comes by an operator's hand, so a full cache is asked less often than an absent one. */
   private static final int FULL_PAUSE_FACTOR = 2;
 
@@ -25,9 +31,13 @@ final class Publisher extends Thread {
   private final Inbox inbox;
   private final Reports reports;
   private final Announcer announcer;
+  private final Borrowed borrowed;
   private final Courier courier;
   private final Backoff backoff = new Backoff();
+  private final Backoff loansBackoff = new Backoff();
+  private @Nullable Guarantor guarantor;
   private long retryNs = System.nanoTime();
+  private long loansRetryNs = retryNs;
   private int batchLimit = MAX_BATCH;
   private volatile boolean encoding;
   private volatile boolean closing;
@@ -41,14 +51,17 @@ final class Publisher extends Thread {
     inbox = desk.inbox;
     reports = desk.reports;
     announcer = desk.announcer;
+    borrowed = desk.borrowed;
     courier = new Courier(config, network, new Warnings());
   }
 
   /** Sends what is left, until an attempt fails or the {@link Flush} is over. */
-  void flush(long sinceNs) throws InterruptedException {
-    Flush flush = new Flush(network, sinceNs, courier.promptAnswers());
+  void flush(long sinceNs, long allowanceNs) throws InterruptedException {
+    Flush flush = new Flush(network, sinceNs, allowanceNs, courier.promptAnswers());
     finishUp();
-    while (isAlive() && !flush.isOver(encoding || courier.isWorking(), courier.promptAnswers())) {
+    while (isAlive()
+        && !flush.isOver(
+            encoding || courier.isWorking(), courier.promptAnswers(), System.nanoTime())) {
       join(2);
     }
   }
@@ -61,32 +74,49 @@ final class Publisher extends Thread {
 
   @Override
   public void run() {
-    try {
-      while (!closing) {
-        try {
-          step();
-        } catch (RuntimeException | Error e) {
-          inbox.failed("publishing", e);
-          pause(1);
-        }
+    OwnThread.begin();
+    for (boolean isDone = false; !isDone; ) {
+      try {
+        isDone = stepSafely();
+      } catch (Throwable fullHeap) {
+        isDone = closing;
+        Threads.sleep(IDLE_CHECK_MS);
       }
-      finish();
-    } catch (InterruptedException e) {
-      interrupt();
     }
   }
 
+  /** Returns whether that was the last step. */
+  private boolean stepSafely() {
+    boolean isLast = closing;
+    try {
+      if (isLast) {
+        finish();
+      } else {
+        step();
+      }
+    } catch (InterruptedException notForUs) {
+      return false;
+    } catch (RuntimeException | Error e) {
+      inbox.failed("publishing", e);
+      pause(1);
+    }
+    return isLast;
+  }
+
   private void step() throws InterruptedException {
-    int pauseMs = Clock.msUntil(retryNs);
-    int batchMs = Math.max(outbox.waitMs(), pauseMs);
+    int batchMs = Math.max(outbox.waitMs(), Clock.msUntil(retryNs));
+    int loansMs = Math.max(borrowed.waitMs(announcer.owesShare()), Clock.msUntil(loansRetryNs));
     int waitMs = Math.min(batchMs, Math.min(announcer.waitMs(), reports.waitMs()));
-    if (waitMs > 0) {
-      outbox.await(Math.min(waitMs, IDLE_CHECK_MS));
+    if (waitMs > 0 && loansMs > 0) {
+      outbox.await(Math.min(Math.min(waitMs, loansMs), IDLE_CHECK_MS));
       courier.abortOverdue();
       return;
     }
     if (batchMs == 0) {
       sendBatch();
+    }
+    if (loansMs == 0) {
+      settleLoans();
     }
     if (announcer.waitMs() == 0) {
       sendNotes();
@@ -96,11 +126,27 @@ final class Publisher extends Thread {
     }
   }
 
+  /** Returns false if that failed. */
+  private boolean settleLoans() throws InterruptedException {
+    loansRetryNs = Clock.after(loansBackoff.nextMs());
+    Guarantor known = guarantor;
+    guarantor = known = known != null ? known : new Guarantor(config, network, borrowed, courier);
+    boolean settled = known.settleBatch();
+    if (settled) {
+      loansBackoff.reset();
+      loansRetryNs = System.nanoTime();
+    }
+    return settled;
+  }
+
   private void finish() throws InterruptedException {
     while (outbox.size() > 0) {
       if (network.isKnownSilent() || !sendBatch()) {
         return;
       }
+    }
+    for (boolean goesOn = announcer.owesShare(); goesOn && borrowed.size() > 0; ) {
+      goesOn = settleLoans();
     }
     if (announcer.hasNews()) {
       sendNotes();
@@ -115,6 +161,7 @@ final class Publisher extends Thread {
     if (batch.isEmpty()) {
       return true;
     }
+    long startNs = System.nanoTime();
     Courier.Outcome outcome = courier.deliver(parcel);
     if (outcome == Courier.Outcome.SAVED) {
       announcer.learnEpoch(courier.epoch());
@@ -130,11 +177,32 @@ final class Publisher extends Thread {
     if (outcome == Courier.Outcome.FULL) {
       outbox.countRefusal(batch);
     } else if (outcome == Courier.Outcome.INVALID && batch.size() == 1) {
-      outbox.end(batch.get(0), Publication.State.REFUSED, 0);
+      outbox.refuse(batch.get(0), "the nodes call it invalid");
+    } else if (Clock.msSince(startNs) >= STALL_MS) {
+      setAsideLarge(batch);
     }
-    batchLimit = Math.max(batchLimit / 2, 1);
+    batchLimit = Math.max(batch.size() / 2, 1);
     pause(outcome == Courier.Outcome.FULL ? FULL_PAUSE_FACTOR : 1);
     return false;
+  }
+
+  /** On a slow link they go alone from now on, and after the others. */
+  private void setAsideLarge(List<Publication> batch) {
+    for (Publication publication : batch) {
+      if (batch.size() == 1 || Publication.bytesOf(publication.chunks()) >= LARGE_BYTES) {
+        publication.stalls++;
+        outbox.putLast(publication);
+      }
+    }
+  }
+
+  /** Its time doubles with each stall, as far as the slowest link can need it. */
+  private void allowForSlowLink(Parcel parcel, Publication stalled) {
+    long doubledMs = (long) Patience.MAX_MS << Math.min(stalled.stalls - 1, Byte.SIZE);
+    long neededMs = Publication.bytesOf(stalled.chunks()) / SLOWEST_BYTES_PER_MS;
+    parcel.extraMs = network.meters.away ? 0 : Math.min(doubledMs, neededMs);
+    // A node waits for a slow request only on a connection that has shown a key.
+    parcel.asksFirst = true;
   }
 
   private void pause(int factor) {
@@ -147,11 +215,17 @@ final class Publisher extends Thread {
     try {
       for (Publication publication : outbox.due(batchLimit)) {
         Publication.Encoded encoded = encode(publication);
-        if (encoded != null) {
-          if (!parcel.add(encoded.entry(), encoded.chunks())) {
-            break;
-          }
-          batch.add(publication);
+        if (encoded == null) {
+          continue;
+        }
+        boolean goesAlone = publication.stalls > 0;
+        if ((goesAlone && !batch.isEmpty()) || !parcel.add(encoded.entry(), encoded.chunks())) {
+          break;
+        }
+        batch.add(publication);
+        if (goesAlone) {
+          allowForSlowLink(parcel, publication);
+          break;
         }
       }
     } finally {
@@ -167,7 +241,7 @@ final class Publisher extends Thread {
       if (!(e instanceof MalformedException)) {
         inbox.failed("encoding a publish", e);
       }
-      outbox.end(publication, Publication.State.REFUSED, 0);
+      outbox.refuse(publication, e instanceof MalformedException ? "" + e.getMessage() : "of " + e);
       return null;
     }
   }
@@ -178,7 +252,11 @@ final class Publisher extends Thread {
       return;
     }
     announcer.learnEpoch(courier.epoch());
-    List<Note> notes = announcer.news();
+    boolean mayTellShare = announcer.owesShare() && borrowed.size() == 0;
+    List<Note> notes = announcer.news(mayTellShare);
+    if (mayTellShare && borrowed.size() > 0) {
+      notes = announcer.news(false); // The share may have risen by what was borrowed meanwhile.
+    }
     if (!notes.isEmpty() && courier.deliver(notes)) {
       for (Note note : notes) {
         announcer.saw(note);

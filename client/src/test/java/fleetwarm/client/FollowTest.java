@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,6 +28,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class FollowTest extends Fixture {
+  private final Set<Class<?>> interruptedAt = ConcurrentHashMap.newKeySet();
+
   private static final String[] PACK = {"a", "b", "c", "d", "e", "f"};
 
   @Test
@@ -378,6 +382,23 @@ class FollowTest extends Fixture {
   }
 
   @Test
+  void threads_interrupted_goOn() throws Exception {
+    FakeNode node = cluster(1).get(0);
+    CacheClient client = client(List.of(node));
+    eventually(() -> recorder.booted);
+    node.onRequest = this::interruptClientOnce;
+
+    store(node, BUILD, "asked for", "1", false);
+    client.requestVariants("asked for");
+    client.publish("mine", 1, bytes("2"), PARTS);
+    eventually(() -> recorder.routines().contains("asked for"));
+    assertThat(client.save(PATIENCE_MS)).isEmpty();
+
+    store(node, BUILD, "later", "3", true);
+    eventually(() -> recorder.routines().contains("later"));
+  }
+
+  @Test
   void threads_meetAFullHeapInALookup_countItAndGoOn() throws Exception {
     FakeNode node = cluster(1, "a").get(0);
     AtomicBoolean isFull = new AtomicBoolean(true);
@@ -398,6 +419,15 @@ class FollowTest extends Fixture {
 
     isFull.set(false);
     eventually(() -> recorder.booted);
+  }
+
+  private void interruptClientOnce(Request request) {
+    if (interruptedAt.add(request.getClass())) {
+      Thread.getAllStackTraces().keySet().stream()
+          .filter(
+              thread -> thread.getName().matches("fleetwarm-(follower|publisher|variants|link)"))
+          .forEach(Thread::interrupt);
+    }
   }
 
   private CacheClient start(List<Address> addresses, Resolver resolver) {

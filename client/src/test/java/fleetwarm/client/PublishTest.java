@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -86,6 +85,20 @@ class PublishTest extends Fixture {
 
     nodes.get(0).fault = Fault.NONE;
     assertThat(publication.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+  }
+
+  @Test
+  void publish_behindALargeOneThatNeverGetsThrough_isSaved() throws Exception {
+    FakeNode node = cluster(1).get(0);
+    node.longestBody = 100_000;
+    CacheClient client = client(List.of(node));
+    Publication large = client.publish("large", 1, new byte[200_000], PARTS);
+
+    assertThat(publish(client, "small").await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    assertThat(large.state()).isEqualTo(State.QUEUED);
+
+    node.longestBody = Integer.MAX_VALUE;
+    assertThat(large.await(PATIENCE_MS)).isEqualTo(State.SAVED);
   }
 
   @Test
@@ -278,7 +291,7 @@ class PublishTest extends Fixture {
       publish(client, "r" + i);
     }
 
-    client.close();
+    client.close(PATIENCE_MS * 1_000_000L); // FlushTest has the times.
 
     assertThat(client.counters().saved()).isEqualTo(50);
     assertThat(nodes.get(0).requests(Request.Report.class).get(0).outcomes())
@@ -293,6 +306,7 @@ class PublishTest extends Fixture {
     nodes.get(1).fault = fault;
     CacheClient client = client(nodes);
     Publication publication = publish(client, "a");
+    eventually(() -> !nodes.get(2).requests(Request.Publish.class).isEmpty());
 
     long attemptEndsNs = Clock.after(1_500);
     client.close();
@@ -302,32 +316,14 @@ class PublishTest extends Fixture {
   }
 
   @Test
-  void close_slowCacheThatKeepsAnswering_doesNotWaitForOneAnswerAfterAnother() throws Exception {
-    List<FakeNode> nodes = cluster(1);
-    nodes.get(0).delayMs = 100;
-    CacheClient client = client(nodes);
+  void close_severalBatchesAreHeld_savesThemAll() throws Exception {
+    CacheClient client = client(cluster(1));
     eventually(() -> recorder.booted);
     holdFourBatches(client);
 
-    client.close();
+    client.close(PATIENCE_MS * 1_000_000L);
 
-    assertThat(client.counters().saved()).isLessThan(1_000);
-  }
-
-  @Test
-  void close_fastCacheThatTakesLongerForBatches_savesThemAll() throws Exception {
-    List<FakeNode> nodes = cluster(1);
-    CacheClient client = client(nodes);
-    eventually(() -> recorder.booted);
-    for (int i = 0; i < 10; i++) {
-      assertThat(publish(client, "early" + i).await(PATIENCE_MS)).isEqualTo(State.SAVED);
-    }
-    nodes.get(0).onRequest = request -> LockSupport.parkNanos(40_000_000);
-    holdFourBatches(client);
-
-    client.close();
-
-    assertThat(client.counters().saved()).isEqualTo(1_010);
+    assertThat(client.counters().saved()).isEqualTo(1_000);
   }
 
   private static void holdFourBatches(CacheClient client) {

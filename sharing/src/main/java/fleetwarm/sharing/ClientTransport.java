@@ -54,6 +54,11 @@ public final class ClientTransport implements Transport {
   }
 
   @Override
+  public void relyOn(String routine, long variant) {
+    client().relyOn(routine, variant);
+  }
+
+  @Override
   public void reportSeeded(double share) {
     client().reportSeeded(share);
   }
