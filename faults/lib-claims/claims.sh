@@ -26,6 +26,7 @@ is_judged() {
 }
 
 # instance_until CONDITION ARGUMENT...: it leaves standard output and the exit status in "got".
+# An instance that still runs LIMIT seconds after its input has ended is killed.
 instance_until() {
   condition=$1
   shift
@@ -46,6 +47,11 @@ instance_until() {
     sleep 0.1
   done
   exec 9>&-
+  deadline=$(($(date +%s) + ${LIMIT:-60}))
+  while kill -0 "$pid" 2>/dev/null; do
+    [ "$(date +%s)" -le "$deadline" ] || kill -KILL "$pid"
+    sleep 0.1
+  done
   wait "$pid"
   echo "exit $?" >>got
   [ "$met" = yes ] || broken "$method had no cached code: $(cat explained got got.err)"
