@@ -1,13 +1,11 @@
 package fleetwarm.hotspot.record;
 
-import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
-import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmFlags;
@@ -32,7 +30,6 @@ final class Corrections {
 
   void install() {
     throwAfresh();
-    retainLocals();
     checkReceivers();
     if (VmFlags.isOn("UseCompactObjectHeaders")) {
       loadHeaders();
@@ -48,24 +45,6 @@ final class Corrections {
         p.finish(),
         "_ZN8GraphKit13builtin_throw",
         "_ZN8GraphKit28builtin_throw_too_many_traps");
-  }
-
-  /** As for a debugger, a local keeps its object alive even if it is not read again. */
-  private void retainLocals() {
-    Hooks.requireUse(
-        Symbols.find("_ZN8ciMethod15liveness_at_bciEi"), Unpublished.ENV_RETAINS_LOCALS);
-    long original = Libjvm.symbol("_ZN5ciEnv17cache_jvmti_stateEv");
-    Procedure p = new Procedure();
-    Word environment = p.argument(0);
-    Label done = p.label();
-    Word result = p.call(original, environment);
-    Word task = p.load(environment, Unpublished.ENV_TASK);
-    Word level = p.load(task, VmTables.offset("CompileTask::_comp_level"), 4);
-    p.jumpIf(level, Test.UNEQUAL, Word.of(Header.TOP_LEVEL), done);
-    p.store(environment, Unpublished.ENV_RETAINS_LOCALS, Word.ONE, 1);
-    p.mark(done);
-    p.give(result);
-    detours.redirectIn(original, p.finish(), "_ZN13CompileBroker25invoke_compiler_on_method");
   }
 
   /**
