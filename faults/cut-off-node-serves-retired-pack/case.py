@@ -11,7 +11,7 @@ def boot(c, name, build):
 def trial(r, c, build, cut_first):
     last = c("publish", build, "*", 20, 100)[-1]
     assert last in c("fetch", build, last, 30_000, at=[2])
-    assert boot(c, build + "-before", build) > 0
+    assert any(boot(c, f"{build}-before{i}", build) > 0 for i in range(100))  # A pack may be a moment old.
 
     def cut():
         return r.shape([2], [0, 1, NEAR], cut=True)

@@ -37,8 +37,12 @@ def trial(r, c, build, steps):
     refused = "is pinned" in r.admin("retire", fingerprint(build), "--dry-run").stderr
     print(f"partition after {steps} steps: status {retire.returncode}, {said.strip()}")
     print(f"  then saved {bool(saved)} and pinned {pinned}; after the heal kept {kept} and still pinned {refused}")
-    if not (saved and pinned) and "may yet be retired" not in said:
-        could_not_run("a majority did not save, though the retire had left nothing open")
+    if not (saved and pinned):
+        # Only a majority that is cut off with open votes saves nothing, and only until the heal.
+        if steps < 2 or "may yet be retired" not in said:
+            could_not_run("a majority did not save, though the retire had left nothing open")
+        (digest,) = c("publish", build, "healed", 1, 100, 20_000)
+        kept &= all([digest in c("fetch", build, digest, 30_000, at=[at]) for at in r.members * 3])
     return not kept or (pinned and not refused)
 
 

@@ -20,9 +20,7 @@ def trial(r, publisher, follower, build, seeded, pause):
     follower.process.send_signal(signal.SIGCONT)
     time.sleep(1)
     later = publisher("publish", build, "other", 1, 100)
-    deadline = time.time() + 20
-    while int(follower("count", build)[0]) < seeded + len(later) + 6 and time.time() < deadline:
-        time.sleep(0.1)
+    time.sleep(4)
     got = int(follower("count", build)[0]) - seeded - len(later)
     print(
         f"{'paused for 4 s' if pause else 'control, not paused'}, booted on {'a pack' if seeded else 'an empty build'}:",

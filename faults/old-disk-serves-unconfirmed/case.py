@@ -23,7 +23,7 @@ def trial(set_back, retire_first):
     r.start(1, 2)
     faults, again = [], []
     try:
-        r.ready(1, 2, seconds=10 if set_back else 90, confirmed=False)
+        r.ready(1, 2, seconds=20 if set_back else 90, confirmed=False)
         if early not in c("fetch", "pay", early, 30_000):
             faults.append("they hand out nothing")
         c("watch", "f", "pay")

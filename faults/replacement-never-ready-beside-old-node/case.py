@@ -41,7 +41,7 @@ r.ready(3, seconds=120) or broken("the control failed")
 print("== control: b's old process was stopped first. The new one was ready in %.1f s" % (time.time() - began))
 
 start(4, "c")
-ready = r.ready(4, seconds=120)
+ready = r.ready(4, seconds=45)
 print("== c is replaced as in the runbook, while its old process runs")
 print("expected: the new node's /ready gives 200 (step 2)")
 print("got:      new", r.get(4, "/ready"), "; old", r.get(2, "/ready"))

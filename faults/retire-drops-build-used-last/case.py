@@ -9,12 +9,12 @@ r.up()
 SERVER, GAP = 1, 20
 
 
-def prepare(kept, idle):
+def prepare(kept, idle, gap):
     """Build `kept` is seeded first, and used again at one node. Gives a time between the builds' last uses."""
     r.seed(kept, "v%d" % kept)
     r.seed(idle, "v%d" % idle)
     between = time.time() + 2
-    time.sleep(GAP)
+    time.sleep(gap)
     if not r.instance(kept, FLEETWARM_CACHE=r.addresses[SERVER])["entries_received"]:
         broken("the instance got no entries")
     return between
@@ -37,7 +37,7 @@ def replace(node):
     r.ready(seconds=120) or broken("no replacement")
 
 
-between = prepare(1, 2)
+between = prepare(1, 2, GAP)
 chooses_rightly("control", 1, 2, "--dry-run", *unused_since(between)) or broken("the control failed")
 chooses_rightly("control", 1, 2, "--dry-run", "--keep-last", "1") or broken("the control failed")
 
@@ -51,4 +51,11 @@ for node in SERVER, 0, 2:
     replace(node)
     right &= chooses_rightly("node %d is replaced" % node, 1, 2, "--dry-run", *unused_since(between))
 right &= chooses_rightly("all are replaced", 1, 2, "--keep-last", "1")
-sys.exit(int(not (right and r.names().get("v1", 0) > 0)))
+right &= r.names().get("v1", 0) > 0
+
+r.run("retire", "--keep-last", "0")
+prepare(3, 4, 1)
+chooses_rightly("control", 3, 4, "--dry-run", "--keep-last", "1") or broken("the control failed")
+replace(SERVER)
+right &= chooses_rightly("replaced right after the use", 3, 4, "--keep-last", "1")
+sys.exit(int(not (right and r.names().get("v3", 0) > 0)))

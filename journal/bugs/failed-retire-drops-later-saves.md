@@ -15,7 +15,7 @@ Nodes tell their peers of holds and votes. One that sees every member's vote rai
 
 That all have voted must outlast a lost disk. So a node takes over the votes of a majority before it is confirmed, and votes count only if each voter knew the others' incarnations.
 
-A lost answer looks like a lost request, so a retire whose votes were sent can fail and still drop the older entries. No protocol can avoid that, and the tool says when it is so. One history is left open. A vote was withdrawn, a snapshot from while it was open is put back, and the members that could tell restart with it while another still has that vote. The runbook forbids snapshots.
+A lost answer looks like a lost request, so a retire whose votes were sent can fail and still drop the older entries. No protocol can avoid that, and the tool says when it is so. Nodes also [remember a failure](old-vote-revives-failed-retire.md), since a withdrawn vote can come back on an old disk.
 
 **Cost.** `retire` needs every member, and this release's tool. A build saves nothing during a retire, for up to 5 s if the tool dies, and until the members meet again if a majority is cut off with open votes.
 

@@ -115,11 +115,21 @@ public final class CacheAdmin implements AutoCloseable {
     }
   }
 
-  /** Saves a pin or its removal, unless the build has been retired since it was seen like this. */
-  public void pin(NodeStatus.Build build, boolean pinned) throws IOException, InterruptedException {
+  /** Saves a pin, unless the build has been retired since it was seen like this. */
+  public void pin(NodeStatus.Build build) throws IOException, InterruptedException {
+    saveInItsEpoch(build, List.of(build.notes().pin()));
+  }
+
+  /** Saves the removal of a pin in the same way. Only the named cluster takes it. */
+  public void unpin(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
+    saveInItsEpoch(build, build.notes().unpin(cluster));
+  }
+
+  private void saveInItsEpoch(NodeStatus.Build build, List<Note> notes)
+      throws IOException, InterruptedException {
     Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
     // Also if it looks done: an earlier try may have reached only a minority.
-    for (Note note : build.notes().pin(pinned)) {
+    for (Note note : notes) {
       long deadlineNs = Clock.after(timeoutMs);
       for (Backoff backoff = new Backoff();
           !courier.deliver(List.of(note), build.epoch());

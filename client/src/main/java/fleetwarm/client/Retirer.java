@@ -89,7 +89,7 @@ final class Retirer {
         problem =
             others.isEmpty()
                 ? whyAllAnswersFallShort(request.step())
-                : others.stream().map(Call::problem).collect(Collectors.joining("; "));
+                : others.stream().map(Retirer::problemOf).collect(Collectors.joining("; "));
         return;
       }
       if (event.kind() == Call.Kind.ANSWERED
@@ -99,6 +99,14 @@ final class Retirer {
       }
     }
     problem = "a member did not hold the build until its vote";
+  }
+
+  /** A node that has opened a request says 400 only to one that it cannot read. */
+  private static String problemOf(Call call) {
+    String problem = call.problem();
+    return problem.endsWith("HTTP status 400")
+        ? problem + ", as a node of an earlier release does: upgrade every node first"
+        : problem;
   }
 
   private static String whyAllAnswersFallShort(Step step) {

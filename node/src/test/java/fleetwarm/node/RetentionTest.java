@@ -85,7 +85,7 @@ class RetentionTest {
       var seen = new NodeStatus.Build(BUILD, 0, 1, 1, 0, 0, BuildNotes.NONE);
       admin.retire(BUILD);
 
-      assertThatThrownBy(() -> admin.pin(seen, true)).hasMessageContaining("retired meanwhile");
+      assertThatThrownBy(() -> admin.pin(seen)).hasMessageContaining("retired meanwhile");
       assertThat(admin.retire(BUILD)).isEqualTo(2);
     }
   }

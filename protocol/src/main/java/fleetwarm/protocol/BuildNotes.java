@@ -105,21 +105,33 @@ public record BuildNotes(List<Note> notes) {
     return highest(Note.Kind.PIN) % 2 == 1;
   }
 
-  /**
-   * The notes that leave the build pinned or not, to be saved one after the other. An unpin ends
-   * only a pin that it has seen and saved, so no later pin can have a lower number, even if the
-   * unpin reaches only a minority.
-   */
-  public List<Note> pin(boolean pinned) {
-    long seen = highest(Note.Kind.PIN);
-    if (pinned) {
-      return List.of(pinNote(seen + (pinned() ? 2 : 1)));
-    }
-    return pinned() ? List.of(pinNote(seen), pinNote(seen + 1)) : List.of(pinNote(seen));
+  /** The note that leaves the build pinned. */
+  public Note pin() {
+    return new Note(Note.Kind.PIN, "", highest(Note.Kind.PIN) + (pinned() ? 2 : 1));
   }
 
-  private static Note pinNote(long number) {
-    return new Note(Note.Kind.PIN, "", number);
+  /**
+   * The notes that leave it unpinned, to be saved one after the other. An unpin ends only a pin
+   * that it has seen and saved, so no later pin can have a lower number, even if the unpin reaches
+   * only a minority.
+   */
+  public List<Note> unpin(long cluster) {
+    long seen = highest(Note.Kind.PIN);
+    return pinned()
+        ? List.of(new Note(Note.Kind.PIN, "", seen), unpinNote(cluster, seen + 1))
+        : List.of(unpinNote(cluster, seen));
+  }
+
+  /** Numbers start again in a new cluster, where a recorded unpin would outbid a pin. */
+  public static boolean isUnpinElsewhere(Entry entry, long cluster) {
+    long number = entry.label().hotness();
+    return entry.label().routine().equals(Note.Kind.PIN.routine())
+        && number % 2 == 0
+        && !entry.code().equals(unpinNote(cluster, number).chunk().hash());
+  }
+
+  private static Note unpinNote(long cluster, long number) {
+    return new Note(Note.Kind.PIN, Long.toHexString(cluster), number);
   }
 
   /** When an instance last found that it names a minority of the nodes; 0 for never. */

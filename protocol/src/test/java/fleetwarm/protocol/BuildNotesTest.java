@@ -12,14 +12,14 @@ class BuildNotesTest {
   void pin_afterAnUnpinWhoseLastNoteOnlyAMinorityHas_counts() {
     for (int seen = 0; seen < 4; seen++) {
       BuildNotes before = new BuildNotes(List.of(new Note(Note.Kind.PIN, "", seen)));
-      List<Note> unpin = before.pin(false);
+      List<Note> unpin = before.unpin(7);
       BuildNotes majority = new BuildNotes(unpin.subList(0, unpin.size() - 1));
       BuildNotes all = before.and(new BuildNotes(unpin));
       // A majority has the number before any even one.
-      BuildNotes known = seen == 2 ? new BuildNotes(BuildNotes.NONE.pin(true)) : majority;
+      BuildNotes known = seen == 2 ? new BuildNotes(List.of(BuildNotes.NONE.pin())) : majority;
 
       assertThat(all.pinned()).isFalse();
-      assertThat(all.and(new BuildNotes(known.pin(true))).pinned()).isTrue();
+      assertThat(all.and(new BuildNotes(List.of(known.pin()))).pinned()).isTrue();
     }
   }
 

@@ -52,11 +52,16 @@ abstract class PinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (CacheAdmin admin = cache.connect()) {
-      Build build = Survey.ofMajority(admin).find(wanted);
+      Survey survey = Survey.ofMajority(admin);
+      Build build = survey.find(wanted);
       if (build.bytes() == 0) {
         throw new IllegalArgumentException(Survey.title(build) + " is retired, and holds nothing");
       }
-      admin.pin(build, pinned);
+      if (pinned) {
+        admin.pin(build);
+      } else {
+        admin.unpin(build, survey.cluster());
+      }
       String done = pinned ? "pinned " : "unpinned ";
       Objects.requireNonNull(spec).commandLine().getOut().println(done + Survey.title(build));
     }

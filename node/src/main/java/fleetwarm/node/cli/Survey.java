@@ -63,6 +63,11 @@ record Survey(List<NodeAnswer> answers) {
     return answers.stream().map(NodeAnswer::status).filter(Objects::nonNull).toList();
   }
 
+  /** The id of the cluster whose builds these are. Some member of one must have answered. */
+  long cluster() {
+    return NodeStatus.ofOneCluster(statuses()).get(0).member().cluster();
+  }
+
   List<Address> answering() {
     return answers.stream().filter(each -> each.status() != null).map(NodeAnswer::address).toList();
   }

@@ -26,9 +26,12 @@ final class Headroom {
   /** RocksDB may flush a write buffer somewhat before it is full. */
   private static final long FLUSH_DUE_BYTES = Tuning.WRITE_BUFFER_BYTES / 4 * 3;
 
+  /** Pulling leaves so much for the commits of a retirement. */
+  private static final long RETIRING_BYTES = 4 << 20;
+
   private final RocksDB db;
   private final Ballast ballast;
-  private boolean compacts;
+  private volatile boolean compacts;
 
   Headroom(RocksDB db, Options options, Ballast ballast) {
     compacts = !options.disableAutoCompactions();
@@ -44,18 +47,27 @@ final class Headroom {
     ballast.lend(bytes + MARGIN_BYTES);
   }
 
-  /** Any thread may call this, and the next. Such a commit needs none of the ballast. */
+  /**
+   * Any thread may call this, and the next. Such a commit needs none of the ballast. With
+   * compactions off it stays in level 0, so it takes its room twice: that level must stay small
+   * enough to be rewritten, or no retirement could free anything.
+   */
   boolean hasRoomFor(long bytes) throws RocksDBException {
-    return ballast.freeBytes() >= neededToWrite(bytes) + MARGIN_BYTES;
+    return ballast.freeBytes() >= neededToWrite(bytes) + MARGIN_BYTES
+        && (compacts || ballast.roomBytes() >= neededToCompact(0) + 2 * bytes + RETIRING_BYTES);
   }
 
   void lendForWriting(long bytes) throws RocksDBException, IOException {
     ballast.lend(neededToWrite(bytes));
   }
 
-  /** Returns false, and lends nothing, if even all the ballast would not do. */
-  boolean lendForCompacting() throws RocksDBException, IOException {
-    long needed = neededToCompact();
+  /**
+   * Returns false, and lends nothing, if even all the ballast would not do.
+   *
+   * @param deletedBytes so much of the tables will not be written again
+   */
+  boolean lendForCompacting(long deletedBytes) throws RocksDBException, IOException {
+    long needed = neededToCompact(deletedBytes);
     boolean fits = ballast.roomBytes() >= needed;
     if (fits) {
       ballast.lend(needed);
@@ -69,7 +81,7 @@ final class Headroom {
     ballast.approach(wantedBytes, neededToWrite(0));
     long freeBytes = ballast.freeBytes();
     // Listing the tables is work, and level 0 is never larger than all of them.
-    boolean fits = freeBytes >= tableBytes() + COMPACTION_BYTES || freeBytes >= neededToCompact();
+    boolean fits = freeBytes >= tableBytes() + COMPACTION_BYTES || freeBytes >= neededToCompact(0);
     if (fits != compacts) {
       ballast.lend(MARGIN_BYTES);
       db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!fits).build());
@@ -82,11 +94,11 @@ final class Headroom {
     return MARGIN_BYTES + bytes + (buffered >= FLUSH_DUE_BYTES ? buffered : 0);
   }
 
-  private long neededToCompact() throws RocksDBException {
+  private long neededToCompact(long deletedBytes) throws RocksDBException {
     long levelZeroBytes = db.getColumnFamilyMetaData().levels().get(0).size();
     return MARGIN_BYTES
         + unflushedBytes()
-        + Math.min(tableBytes(), levelZeroBytes + COMPACTION_BYTES);
+        + Math.min(Math.max(0, tableBytes() - deletedBytes), levelZeroBytes + COMPACTION_BYTES);
   }
 
   private long unflushedBytes() throws RocksDBException {

@@ -4,8 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -49,6 +52,19 @@ final class Reclaimer implements AutoCloseable {
     db.deleteRange(range.from(), range.to());
     db.deleteFilesInRanges(
         db.getDefaultColumnFamily(), List.of(range.from(), range.to()), /* includeEnd= */ false);
+  }
+
+  /** What the tables hold of the ranges, at the least. */
+  long bytesIn(List<Batch.DeleteRange> ranges) {
+    long bytes = 0;
+    for (Batch.DeleteRange range : ranges) {
+      try (Slice from = new Slice(range.from());
+          Slice to = new Slice(range.to())) {
+        List<Range> one = List.of(new Range(from, to));
+        bytes += db.getApproximateSizes(one, SizeApproximationFlag.INCLUDE_FILES)[0];
+      }
+    }
+    return bytes - bytes / 32; // The sizes are estimates.
   }
 
   /** Rewrites the other tables without the range, which takes room first. */

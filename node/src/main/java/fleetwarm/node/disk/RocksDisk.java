@@ -168,8 +168,13 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   private void compactDeleted() throws RocksDBException, IOException {
     boolean isDone = true;
-    for (Batch.DeleteRange range : deletedRanges()) {
-      isDone &= headroom.lendForCompacting() && ifThereIsRoom(() -> reclaimer.reclaim(range));
+    List<Batch.DeleteRange> ranges = deletedRanges();
+    for (Batch.DeleteRange range : ranges) {
+      isDone =
+          isDone
+              && (headroom.lendForCompacting(0)
+                  || headroom.lendForCompacting(reclaimer.bytesIn(ranges)))
+              && ifThereIsRoom(() -> reclaimer.reclaim(range));
     }
     if (!isDone && !isRetryDue) {
       isRetryDue = true;

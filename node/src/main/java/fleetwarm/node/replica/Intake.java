@@ -90,8 +90,11 @@ final class Intake {
     long free = Math.min(freeBytes, Quotas.RESERVE_BYTES) + slack;
     why = why != null ? why : quotas.whyNodeIsFull(store.bytes() - slack, free);
     // A build must be pinned or named when the cache is full too, and notes are few and tiny.
+    // Pins decide what may go to make room, so they may use the ballast.
+    boolean arePins =
+        entries.stream().allMatch(entry -> entry.label().routine().equals(Note.Kind.PIN.routine()));
     boolean exempt =
-        (lacking.isEmpty() || freeBytes > NOTE_RESERVE_BYTES)
+        (lacking.isEmpty() || arePins || freeBytes > NOTE_RESERVE_BYTES)
             && entries.stream().allMatch(Note::isNote);
     if (why != null && !exempt) {
       return full(why);

@@ -5,12 +5,13 @@ final class Pulse {
   private static final long INTERVAL_MS = 500;
 
   /** One failure may be a hiccup, and readiness should not flap. */
-  private static final int FAILURES_UNTIL_CUT_OFF = 2;
+  private static final int FAILURES_IN_A_ROW = 2;
 
   private final Barriers barriers;
   private final Host host;
   private long dueMs;
   private int failures;
+  private int partials;
 
   Pulse(Barriers barriers, Host host) {
     this.barriers = barriers;
@@ -21,6 +22,7 @@ final class Pulse {
   void tick(boolean serves) {
     if (!serves) {
       failures = 0;
+      partials = 0;
     } else if (host.nowMs() >= dueMs) {
       dueMs = Long.MAX_VALUE;
       barriers.add(this::onOutcome);
@@ -30,10 +32,16 @@ final class Pulse {
   private void onOutcome(Barriers.Outcome outcome) {
     boolean failed = outcome == Barriers.Outcome.CUT_OFF;
     failures = failed ? failures + 1 : 0;
+    partials = outcome == Barriers.Outcome.UNCONFIRMED ? partials + 1 : 0;
     dueMs = host.nowMs() + (failed ? 0 : INTERVAL_MS);
   }
 
+  /** Whether its reads end, but without a confirmed majority. */
+  boolean isUnsure() {
+    return partials >= FAILURES_IN_A_ROW;
+  }
+
   boolean isCutOff() {
-    return failures >= FAILURES_UNTIL_CUT_OFF;
+    return failures >= FAILURES_IN_A_ROW;
   }
 }

@@ -5,6 +5,8 @@ import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Receipt;
@@ -72,7 +74,10 @@ public final class Replica {
 
   public Standing standing() {
     Standing standing = catchUp.needsOperator() ? Standing.LOST : self.standing();
-    return standing.serves() && pulse.isCutOff() ? Standing.CUT_OFF : standing;
+    if (standing.serves() && pulse.isCutOff()) {
+      return Standing.CUT_OFF;
+    }
+    return standing == Standing.READY && pulse.isUnsure() ? Standing.AMONG_UNCONFIRMED : standing;
   }
 
   public Member member() {
@@ -92,6 +97,7 @@ public final class Replica {
       return new PeerMessage(self.greeting(List.of()), new PeerMessage.Nothing());
     }
     self.compareWith(caller);
+    retirements.hear(caller);
     if (self.register().isUnheardOf(caller)) {
       host.network().lookUpAgain(caller.member());
     }
@@ -106,6 +112,9 @@ public final class Replica {
   public void publish(Request.Publish publish, Consumer<Answer> reply) {
     if (self.standing() != Standing.READY) {
       reply.accept(standing().refusal());
+    } else if (publish.entries().stream().anyMatch(this::isForeignUnpin)) {
+      reply.accept(
+          new Refused(Reason.INVALID, "this unpin is of another cluster, or an earlier release"));
     } else if (retirements.holds(publish.fingerprint())) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
@@ -136,6 +145,10 @@ public final class Replica {
           reply.accept(new Answer.Retiring(receipt, token, describe.apply(build)));
         });
     advance();
+  }
+
+  private boolean isForeignUnpin(Entry entry) {
+    return BuildNotes.isUnpinElsewhere(entry, self.identity().cluster());
   }
 
   /** A twin may replace this node while it waits for its disk. */

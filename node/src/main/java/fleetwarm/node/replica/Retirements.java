@@ -7,9 +7,11 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Request.Retire;
 import fleetwarm.protocol.Request.Retire.Step;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Ends a build's epoch once every member has voted for that, and no sooner. The nodes count the
@@ -24,6 +26,9 @@ import java.util.Map;
  * majority before it is confirmed, and votes count only if each voter knew the others'
  * incarnations. A node that is not confirmed may hold and vote, which vouches for no data: else one
  * that has no room to catch up would block the retire that makes room.
+ *
+ * <p>That an attempt has failed must stay true too, so no node takes over one of its {@link
+ * FailedAttempts}.
  */
 final class Retirements {
   /** Longer than a tool waits for the slowest member's hold. */
@@ -40,13 +45,14 @@ final class Retirements {
 
   private final Self self;
   private final Stakes stakes;
+  private final FailedAttempts failed;
   private final Store store;
   private final Rounds rounds;
   private final Host host;
   private final Map<Long, Terms> terms = new HashMap<>();
 
-  /** The last stake in each attempt, so that a recorded request cannot hold a build again. */
-  private final Map<Long, Stake> ended = new LinkedHashMap<>();
+  /** The attempts that it had a stake in, so that a recorded request cannot hold a build again. */
+  private final Set<Long> ended = new LinkedHashSet<>();
 
   Retirements(Self self, Store store, Rounds rounds, Host host) {
     this.self = self;
@@ -54,6 +60,7 @@ final class Retirements {
     this.rounds = rounds;
     this.host = host;
     stakes = self.stakes();
+    failed = new FailedAttempts(store);
     stakes.all().forEach(vote -> terms.put(vote.attempt(), new Terms(host.newId(), 0, 0)));
   }
 
@@ -69,7 +76,7 @@ final class Retirements {
     Stake hold = new Stake(new BuildId(retire.fingerprint(), retire.epoch()), attempt, false);
     Stake stake = stakes.of(attempt);
     if (retire.cluster() == self.identity().cluster()) {
-      if (retire.step() == Step.HOLD && stake == null && !ended.containsKey(attempt)) {
+      if (retire.step() == Step.HOLD && stake == null && !ended.contains(attempt)) {
         begin(hold);
       } else if (retire.step() == Step.VOTE && stake != null) {
         vote(stake, retire.tokens());
@@ -102,6 +109,7 @@ final class Retirements {
     if (self.standing() != Standing.READY) {
       takeOverVotes();
     }
+    rounds.peers().stream().flatMap(Retirements::lastWords).forEach(this::hear);
     for (Stake stake : stakes.all()) {
       if (stake.isVote() && haveAllVoted(stake)) {
         store.raiseEpoch(new BuildId(stake.build().fingerprint(), stake.build().epoch() + 1));
@@ -112,18 +120,35 @@ final class Retirements {
     }
   }
 
+  /** A confirmed node that has no stake in a peer's vote is the proof that this has failed. */
+  void hear(Greeting peer) {
+    if (self.standing() == Standing.READY) {
+      peer.stakes().stream()
+          .filter(stake -> stake.isVote() && stakes.of(stake.attempt()) == null)
+          .forEach(failed::add);
+    }
+  }
+
+  /** A node that has no room to pull ends no round, but still hears its peers. */
+  private static Stream<Greeting> lastWords(Peer peer) {
+    return Stream.concat(
+        Stream.ofNullable(peer.lastRound).map(Round::greeting), Stream.ofNullable(peer.greeting));
+  }
+
+  private Stream<Stake> votesOf(Peer peer) {
+    return lastWords(peer)
+        .filter(word -> !self.register().isOutdated(word))
+        .filter(word -> word.knows(self.members().self(), self.register().own()))
+        .flatMap(word -> word.stakes().stream())
+        .filter(Stake::isVote)
+        .distinct();
+  }
+
   private void takeOverVotes() {
-    List<Stake> votes =
-        rounds
-            .since(0)
-            .map(Round::greeting)
-            .filter(peer -> peer.knows(self.members().self(), self.register().own()))
-            .flatMap(peer -> peer.stakes().stream())
-            .filter(Stake::isVote)
-            .toList();
+    List<Stake> votes = rounds.peers().stream().flatMap(this::votesOf).toList();
     for (Stake vote : votes) {
       if (!vote.equals(stakes.of(vote.attempt()))
-          && !vote.equals(ended.get(vote.attempt()))
+          && !failed.has(vote)
           && votes.stream().filter(vote::equals).count() >= self.members().majority()) {
         begin(vote);
       }
@@ -164,11 +189,15 @@ final class Retirements {
   }
 
   private void end(Stake stake) {
+    // An earlier process may have voted on what an unconfirmed node merely held.
+    if (stake.isVote() || self.standing() == Standing.READY) {
+      failed.add(stake);
+    }
     terms.remove(stake.attempt());
     stakes.remove(stake);
-    ended.put(stake.attempt(), stake);
+    ended.add(stake.attempt());
     if (ended.size() > ENDED_REMEMBERED) {
-      ended.remove(ended.keySet().iterator().next());
+      ended.remove(ended.iterator().next());
     }
   }
 }

@@ -18,7 +18,10 @@ public enum Standing {
   /** Peers are told {@link #FORMING}. */
   LOST(
       "waiting for an operator: its store was damaged or deleted, and no majority has one left; to"
-          + " go on without the lost entries, restart it with --accept-loss");
+          + " go on without the lost entries, restart it with --accept-loss"),
+  /** Confirmed, but no read of it is complete. Peers are told {@link #READY}. */
+  AMONG_UNCONFIRMED(
+      "serving, with unconfirmed peers: no poll is answered and nothing saved until more members are up");
 
   private final String words;
 
@@ -37,7 +40,12 @@ public enum Standing {
 
   /** Whether it also answers their fetches. Only a confirmed majority answers polls, or saves. */
   public boolean isReady() {
-    return this == UNCONFIRMED || this == READY;
+    return this == UNCONFIRMED || isConfirmed();
+  }
+
+  /** Whether it is ready, and has ruled out that its own disk is an old one. */
+  public boolean isConfirmed() {
+    return this == READY || this == AMONG_UNCONFIRMED;
   }
 
   /** Whether nothing suggests that its disk lacks something that it acknowledged. */

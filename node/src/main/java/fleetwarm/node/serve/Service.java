@@ -212,7 +212,7 @@ public final class Service {
     return new NodeStatus(
         replica.member(),
         replica.standing().isReady(),
-        replica.standing() == Standing.READY,
+        replica.standing().isConfirmed(),
         replica.standing().words() + (full.isEmpty() ? "" : NodeStatus.FULL + full),
         builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
         channels.followers(),

@@ -156,7 +156,7 @@ final class SimNode {
   }
 
   boolean isReady() {
-    return replica != null && replica.standing() == Standing.READY;
+    return replica != null && replica.standing().isConfirmed();
   }
 
   boolean serves() {

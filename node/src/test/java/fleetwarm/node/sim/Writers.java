@@ -173,7 +173,7 @@ final class Writers {
   /** Pins the second build, for good. */
   void pin() {
     Hash build = BUILDS.get(1);
-    Note note = BuildNotes.NONE.pin(true).get(0);
+    Note note = BuildNotes.NONE.pin();
     chunks.put(note.chunk().hash(), note.chunk());
     attempt(List.of(note.entry(build, "")), epochs.getOrDefault(build, 0L));
   }
@@ -247,7 +247,7 @@ final class Writers {
     boolean pinned =
         world.bug != Bug.RETIRE_WITHOUT_THE_PINS
             && !node.store.shelf().listings(build.id(), Note.Kind.PIN.routine()).isEmpty();
-    BuildNotes notes = pinned ? new BuildNotes(BuildNotes.NONE.pin(true)) : BuildNotes.NONE;
+    BuildNotes notes = pinned ? new BuildNotes(List.of(BuildNotes.NONE.pin())) : BuildNotes.NONE;
     return new NodeStatus.Build(build.id().fingerprint(), build.id().epoch(), 0, 0, 0, 0, notes);
   }
 
