@@ -295,13 +295,14 @@ class Rig:
                 stderr=log,
             )
 
-    def disk(self, slot, sync_ms=0, sync_errno=0, write_errno=0, free=0, read_errno=0, keep=False):
+    def disk(self, slot, sync_ms=0, sync_errno=0, write_errno=0, free=0, read_errno=0, inode=0, keep=False):
         """Sets a disk's faults; with none it mends the disk. A sync_ms of -1 hangs."""
         if slot not in self.words:
             (path := self.work / f"faults{slot}").write_bytes(bytes(64))
             Path(f"{path}.synced").mkdir()
             self.words[slot] = mmap.mmap(os.open(path, os.O_RDWR), 64)
         if not keep:
+            self.words[slot][48:56] = struct.pack("q", inode)
             self.words[slot][:40] = struct.pack("5q", sync_ms, sync_errno, write_errno, free, read_errno)
 
     def small_disk(self, slot, megabytes):

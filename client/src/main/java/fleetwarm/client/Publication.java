@@ -1,5 +1,7 @@
 package fleetwarm.client;
 
+import java.util.HashSet;
+import java.util.Set;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
@@ -130,11 +132,15 @@ public final class Publication {
       }
       List<Chunk> made = new ArrayList<>();
       List<Hash> partHashes = new ArrayList<>();
+      Set<Hash> distinct = new HashSet<>();
+      long claimBytes = 0;
       for (List<byte[]> claims : source.parts()) {
         Chunk part = outbox.pool.intern(Chunk.of(PartChunk.encode(claims)));
         made.add(part);
         partHashes.add(part.hash());
+        claimBytes += distinct.add(part.hash()) ? PartChunk.size(claims) : 0;
       }
+      PartChunk.checkEntrySize(claimBytes);
       Chunk code = Chunk.of(source.code());
       made.add(code);
       if (bytesOf(made) > Limits.MESSAGE_CHUNK_BYTES) {

@@ -32,7 +32,7 @@ public final class Node implements AutoCloseable {
 
   private final Threads threads = new Threads();
   private final Logger log;
-  private @Nullable RocksDisk disk;
+  private volatile @Nullable RocksDisk disk;
   private @Nullable Spool spool;
   private @Nullable Channel listener;
   private volatile Standing standing = Standing.FORMING;
@@ -137,8 +137,10 @@ public final class Node implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
+  /** The replica thread may be the one that waits for the disk. */
   public Standing standing() {
-    return standing;
+    RocksDisk open = disk;
+    return open != null && open.isStalled() ? standing.stalled() : standing;
   }
 
   /** Completes with the cause if the node has had to stop working. It must then be closed. */

@@ -1,5 +1,9 @@
 package fleetwarm.node;
 
+import java.net.SocketTimeoutException;
+import java.net.SocketException;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static fleetwarm.node.TestInstance.BUILD;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -133,6 +137,20 @@ class BadRequestTest {
   }
 
   @Test
+  void request_atTheLimitsOfItsHead_isTreatedAsDocumented() throws IOException {
+    assertThat(Wire.send(node, "POST /cache HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 411");
+    assertThat(Wire.get(node, "/live?" + "x".repeat(4_000))).startsWith("HTTP/1.1 200");
+    assertThat(Wire.get(node, "/live?" + "x".repeat(4_100))).startsWith("HTTP/1.1 400");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Connection: close\r\n", "Transfer-Encoding: chunked\r\n\r\n0\r\n"})
+  void requests_hundredsPipelined_getOneAnswerAndLogNoError(String header) throws IOException {
+    String answers = Wire.send(node, ("GET /live HTTP/1.1\r\n" + header + "\r\n").repeat(300));
+    assertThat(answers).containsOnlyOnce("HTTP/1.1 ");
+  }
+
+  @Test
   void request_trickling_isCutOff() throws IOException {
     byte[] request = (Wire.head(Request.PATH, 200) + "x".repeat(200)).getBytes(ISO_8859_1);
     try (Socket socket = Wire.connect(node)) {
@@ -152,12 +170,18 @@ class BadRequestTest {
     List<Socket> hogs = new ArrayList<>();
     try {
       while (!Wire.post(node, Request.PATH, new byte[300_000]).startsWith("HTTP/1.1 503")) {
+        // One that the node has refused, or cut off for its slowness, holds nothing.
+        hogs.removeIf(BadRequestTest::closeIfEnded);
         assertThat(hogs).hasSizeLessThan(10);
         Socket hog = Wire.connect(node);
         hogs.add(hog);
         hog.getOutputStream()
             .write(Wire.head(Request.PATH, Limits.FRAME_BYTES).getBytes(ISO_8859_1));
-        hog.getOutputStream().write(new byte[Limits.FRAME_BYTES - 1]);
+        try {
+          hog.getOutputStream().write(new byte[Limits.FRAME_BYTES - 1]);
+        } catch (SocketException refused) {
+          // The others had filled the room, and the node has not waited for the rest.
+        }
       }
       assertThat(Wire.ask(node, cluster.key, PUBLISH)).isInstanceOf(Answer.Published.class);
     } finally {
@@ -195,6 +219,17 @@ class BadRequestTest {
     }
     LocalCluster.await(
         "a large fetch", () -> Wire.ask(node, cluster.key, fetch) instanceof Answer.Found);
+  }
+
+  private static boolean closeIfEnded(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      socket.getInputStream().readAllBytes();
+      socket.close();
+      return true;
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
+    }
   }
 
   private void assertInvalid(Request request) throws IOException {

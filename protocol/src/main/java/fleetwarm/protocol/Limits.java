@@ -16,6 +16,9 @@ public final class Limits {
   /** A routine's code, or a part once its claims are written out in full. */
   public static final int CHUNK_BYTES = 2 << 20;
 
+  /** The distinct parts of one entry, once their claims are written out in full. */
+  public static final int ENTRY_CLAIM_BYTES = 32 << 20;
+
   /** The chunks that one request or answer carries, which leaves room for its entries. */
   public static final int MESSAGE_CHUNK_BYTES = 8 << 20;
 

@@ -51,6 +51,21 @@ public final class PartChunk {
     return claims;
   }
 
+  /** What the claims count towards the limits. */
+  public static long size(List<byte[]> claims) {
+    long size = 0;
+    for (byte[] claim : claims) {
+      size += claim.length + CLAIM_OVERHEAD;
+    }
+    return size;
+  }
+
+  /** Throws {@link MalformedException} if the sum of an entry's {@link #size}s is too large. */
+  public static void checkEntrySize(long size) {
+    int capped = (int) Math.min(size, Integer.MAX_VALUE);
+    Limits.check("the size of an entry's claims", capped, Limits.ENTRY_CLAIM_BYTES);
+  }
+
   private static int grow(int size, int claimBytes) {
     return Limits.check("a part's size", size + claimBytes + CLAIM_OVERHEAD, Limits.CHUNK_BYTES);
   }

@@ -1,5 +1,6 @@
 package fleetwarm.node.disk;
 
+import java.util.zip.CRC32C;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -54,12 +55,24 @@ final class CommitMark implements AutoCloseable {
       throw corruption("the commits after number " + marks.get(1) + " are missing");
     }
     long last = marks.isEmpty() ? 0 : marks.get(marks.size() - 1);
-    Path path = store.resolve(FILE);
-    byte[] noted = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
-    if (ByteBuffer.wrap(Arrays.copyOf(noted, Long.BYTES)).getLong() > last) {
+    if (noted(store.resolve(FILE)) > last) {
       throw corruption("the commits after number " + last + " are missing");
     }
     return last;
+  }
+
+  /** A file that is itself damaged says nothing of the store. Earlier releases wrote no checksum. */
+  private static long noted(Path path) throws IOException {
+    byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    long number = bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
+    return bytes.length == Long.BYTES || Arrays.equals(bytes, encode(number)) ? number : 0;
+  }
+
+  private static byte[] encode(long number) {
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(number);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, Long.BYTES);
+    return bytes.putInt((int) checksum.getValue()).array();
   }
 
   private static List<Long> marks(RocksDB db) throws RocksDBException {
@@ -90,7 +103,7 @@ final class CommitMark implements AutoCloseable {
 
   /** Call once that commit is synced, and before it is acknowledged. */
   void note() throws IOException {
-    file.write(ByteBuffer.allocate(Long.BYTES).putLong(number).flip(), 0);
+    file.write(ByteBuffer.wrap(encode(number)), 0);
   }
 
   private byte[] key() {

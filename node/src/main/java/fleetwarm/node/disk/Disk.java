@@ -34,6 +34,11 @@ public interface Disk {
     return false;
   }
 
+  /** Whether a read or a commit is long overdue. Any thread may ask, and does not wait. */
+  default boolean isStalled() {
+    return false;
+  }
+
   /** The room that the file system has left. */
   long freeBytes();
 

@@ -6,7 +6,7 @@ public final class DiskException extends RuntimeException {
     super(message);
   }
 
-  DiskException(String message, Throwable cause) {
+  public DiskException(String message, Throwable cause) {
     super(message + ": " + cause.getMessage(), cause);
   }
 }

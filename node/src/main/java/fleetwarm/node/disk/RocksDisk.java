@@ -1,5 +1,6 @@
 package fleetwarm.node.disk;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -34,7 +34,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private static final int SCRUB_PAUSES_PER_READ = 4;
   private static final long TENDING_INTERVAL_NS = 250_000_000;
   private static final long RECLAIM_RETRY_NS = 2_000_000_000;
-  private static final int COMMIT_LIMIT_SECONDS = 60;
+  private static final int STALL_SECONDS = 10;
+  private static final int WAIT_LIMIT_SECONDS = 60;
   private static final byte[] NO_ROOM = new byte[0];
 
   private final DataFolder folder;
@@ -46,7 +47,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Reclaimer reclaimer;
   private final Headroom headroom;
   private final CommitMark mark;
-  private final AtomicInteger commitSeconds = new AtomicInteger(-1);
+  private final Waits waits = new Waits();
   private final long placeId;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "disk"));
@@ -58,6 +59,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private boolean isRetryDue;
 
   private record Opened(RocksDB db, Scrubber scrubber) {}
+
+  private interface Read<T> {
+    T run() throws RocksDBException;
+  }
 
   private interface Chore {
     void run() throws RocksDBException, IOException;
@@ -106,7 +111,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     try {
       return open(folder, options, scrubMs);
     } catch (RocksDBException e) {
-      if (!Scrubber.isDamage(e)) {
+      if (!Damage.explains(e, folder.store())) {
         throw e;
       }
       Path aside = folder.setStoreAside();
@@ -211,9 +216,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   private DiskException failure(String what, Exception cause) {
-    if (cause instanceof RocksDBException e && Scrubber.isDamage(e)) {
+    if (cause instanceof RocksDBException) {
       try {
-        Scrubber.markSuspect(folder.store());
+        Scrubber.markSuspect(folder.store(), String.valueOf(cause.getMessage()));
       } catch (IOException unmarked) {
         cause.addSuppressed(unmarked);
       }
@@ -228,37 +233,44 @@ public final class RocksDisk implements Disk, AutoCloseable {
         });
   }
 
-  @Override
-  public byte @Nullable [] get(byte[] key) {
+  private <T> T read(Read<T> read) {
+    waits.begin();
     try {
-      return db.get(key);
+      return read.run();
     } catch (RocksDBException e) {
       throw failure("a read failed", e);
+    } finally {
+      waits.end();
     }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return read(() -> Optional.ofNullable(db.get(key))).orElse(null);
   }
 
   @Override
   public boolean contains(byte[] key) {
-    try {
-      return db.get(key, NO_ROOM) != RocksDB.NOT_FOUND;
-    } catch (RocksDBException e) {
-      throw failure("a read failed", e);
-    }
+    return read(() -> db.get(key, NO_ROOM) != RocksDB.NOT_FOUND);
   }
 
   @Override
   public void scan(byte[] prefix, byte[] from, Visitor visitor) {
+    waits.begin();
     try (RocksIterator pairs = db.newIterator()) {
       for (pairs.seek(from); pairs.isValid(); pairs.next()) {
         byte[] key = pairs.key();
         if (!startsWith(key, prefix) || !visitor.visit(key, pairs.value())) {
           return;
         }
+        waits.begin();
       }
       // An iterator that met an error looks like one at its end.
       pairs.status();
     } catch (RocksDBException e) {
       throw failure("a scan failed", e);
+    } finally {
+      waits.end();
     }
   }
 
@@ -269,12 +281,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   @Override
   public void commit(Batch batch, Runnable whenDurable) {
-    commitSeconds.set(0);
     writer.execute(
         () -> {
           try {
+            waits.begin();
             write(batch);
-            commitSeconds.set(-1);
+            waits.end();
             replicaThread.execute(whenDurable);
           } catch (RocksDBException | IOException e) {
             stop(failure("a write failed", e));
@@ -283,14 +295,19 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   /**
-   * Throws once a commit has taken a minute. Call it every second, from a thread that never waits
-   * for the disk. It counts the calls, so a pause of the whole process is no fault.
+   * Throws once a read or a commit has taken a minute. Call it every second, from a thread that
+   * never waits for the disk.
    */
   public void watch() {
-    if (commitSeconds.updateAndGet(seconds -> seconds < 0 ? -1 : seconds + 1)
-        > COMMIT_LIMIT_SECONDS) {
-      throw new DiskException("a write failed: it has not ended in " + COMMIT_LIMIT_SECONDS + " s");
+    waits.tick();
+    if (waits.longest() > WAIT_LIMIT_SECONDS) {
+      throw new DiskException("a read or write has not ended in " + WAIT_LIMIT_SECONDS + " s");
     }
+  }
+
+  @Override
+  public boolean isStalled() {
+    return waits.longest() > STALL_SECONDS;
   }
 
   private void write(Batch batch) throws RocksDBException, IOException {
@@ -327,16 +344,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return folder.freeBytes();
+    return read(folder::freeBytes);
   }
 
   @Override
   public boolean hasRoomFor(long bytes) {
-    try {
-      return headroom.hasRoomFor(bytes);
-    } catch (RocksDBException e) {
-      throw failure("a read failed", e);
-    }
+    return read(() -> headroom.hasRoomFor(bytes));
   }
 
   /** The caller must have stopped every thread that reads: RocksDB crashes on a closed handle. */

@@ -1,5 +1,8 @@
 package fleetwarm.node.disk;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +14,6 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.Status;
 
 /**
  * Reads every table of the store once after a start, to find damage before anybody needs the data.
@@ -19,7 +21,7 @@ import org.rocksdb.Status;
  * cannot make it answer wrongly. One thread at a time uses it.
  */
 final class Scrubber {
-  /** Its presence makes a start read everything first, and so set a damaged store aside. */
+  /** It has the last run's failure. A start reads the tables that this names, however long that takes. */
   private static final String SUSPECT = "suspect";
 
   private final RocksDB db;
@@ -34,26 +36,24 @@ final class Scrubber {
     unread = new ArrayDeque<>(tables());
   }
 
-  /** Bad or missing files are damage. A full disk or a lack of permission leaves the data whole. */
-  static boolean isDamage(RocksDBException e) {
-    Status status = e.getStatus();
-    return status != null
-        && (status.getCode() == Status.Code.Corruption
-            || String.valueOf(e.getMessage()).contains("No such file or directory"));
+  static void markSuspect(Path store, String failure) throws IOException {
+    Files.writeString(store.resolve(SUSPECT), failure, UTF_8, CREATE, APPEND);
   }
 
-  static void markSuspect(Path store) throws IOException {
-    Files.write(store.resolve(SUSPECT), new byte[0]);
-  }
-
-  /** Reads tables for about so long, or all of them if the last run met damage. */
+  /** Reads the tables in which the last run failed, and others for about so long. */
   void readAtStart(long patienceMs) throws RocksDBException, IOException {
-    boolean isSuspect = Files.exists(store.resolve(SUSPECT));
+    Path suspect = store.resolve(SUSPECT);
+    String failure = Files.exists(suspect) ? new String(Files.readAllBytes(suspect), UTF_8) : "";
+    for (Path table : List.copyOf(unread)) {
+      if (Damage.isNamedIn(failure, table)) {
+        read(table);
+      }
+    }
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patienceMs);
-    while (hasNext() && (isSuspect || System.nanoTime() - deadlineNs < 0)) {
+    while (hasNext() && System.nanoTime() - deadlineNs < 0) {
       readNext();
     }
-    Files.deleteIfExists(store.resolve(SUSPECT));
+    Files.deleteIfExists(suspect);
   }
 
   boolean hasNext() {
@@ -61,14 +61,17 @@ final class Scrubber {
   }
 
   void readNext() throws RocksDBException {
-    Path table = unread.remove();
+    read(unread.remove());
+  }
+
+  private void read(Path table) throws RocksDBException {
     try (SstFileReader reader = new SstFileReader(options)) {
       reader.open(table.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
       // Otherwise a compaction has read and replaced it meanwhile.
       if (tables().contains(table)) {
-        throw e;
+        throw new RocksDBException(table + ": " + e.getMessage(), e.getStatus());
       }
     }
   }

@@ -1,5 +1,7 @@
 package fleetwarm.node.http;
 
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpServerCodec;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.LENGTH_REQUIRED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -82,9 +84,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   protected void channelRead0(ChannelHandlerContext context, HttpObject piece) {
     if (answering) {
       // Pipelining is not supported: answers could pile up without bound.
-      closing = true;
+      readNoMore();
     } else if (!closing && piece.decoderResult().isFailure()) {
-      refuse(BAD_REQUEST, "this is not an HTTP request, or its head is longer than 4 KiB");
+      refuse(BAD_REQUEST, "this is not an HTTP request, or its first line or headers pass 4 KiB");
     }
     if (!closing && piece instanceof HttpRequest request) {
       begin(request);
@@ -101,9 +103,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     }
   }
 
+  /** What else arrives is dropped undecoded: the codec throws if many requests go unanswered. */
+  private void readNoMore() {
+    if (!closing) {
+      closing = true;
+      HttpServerCodec codec = socket.pipeline().get(HttpServerCodec.class);
+      if (codec != null) { // A closed socket has no handlers.
+        codec.removeInboundHandler();
+      }
+    }
+  }
+
   private void begin(HttpRequest request) {
     long length = HttpUtil.getContentLength(request, 0L);
-    if (HttpUtil.isTransferEncodingChunked(request)) {
+    if (HttpUtil.isTransferEncodingChunked(request)
+        || (request.method().equals(HttpMethod.POST) && !HttpUtil.isContentLengthSet(request))) {
       refuse(LENGTH_REQUIRED, "a request must have a Content-Length");
     } else if (length > Limits.FRAME_BYTES) {
       refuse(REQUEST_ENTITY_TOO_LARGE, "a body may have " + Limits.FRAME_BYTES + " bytes at most");
@@ -134,7 +148,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void refuse(HttpResponseStatus status, String why) {
-    closing = true;
+    readNoMore();
     body = EMPTY;
     routes.countRefusal();
     text(status, why + "\n");
@@ -227,7 +241,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void write(HttpResponseStatus status, String type, byte[] first, @Nullable Stretch rest) {
-    closing |= head == null || !HttpUtil.isKeepAlive(head);
+    if (head == null || !HttpUtil.isKeepAlive(head)) {
+      readNoMore();
+    }
     head = null;
     release();
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
@@ -237,7 +253,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     send(response);
     send(Unpooled.wrappedBuffer(first));
     if (rest != null) {
-      StretchRegion region = new StretchRegion(rest);
+      StretchRegion region = new StretchRegion(rest, onBug::accept);
       deadline.followAnswer(region::transferred);
       send(region);
     }

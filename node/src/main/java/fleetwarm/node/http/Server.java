@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 
 /** Accepts connections, until its event loops are shut down. */
 public final class Server extends ChannelInitializer<SocketChannel> {
-  private static final int MAX_REQUEST_LINE_BYTES = 512;
-  private static final int MAX_HEADER_BYTES = 3_584;
+  private static final int MAX_REQUEST_LINE_BYTES = 4_096;
+  private static final int MAX_HEADER_BYTES = 4_096;
 
   /** A herd connects at once; the kernel caps this at {@code net.core.somaxconn}. */
   private static final int BACKLOG = 8_192;

@@ -1,19 +1,43 @@
 package fleetwarm.node.http;
 
+import java.util.function.Consumer;
+import java.nio.channels.WritableByteChannel;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import fleetwarm.node.disk.DiskException;
 import fleetwarm.node.serve.Stretch;
 import io.netty.channel.DefaultFileRegion;
 
 /** Has the kernel send segments straight from their file, which other downloads share. */
 final class StretchRegion extends DefaultFileRegion {
-  private final Runnable release;
+  private static final int PROBE_BYTES = 64 << 10;
 
-  StretchRegion(Stretch stretch) {
+  private final Stretch stretch;
+  private final Consumer<DiskException> onUnreadable;
+
+  StretchRegion(Stretch stretch, Consumer<DiskException> onUnreadable) {
     super(stretch.file(), stretch.offset(), stretch.length());
-    release = stretch.release();
+    this.stretch = stretch;
+    this.onUnreadable = onUnreadable;
+  }
+
+  /** The kernel does not say whether the socket or the file has failed, so the file is tried. */
+  @Override
+  public long transferTo(WritableByteChannel target, long position) throws IOException {
+    try {
+      return super.transferTo(target, position);
+    } catch (IOException either) {
+      try {
+        stretch.file().read(ByteBuffer.allocate(PROBE_BYTES), stretch.offset() + position);
+      } catch (IOException unreadable) {
+        onUnreadable.accept(new DiskException("a read of a pack failed", unreadable));
+      }
+      throw either;
+    }
   }
 
   @Override
   protected void deallocate() {
-    release.run();
+    stretch.release().run();
   }
 }

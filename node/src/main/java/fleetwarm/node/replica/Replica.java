@@ -74,6 +74,9 @@ public final class Replica {
 
   public Standing standing() {
     Standing standing = catchUp.needsOperator() ? Standing.LOST : self.standing();
+    if (store.isStalled()) {
+      return standing.stalled();
+    }
     if (standing.serves() && pulse.isCutOff()) {
       return Standing.CUT_OFF;
     }

@@ -21,7 +21,9 @@ public enum Standing {
           + " go on without the lost entries, restart it with --accept-loss"),
   /** Confirmed, but no read of it is complete. Peers are told {@link #READY}. */
   AMONG_UNCONFIRMED(
-      "serving, with unconfirmed peers: no poll is answered and nothing saved until more members are up");
+      "serving, with unconfirmed peers: no poll is answered and nothing saved until more members are up"),
+  /** Serving, but a read or a commit is long overdue. Peers are told the standing that it had. */
+  STALLED("stalled: its disk does not answer");
 
   private final String words;
 
@@ -35,12 +37,17 @@ public enum Standing {
 
   /** Whether it takes the requests of instances. */
   public boolean serves() {
-    return isReady() || this == CUT_OFF;
+    return isReady() || this == CUT_OFF || this == STALLED;
   }
 
   /** Whether it also answers their fetches. Only a confirmed majority answers polls, or saves. */
   public boolean isReady() {
     return this == UNCONFIRMED || isConfirmed();
+  }
+
+  /** What becomes of it while the disk does not answer. */
+  public Standing stalled() {
+    return serves() ? STALLED : this;
   }
 
   /** Whether it is ready, and has ruled out that its own disk is an old one. */

@@ -135,6 +135,10 @@ final class Channel {
     return editions.fileBytes();
   }
 
+  boolean waitsForRoom() {
+    return press.isStuck();
+  }
+
   int followers() {
     return followers;
   }

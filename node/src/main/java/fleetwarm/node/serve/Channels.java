@@ -126,6 +126,11 @@ final class Channels {
 
   /** Gives up the least wanted pack if the disk is short. Leave it time to go before the next. */
   void freeDisk() {
+    // Packs can outgrow the room that they claimed. The one that is furthest on then goes first.
+    List<Channel> stuck = channels.values().stream().filter(Channel::waitsForRoom).toList();
+    if (stuck.size() > 1) {
+      stuck.stream().min(Comparator.comparingLong(Channel::fileBytes)).ifPresent(this::close);
+    }
     if (shop.room().spool.isTight()) {
       channels.values().stream()
           .filter(channel -> channel.fileBytes() > shop.room().budgets.sliceBytes())

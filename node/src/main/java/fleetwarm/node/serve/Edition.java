@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Cursor;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Edition {
   private static final int HEAP_BYTES_PER_FRAME = 160;
+  private static final long DOWNLOAD_BYTES = 1 << 20;
+
+  /** A follower reads what the sockets' buffers hold before it asks for more. */
+  private static final long RETURN_MS = 60_000;
 
   /** What a slice has achieved. */
   enum Progress {
@@ -53,6 +58,8 @@ final class Edition {
   private final Scribe scribe;
   private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();
+  private final AtomicInteger downloads = new AtomicInteger();
+  private volatile long awaitedUntilMs = Long.MIN_VALUE;
   private @Nullable Errand errand;
   private int segments;
   private long bytes;
@@ -161,7 +168,23 @@ final class Edition {
 
   /** At least one segment of a state; null if the edition has been closed. */
   @Nullable Stretch hold(int key, int first, int end) {
-    return files.get(key).hold(first, end);
+    Stretch held = files.get(key).hold(first, end);
+    if (held == null || held.length() < DOWNLOAD_BYTES) {
+      return held;
+    }
+    downloads.incrementAndGet();
+    Runnable release =
+        () -> {
+          awaitedUntilMs = shop.nowMs() + RETURN_MS;
+          downloads.decrementAndGet();
+          held.release().run();
+        };
+    return new Stretch(held.nonces(), held.file(), held.offset(), held.length(), release);
+  }
+
+  /** Whether a follower is reading much of it, or may be back for the rest. */
+  boolean isDownloaded() {
+    return downloads.get() > 0 || shop.nowMs() < awaitedUntilMs;
   }
 
   /** Its size for one reader. */

@@ -37,6 +37,11 @@ final class Editions {
     }
   }
 
+  /** Of those that are being downloaded the youngest, so that a slow reader gets to an end. */
+  private static final Comparator<Side> FIRST_TO_GO =
+      Comparator.comparing((Side side) -> side.edition.isDownloaded())
+          .thenComparingLong(side -> side.edition.isDownloaded() ? -side.sinceMs : side.usedAtMs);
+
   private final Workshop shop;
   private final BuildId build;
   private final List<Side> sides = new ArrayList<>();
@@ -121,7 +126,7 @@ final class Editions {
     if (sides.size() == MAX_SIDE_EDITIONS) {
       sides.stream()
           .filter(side -> side.edition.state().isWhole())
-          .min(Comparator.comparingLong(side -> side.usedAtMs))
+          .min(FIRST_TO_GO)
           .ifPresent(side -> side.edition.close());
       sides.removeIf(side -> side.edition.isClosed());
     }
@@ -147,7 +152,7 @@ final class Editions {
     for (Side side : sides) {
       boolean isLong = side.edition.bytes() > LONG_BYTES && side.edition.state().isWhole();
       boolean isIdle = shop.nowMs() - side.usedAtMs > IDLE_MS;
-      if (shop.nowMs() - side.sinceMs > KEEP_MS && (isIdle || isLong)) {
+      if (shop.nowMs() - side.sinceMs > KEEP_MS && (isIdle || isLong) && !side.edition.isDownloaded()) {
         side.edition.close();
       }
     }

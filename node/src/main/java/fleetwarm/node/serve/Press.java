@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import java.util.function.LongSupplier;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
@@ -31,7 +32,7 @@ final class Press {
   private final Ranking ranking;
   private final Runnable afterSlice;
   private @Nullable Printing running;
-  private boolean hasPermit;
+  private volatile boolean isStuck;
   private Basis begun = new Basis(0, 0);
   private Basis last = begun;
   private long servedDigest;
@@ -72,7 +73,8 @@ final class Press {
         editions.install(printing.edition);
       }
     } else if (isServed && !printing.edition.isClosed()) {
-      if (shop.room().spool.hasRoom(/* forPack= */ true)) {
+      isStuck = !shop.room().spool.hasRoom(/* forPack= */ true);
+      if (!isStuck) {
         printing.resume();
       }
       return;
@@ -84,6 +86,11 @@ final class Press {
     lastCostMs = Math.max(MIN_COST_MS, printing.costMs());
     lastAtMs = shop.nowMs();
     end();
+  }
+
+  /** Whether a first pack waits for room. Any thread may ask. */
+  boolean isStuck() {
+    return isStuck;
   }
 
   /** Builds a pack in advance if that is worth it. */
@@ -108,15 +115,19 @@ final class Press {
         && shop.nowMs() - lastAtMs >= pause * lastCostMs;
   }
 
-  /** Does nothing while a pack is being built, or too many others are. */
+  /** Does nothing while a pack is being built, or others have the permits or the room. */
   void start(Holding build, View view) {
-    boolean isLarge = shop.room().isLarge(build);
-    if (running != null || (isLarge && !shop.room().pressPermits.tryAcquire())) {
+    if (running != null) {
       return;
     }
-    hasPermit = isLarge;
+    Printing next = new Printing(shop, build.id(), view, afterSlice);
+    LongSupplier unwritten =
+        () -> Math.max(0, build.bytes() - next.edition.bytes()) * shop.sealer().keys();
+    if (shop.room().isLarge(build) && !shop.room().permits.take(this, unwritten)) {
+      return;
+    }
     begun = new Basis(build.entries(), tallies.version());
-    running = new Printing(shop, build.id(), view, afterSlice);
+    running = next;
     boolean mayBeSame = editions.current() != null && build.entries() == last.entries();
     if (editions.current() == null) {
       editions.install(running.edition);
@@ -133,8 +144,7 @@ final class Press {
 
   private void end() {
     running = null;
-    if (hasPermit) {
-      shop.room().pressPermits.release();
-    }
+    isStuck = false;
+    shop.room().permits.giveBack(this);
   }
 }

@@ -1,5 +1,8 @@
 package fleetwarm.node.serve;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Entry;
@@ -15,13 +18,17 @@ import java.util.List;
  * not by time, so nodes that hold the same entries cut the same segments.
  */
 final class Scribe {
-  /** Parts are stored without their claims' common prefixes, so they can be far larger in use. */
+  /**
+   * How much one entry may add to the tables if its claims are past the limit, as those that
+   * earlier releases have saved may be. An entry within the limit is never left out.
+   */
   private static final long ENTRY_TABLE_BYTES = 48 << 20;
 
   private final Workshop shop;
   private final BuildId build;
   private long chain;
   private long sliceBytes;
+  private @Nullable Entry lastWithinTheLimit;
 
   Scribe(Workshop shop, BuildId build) {
     this.shop = shop;
@@ -56,7 +63,7 @@ final class Scribe {
       writer.add(
           entry,
           hash -> {
-            if (sliceBytes > mostRead || writer.heapBytes() > mostHeld) {
+            if (sliceBytes > mostRead || (writer.heapBytes() > mostHeld && isPastTheLimit(entry))) {
               throw new MalformedException("its claims are past the limits");
             }
             return chunk(hash);
@@ -67,6 +74,21 @@ final class Scribe {
         shop.log().warn("left {} out of a pack: {}", entry.name(), unusable.getMessage());
       }
     }
+  }
+
+  private boolean isPastTheLimit(Entry entry) {
+    if (!entry.equals(lastWithinTheLimit)) {
+      long size = 0;
+      for (Hash part : new HashSet<>(entry.parts())) {
+        byte[] chunk = shop.shelf().chunk(build, part);
+        size += chunk == null ? 0 : PartChunk.size(PartChunk.decode(chunk));
+        if (size > Limits.ENTRY_CLAIM_BYTES) {
+          return true;
+        }
+      }
+      lastWithinTheLimit = entry;
+    }
+    return false;
   }
 
   private byte[] chunk(Hash hash) {

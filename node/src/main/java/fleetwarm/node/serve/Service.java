@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import java.util.HashSet;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
@@ -127,25 +128,37 @@ public final class Service {
 
   private void publish(Request.Publish publish, Reply reply) {
     checkParts(publish);
-    if (!publish.entries().stream().allMatch(Note::isNote)) {
-      String cohort = publish.entries().get(0).label().cohort();
+    String cohort = publish.entries().isEmpty() ? "" : publish.entries().get(0).label().cohort();
+    boolean hasCode = !publish.entries().stream().allMatch(Note::isNote);
+    if (hasCode) {
       usage.touch(publish.fingerprint(), cohort);
-      channels.of(publish.fingerprint(), cohort).want();
     }
-    shop.replica().withReplica(replica -> replica.publish(publish, reply::answer));
+    Consumer<Answer> then =
+        answer -> {
+          // Publishers that a full node refuses must not keep the pack that takes its room.
+          if (hasCode && answer instanceof Answer.Published) {
+            channels.of(publish.fingerprint(), cohort).want();
+          }
+          reply.answer(answer);
+        };
+    shop.replica().withReplica(replica -> replica.publish(publish, then));
   }
 
   /** What a node acknowledges it must be able to put in a pack. */
   private static void checkParts(Request.Publish publish) {
     Map<Hash, Chunk> unchecked = new HashMap<>();
     publish.chunks().forEach(chunk -> unchecked.put(chunk.hash(), chunk));
+    Map<Hash, Long> sizes = new HashMap<>();
     for (Entry entry : publish.entries()) {
-      for (Hash part : entry.parts()) {
+      long size = 0;
+      for (Hash part : new HashSet<>(entry.parts())) {
         Chunk chunk = unchecked.remove(part);
         if (chunk != null) {
-          PartChunk.decode(chunk.bytes());
+          sizes.put(part, PartChunk.size(PartChunk.decode(chunk.bytes())));
         }
+        size += sizes.getOrDefault(part, 0L);
       }
+      PartChunk.checkEntrySize(size);
     }
   }
 

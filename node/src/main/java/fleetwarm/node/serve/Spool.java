@@ -56,7 +56,7 @@ public final class Spool implements AutoCloseable {
   /** Whether another slice may be written. Packs stop first, so that they cannot starve feeds. */
   synchronized boolean hasRoom(boolean forPack) {
     long free = freeBytes.getAsLong();
-    long room = Math.min(limitBytes - bytes, free - STORE_RESERVE_BYTES);
+    long room = roomBytes(free);
     boolean isAllowed = bytes < ALLOWANCE_BYTES && free > ALLOWANCE_BYTES;
     long nowMs = clockMs.getAsLong();
     if (nowMs >= pausedUntilMs && (isAllowed || room > (forPack ? 0 : -ALLOWANCE_BYTES))) {
@@ -64,6 +64,15 @@ public final class Spool implements AutoCloseable {
     }
     starvedUntilMs = nowMs + PAUSE_AFTER_FAILURE_MS;
     return false;
+  }
+
+  /** What packs may still write. */
+  synchronized long roomBytes() {
+    return roomBytes(freeBytes());
+  }
+
+  private long roomBytes(long free) {
+    return Math.min(limitBytes - bytes, free - STORE_RESERVE_BYTES);
   }
 
   /** Whether a slice has lately been refused. */

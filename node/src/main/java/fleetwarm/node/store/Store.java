@@ -86,6 +86,11 @@ public final class Store {
     return disk.replacesDamaged();
   }
 
+  /** See {@link Disk#isStalled}. */
+  public boolean isStalled() {
+    return disk.isStalled();
+  }
+
   public long freeBytes() {
     return disk.freeBytes();
   }

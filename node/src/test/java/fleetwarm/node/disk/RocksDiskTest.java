@@ -1,5 +1,7 @@
 package fleetwarm.node.disk;
 
+import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.Recording;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,6 +90,53 @@ class RocksDiskTest {
   }
 
   @Test
+  void open_anyBitOfTheLastCommitsNumberFlipped_keepsTheStore() throws IOException {
+    Path file = folder.resolve("store/last-commit");
+    try (RocksDisk disk = open()) {
+      put(disk, 1);
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    for (int at = 0; at < bytes.length; at++) {
+      byte[] changed = bytes.clone();
+      changed[at] ^= 0x10;
+      Files.write(file, changed);
+      try (RocksDisk disk = open()) {
+        assertThat(disk.contains(new byte[] {1})).as("byte %s", at).isTrue();
+      }
+    }
+    assertThat(log).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST", ".log", ".sst", "CURRENT"})
+  void open_fileIsGone_setsTheStoreAside(String kind) throws IOException {
+    for (int run = 0; run < 2; run++) {
+      try (RocksDisk disk = open()) {
+        put(disk, run);
+      }
+    }
+    Files.delete(newest(folder, kind));
+    open().close();
+    assertThat(log).singleElement().asString().contains("the store is damaged");
+  }
+
+  @Test
+  void open_foldersThatAnOperatorMade_syncsEachParent() throws IOException {
+    Path data = Files.createDirectories(folder.toRealPath().resolve("made/data"));
+    Files.createDirectory(data.resolve("store"));
+    Path events = folder.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      new DataFolder(data).close();
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> event.getString("path"))
+        .contains(data.toString(), data.getParent().toString(), folder.toRealPath().toString());
+  }
+
+  @Test
   void open_damageBeyondWhatAStartReads_stopsTheNodeAndIsSetAsideNextTime() throws Exception {
     try (RocksDisk disk = open()) {
       fill(disk, 1, 1);
@@ -108,6 +157,23 @@ class RocksDiskTest {
     }
     new RocksDisk(folder, Runnable::run, log::add, 0).close();
     assertThat(log).singleElement().asString().contains("the store is damaged");
+  }
+
+  @Test
+  void open_afterAFailureElsewhere_doesNotWaitToReadEveryTable() throws Exception {
+    try (RocksDisk disk = open()) {
+      fill(disk, 1, 1);
+    }
+    open().close();
+    Path table = newest(folder, ".sst");
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[bytes.length / 2] ^= 0x55;
+    Files.write(table, bytes);
+    Scrubber.markSuspect(folder.resolve("store"), "a read failed in another file");
+
+    new RocksDisk(folder, stop -> {}, log::add, 0).close();
+
+    assertThat(log).isEmpty();
   }
 
   @ParameterizedTest

@@ -1,0 +1,102 @@
+package fleetwarm.node.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.replica.Host;
+import fleetwarm.node.replica.Members;
+import fleetwarm.node.replica.Quotas;
+import fleetwarm.node.replica.Replica;
+import fleetwarm.node.replica.View;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Sealer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.helpers.NOPLogger;
+
+class EditionsTest {
+  private static final BuildId BUILD = new BuildId(Hash.of(new byte[] {1}), 0);
+
+  private RocksDisk disk;
+  private Spool spool;
+  private Workshop shop;
+  private View view;
+  private Editions editions;
+  private long nowMs;
+
+  @BeforeEach
+  void storeALargeEntry(@TempDir Path folder) throws Exception {
+    BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
+    disk = new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {});
+    spool = new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> nowMs);
+    Store store = new Store(disk);
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] noise = new byte[3 << 19];
+    random.nextBytes(noise);
+    Chunk code = Chunk.of(noise);
+    store.putChunk(BUILD, code);
+    Label label = new Label(BUILD.fingerprint(), "r", "", 1, 1);
+    store.putEntries(BUILD, List.of(Entry.of(label, code.hash(), List.of())));
+    Host host = new Host(() -> nowMs, null, random, line -> {});
+    List<View> views = new ArrayList<>();
+    new Replica(new Members(List.of("a:1"), 0), store, host, false, Quotas.STANDARD)
+        .view(views::add);
+    while (views.isEmpty()) {
+      replicaThread.take().run();
+    }
+    view = views.get(0);
+    Storeroom room = new Storeroom(Quotas.STANDARD, Budgets.STANDARD, spool);
+    Sealer sealer = new Sealer(FleetKey.generate());
+    shop =
+        new Workshop(
+            store.shelf(), sealer, null, null, null, room, () -> nowMs, NOPLogger.NOP_LOGGER);
+    editions = new Editions(shop, BUILD);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    spool.close();
+    disk.close();
+  }
+
+  @Test
+  void pack_downloadedForMinutesWhileNewerOnesCome_staysUntilItsReaderIsGone() {
+    Edition first = installAPack();
+    for (int minute = 0; minute < 6; minute++) {
+      Stretch download = first.hold(0, 0, first.state().segments());
+      installAPack();
+      nowMs += 61_000;
+      editions.prune();
+      download.release().run();
+      nowMs += 1_000;
+      editions.prune();
+      assertThat(first.isClosed()).as("after minute %s", minute).isFalse();
+    }
+
+    nowMs += 61_000;
+    editions.prune();
+    assertThat(first.isClosed()).isTrue();
+  }
+
+  private Edition installAPack() {
+    Edition pack = new Edition(shop, BUILD, 0);
+    assertThat(pack.extendTo(view)).isEqualTo(Edition.Progress.DONE);
+    editions.install(pack);
+    return pack;
+  }
+}
