@@ -1,7 +1,5 @@
 package fleetwarm.client;
 
-import java.util.HashSet;
-import java.util.Set;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
@@ -11,7 +9,9 @@ import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.PartChunk;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A publish on its way. Any thread may call it. */

@@ -1,9 +1,5 @@
 package fleetwarm.node;
 
-import java.net.SocketTimeoutException;
-import java.net.SocketException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static fleetwarm.node.TestInstance.BUILD;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +18,8 @@ import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BadRequestTest {
   private static final Chunk CODE = Chunk.of(new byte[] {(byte) 0xFF});

@@ -10,6 +10,7 @@ import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Publication;
 import fleetwarm.node.replica.Quotas;
+import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
@@ -156,6 +157,32 @@ class RetentionTest {
       assertThat(refused.await(30_000)).isEqualTo(Publication.State.SAVED);
       assertThat(other.save("r", 1)).hasSize(1);
     }
+  }
+
+  @Test
+  void publish_refusedForTheQuota_hasNoPackKept() throws Exception {
+    cluster.quotas = new Quotas(1_000, Long.MAX_VALUE);
+    cluster.startAll();
+    Address node = cluster.address(0);
+    assertThat(Wire.ask(cluster.address(1), cluster.key, publishOf(new byte[2_000])))
+        .isInstanceOf(Answer.Published.class);
+    LocalCluster.await(
+        "the pull", () -> Wire.get(node, "/metrics").contains("fleetwarm_node_entries 1.0\n"));
+
+    assertThat(Wire.ask(node, cluster.key, publishOf(new byte[1])))
+        .isInstanceOf(Answer.Refused.class);
+
+    LocalCluster.await(
+        "the pack of the node that took one",
+        () -> !Wire.get(cluster.address(1), "/metrics").contains("pack_file_bytes 0.0\n"));
+    Thread.sleep(1_500);
+    assertThat(Wire.get(node, "/metrics")).contains("pack_file_bytes 0.0\n");
+  }
+
+  private static Request publishOf(byte[] bytes) {
+    Chunk code = Chunk.of(bytes);
+    Entry entry = Entry.of(new Label(BUILD, "r", "", 1, 1), code.hash(), List.of());
+    return new Request.Publish(BUILD, 0, List.of(entry), List.of(code));
   }
 
   @Test

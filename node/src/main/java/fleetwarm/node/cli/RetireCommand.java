@@ -29,8 +29,7 @@ import picocli.CommandLine.Spec;
     },
     description = {
       "Drop all entries of a build, to free the disk or to purge bad ones.",
-      "Every member of the cluster must be up. Instances of the build go on running, and may "
-          + "publish to it again, so a rollback still works. A build that is pinned ('fleetwarm pin') is never retired."
+      "Every member of the cluster must be up. Instances of the build go on running. New ones, as in a rollback, start cold until it is seeded again. A build that is pinned ('fleetwarm pin') is never retired."
     },
     footerHeading = "%nExamples:%n",
     footer = {

@@ -1,6 +1,5 @@
 package fleetwarm.node.disk;
 
-import java.util.zip.CRC32C;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -61,7 +61,9 @@ final class CommitMark implements AutoCloseable {
     return last;
   }
 
-  /** A file that is itself damaged says nothing of the store. Earlier releases wrote no checksum. */
+  /**
+   * A file that is itself damaged says nothing of the store. Earlier releases wrote no checksum.
+   */
   private static long noted(Path path) throws IOException {
     byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
     long number = bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();

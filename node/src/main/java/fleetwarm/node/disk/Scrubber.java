@@ -1,8 +1,9 @@
 package fleetwarm.node.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,10 @@ import org.rocksdb.SstFileReader;
  * cannot make it answer wrongly. One thread at a time uses it.
  */
 final class Scrubber {
-  /** It has the last run's failure. A start reads the tables that this names, however long that takes. */
+  /**
+   * It has the last run's failure. A start reads the tables that this names, however long that
+   * takes.
+   */
   private static final String SUSPECT = "suspect";
 
   private final RocksDB db;

@@ -1,12 +1,12 @@
 package fleetwarm.node.http;
 
-import java.util.function.Consumer;
-import java.nio.channels.WritableByteChannel;
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import fleetwarm.node.disk.DiskException;
 import fleetwarm.node.serve.Stretch;
 import io.netty.channel.DefaultFileRegion;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.function.Consumer;
 
 /** Has the kernel send segments straight from their file, which other downloads share. */
 final class StretchRegion extends DefaultFileRegion {

@@ -1,6 +1,5 @@
 package fleetwarm.node.serve;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Cursor;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**

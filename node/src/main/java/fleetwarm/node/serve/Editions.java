@@ -152,7 +152,9 @@ final class Editions {
     for (Side side : sides) {
       boolean isLong = side.edition.bytes() > LONG_BYTES && side.edition.state().isWhole();
       boolean isIdle = shop.nowMs() - side.usedAtMs > IDLE_MS;
-      if (shop.nowMs() - side.sinceMs > KEEP_MS && (isIdle || isLong) && !side.edition.isDownloaded()) {
+      if (shop.nowMs() - side.sinceMs > KEEP_MS
+          && (isIdle || isLong)
+          && !side.edition.isDownloaded()) {
         side.edition.close();
       }
     }

@@ -1,10 +1,10 @@
 package fleetwarm.node.serve;
 
-import java.util.function.LongSupplier;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

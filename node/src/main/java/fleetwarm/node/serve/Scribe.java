@@ -1,17 +1,17 @@
 package fleetwarm.node.serve;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import fleetwarm.protocol.PartChunk;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns stored entries into the segments of one chain, a slice at a time. Slices end by size and

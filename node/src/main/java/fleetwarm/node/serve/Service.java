@@ -1,6 +1,5 @@
 package fleetwarm.node.serve;
 
-import java.util.HashSet;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
@@ -19,6 +18,7 @@ import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Request;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -25,7 +25,6 @@ public final class Storeroom {
   }
 
   boolean hasRoomForUnasked(Holding build) {
-    return (!isLarge(build) || permits.areSpare())
-        && spool.hasRoom(/* forPack= */ true);
+    return (!isLarge(build) || permits.areSpare()) && spool.hasRoom(/* forPack= */ true);
   }
 }
