@@ -188,12 +188,16 @@ class Secrets {
     return i ^ OffHeap.KEY.get(ValueLayout.JAVA_LONG, 0);
   }
 
-  /** The secrets are in the classes' instructions, and in a name. */
+  /**
+   * The secrets are in the classes' instructions, and in a name. Code is not shared while a
+   * generated class stands in its profile. Once the seeder has taken one out, the next call's first
+   * two classes take its place, so those are lambdas.
+   */
   static class Generated {
     static final LongUnaryOperator[] MIXERS = {
-      generate("Mixer"), generate("Mixer_" + text()), i -> i + 1, i -> i * 3
+      i -> i + 1, i -> i * 3, generate("Mixer"), generate("Mixer_" + text())
     };
-    static final LongUnaryOperator NAMED = MIXERS[1];
+    static final LongUnaryOperator NAMED = MIXERS[3];
   }
 
   public static long inGeneratedClass(int i) {
