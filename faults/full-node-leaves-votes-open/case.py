@@ -4,7 +4,7 @@ import time
 from rig import FAR, Clients, Rig, case, could_not_run, fingerprint, spawn
 
 
-def trial(full):
+def trial(full, tries=3):
     r = Rig(3, proxies=True, disks=True)
     c = Clients(r, "128m")
     c("publish", "pay", "r", 1, 100)
@@ -31,10 +31,12 @@ def trial(full):
     said = retire.communicate()[0].strip()
     r.heal()
     if "the build stays" in said:
-        could_not_run("the restart came too early")
-    status = r.admin("status").stdout
-    if status.count(" 2/2 ") != 3:
-        could_not_run("the members are not in touch:", status)
+        c.close(), r.close()
+        return trial(full, tries - 1) if tries > 1 else could_not_run("the restart came too early")
+    deadline = time.time() + 120  # Node 2 may still be starting.
+    while (status := r.admin("status").stdout).count(" 2/2 ") != 3:
+        if time.time() > deadline:
+            could_not_run("the members are not in touch:", status)
     saved = bool(c("publish", "pay", "later", 1, 100, 20_000))
     other = bool(c("publish", "other", "later", 1, 100, 20_000))
     print("node 2 is full:" if full else "control:", f"retire gave {retire.returncode}: {said[66:]}")

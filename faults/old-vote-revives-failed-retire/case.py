@@ -4,7 +4,7 @@ import time
 from rig import FAR, NEAR, Clients, Rig, case, could_not_run, fingerprint, spawn
 
 
-def trial(set_back):
+def trial(set_back, tries=3):
     r = Rig(3, proxies=True)
     c = Clients(r, "128m")
     c("publish", "pay", "r", 1, 100)
@@ -21,7 +21,8 @@ def trial(set_back):
     r.shape([2], [0, 1, NEAR, FAR], cut=True)
     said = retire.communicate()[1].strip()
     if retire.returncode == 0:
-        could_not_run("the partition came too late")
+        c.close(), r.close()
+        return trial(set_back, tries - 1) if tries > 1 else could_not_run("the partition came too late")
 
     r.back_up(0)
     r.kill(1)
