@@ -5,7 +5,7 @@ import fleetwarm.hotspot.claims.CpuFeatures;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.record.Compilation;
-import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.record.Profiles;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Processor;
@@ -82,7 +82,7 @@ public final class Capturer {
     }
     boolean found = false;
     for (Compilation.Parsed parsed : compilation.parsed()) {
-      found |= Steering.forget(unnamed, parsed.method());
+      found |= Profiles.forget(unnamed, parsed.method());
     }
     return found;
   }

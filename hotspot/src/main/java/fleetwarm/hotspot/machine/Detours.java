@@ -1,57 +1,42 @@
 package fleetwarm.hotspot.machine;
 
 import fleetwarm.hotspot.machine.Symbols.Symbol;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Redirects calls from one of the JVM's functions to another. Only the four bytes of each call's
- * distance change, in this process's private copy of the page, so no instruction has to be moved.
+ * Redirects calls from one of the JVM's functions to another, in this process's private copy of the
+ * page. Other threads may be running such a call, and could fetch a change of several bytes torn.
+ * So only the top byte of its distance changes, and a jump to the replacement is put where that
+ * leads: a multiple of 16 MB away from the callee.
  */
 public final class Detours {
   private static final int CALL = 0xE8;
   private static final int JUMP = 0xE9;
-  private static final int TRAMPOLINE = 16;
+  private static final int TRAMPOLINE_BYTES = 14;
   private static final int MAP = 9;
   private static final int PROTECT = 10;
   private static final int PRIVATE_ANONYMOUS_EXACT = 0x22 | 0x100000;
-  private static final long STEP = 16 << 20;
+  private static final int ALL_ACCESS = Native.READ | Native.WRITE | Native.EXECUTE;
+  private static final long STEP = 1 << 24;
+  private static final long REACH = 120 * STEP;
 
-  private final long page = pageNearLibjvm();
-  private int used;
+  private record Trampoline(long callee, long replacement, long address) {}
+
+  private final List<Trampoline> trampolines = new ArrayList<>();
 
   /** Redirects in all functions whose names start so. At least one must have such a call. */
   public void redirectIn(long callee, long replacement, String... callers) {
+    long trampoline = trampoline(callee, replacement);
     int calls = 0;
     for (String prefix : callers) {
       for (Symbol caller : Symbols.startingWith(prefix)) {
-        calls += redirect(caller, callee, replacement);
+        calls += redirect(caller, callee, trampoline);
       }
     }
     if (calls == 0) {
       throw new UnsupportedJvm("its " + callers[0] + " is not built as expected");
     }
-  }
-
-  /** Has each call of {@code callee} in {@code caller} go to other code, and returns how many. */
-  public int redirect(Symbol caller, long callee, long replacement) {
-    long trampoline = page + (long) TRAMPOLINE * used++;
-    Raw.UNSAFE.putLong(trampoline, 0x25FF); // jmp [rip]
-    Raw.UNSAFE.putLong(trampoline + 6, replacement);
-    int found = 0;
-    for (long next = caller.address() + 5; next <= caller.address() + caller.size(); next++) {
-      int opcode = Raw.u1(next - 5);
-      if ((opcode == CALL || opcode == JUMP) && next + Raw.i4(next - 4) == callee) {
-        patch(next - 4, Math.toIntExact(trampoline - next));
-        found++;
-      }
-    }
-    return found;
-  }
-
-  /** A locked store, so that a thread which runs the call meanwhile gets all or none of it. */
-  private static void patch(long at, int distance) {
-    protect(at, Integer.BYTES, Native.READ | Native.WRITE | Native.EXECUTE);
-    Raw.UNSAFE.getAndSetInt(null, at, distance);
-    protect(at, Integer.BYTES, Native.READ | Native.EXECUTE);
   }
 
   /** Sets the access to the pages around some bytes. */
@@ -62,12 +47,42 @@ public final class Detours {
     }
   }
 
-  private static long pageNearLibjvm() {
-    for (long distance = STEP; distance < 1 << 30; distance += STEP) {
-      for (long wanted : new long[] {Libjvm.BASE - distance, Libjvm.BASE + distance}) {
-        int access = Native.READ | Native.WRITE | Native.EXECUTE;
-        if (Native.syscall(MAP, wanted, Native.PAGE, access, PRIVATE_ANONYMOUS_EXACT, -1, 0)
-            == wanted) {
+  /** Returns how many calls of {@code callee} there were. */
+  private static int redirect(Symbol caller, long callee, long trampoline) {
+    int found = 0;
+    for (long next = caller.address() + 5; next <= caller.address() + caller.size(); next++) {
+      int opcode = Raw.u1(next - 5);
+      if ((opcode == CALL || opcode == JUMP) && next + Raw.i4(next - 4) == callee) {
+        protect(next - 1, 1, ALL_ACCESS);
+        Raw.UNSAFE.putByteVolatile(
+            null, next - 1, (byte) (Math.toIntExact(trampoline - next) >> 24));
+        protect(next - 1, 1, Native.READ | Native.EXECUTE);
+        found++;
+      }
+    }
+    return found;
+  }
+
+  private long trampoline(long callee, long replacement) {
+    for (Trampoline known : trampolines) {
+      if (known.callee == callee && known.replacement == replacement) {
+        return known.address;
+      }
+    }
+    long address = roomInStepWith(callee);
+    Raw.UNSAFE.putLong(address, 0x25FF); // jmp [rip]
+    Raw.UNSAFE.putLong(address + 6, replacement);
+    trampolines.add(new Trampoline(callee, replacement, address));
+    return address;
+  }
+
+  private static long roomInStepWith(long callee) {
+    long inPage = callee & (Native.PAGE - 1);
+    for (long distance = STEP; distance < REACH; distance += STEP) {
+      for (long wanted : new long[] {callee - distance, callee + distance}) {
+        long page = wanted - inPage;
+        long bytes = inPage + TRAMPOLINE_BYTES;
+        if (Native.syscall(MAP, page, bytes, ALL_ACCESS, PRIVATE_ANONYMOUS_EXACT, -1, 0) == page) {
           return wanted;
         }
       }

@@ -18,6 +18,9 @@ import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmProcedure;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HexFormat;
 
 /**
  * What runs on C2's threads. Each hook stands in for one of HotSpot's functions, and calls it. They
@@ -40,6 +43,9 @@ final class Hooks {
 
   /** {@code mov rax, [rdi + OFFSET]}, but for its last byte. */
   private static final int LOAD_FIELD = 0x478B48;
+
+  /** {@code xor r9d, r9d; jmp [rip]}: clears the sixth argument, and leaves the seventh. */
+  private static final byte[] NOT_BLOCKING = HexFormat.of().parseHex("4531c9" + "ff2500000000");
 
   static final long GET = Native.function("pthread_getspecific");
 
@@ -68,6 +74,7 @@ final class Hooks {
     requireUse(Symbols.find("_ZN15ciObjectFactory3getEP7oopDesc"), Unpublished.FACTORY_OBJECTS);
 
     requireUse(Symbols.find("_ZN5ciEnv10compile_idEv"), LOAD_FIELD | Unpublished.ENV_TASK << 24);
+    compileInBackground();
     new Corrections(detours, key).install();
     markClassBases();
     noteLookalikes();
@@ -85,6 +92,19 @@ final class Hooks {
     detours.redirectIn(announce, offering(announce), "_ZN5ciEnv15register_method");
     long step = Libjvm.symbol("_ZN5Parse15do_one_bytecodeEv");
     detours.redirectIn(step, tracing(step), parse.name());
+  }
+
+  /**
+   * A compile command or directive can have a thread wait for the compile that it asks for. C2 in
+   * turn waits for the reader, which may be that thread or need its locks. So nobody waits.
+   */
+  private void compileInBackground() {
+    long original =
+        Libjvm.symbol(
+            "_ZN13CompileBroker19compile_method_baseERK12methodHandleiiiN11CompileTask13CompileReasonEbP6Thread");
+    ByteBuffer code = ByteBuffer.allocate(NOT_BLOCKING.length + Long.BYTES);
+    code.order(ByteOrder.LITTLE_ENDIAN).put(NOT_BLOCKING).putLong(original);
+    detours.redirectIn(original, Native.place(code.array()), "_ZN13CompileBroker14compile_methodE");
   }
 
   /** Notes each instruction that C2 parses. It leaves out those that the profile never saw. */

@@ -3,8 +3,6 @@ package fleetwarm.hotspot.record;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
@@ -50,29 +48,6 @@ public final class Steering {
         hideIn(Raw.word(view + Unpublished.CI_CLASS_FIELDS), field.offset);
       }
     }
-  }
-
-  /**
-   * Takes classes out of a method's profile, as if they had been unloaded. If they do come there
-   * again, C2 then calls their methods without naming them. Tells whether it had any.
-   */
-  public static boolean forget(LongMap<Class<?>> classes, VmMethod method) {
-    long profile =
-        Raw.UNSAFE.getLongVolatile(null, method.address + VmTables.offset("Method::_method_data"));
-    if (profile == 0) {
-      return false;
-    }
-    boolean found = false;
-    long start = profile + VmTables.offset("MethodData::_data[0]");
-    long end = start + Raw.i4(profile + VmTables.offset("MethodData::_data_size"));
-    for (long cell = start; cell < end; cell += Long.BYTES) {
-      // The two low bits of a type can be flags. No count comes near an address.
-      long word = Raw.word(cell);
-      if (word > Integer.MAX_VALUE >> 2 && classes.get(word & ~3) != null) {
-        found |= Raw.UNSAFE.compareAndSetLong(null, cell, word, word & 3);
-      }
-    }
-    return found;
   }
 
   /** Asks C2 for a method now, however cold it is. */

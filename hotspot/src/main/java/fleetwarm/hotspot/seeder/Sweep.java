@@ -4,11 +4,13 @@ import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.lang.instrument.Instrumentation;
 import java.util.ArrayList;
@@ -64,11 +66,32 @@ final class Sweep {
         pending = true;
       } else if (asked.get(method.address) == null) {
         asked.put(method.address, true);
-        Steering.compile(method);
-        pending = true;
+        if (!Exclusions.has(method) && loadsNothing(method, vm)) {
+          Steering.compile(method);
+          pending = true;
+        }
       }
     }
     return pending;
+  }
+
+  /**
+   * Before C2 gets a method, its loader is asked for the classes in its descriptor. One of the
+   * JDK's loaders may be, for a class that its parent has: none of the service's code runs then.
+   */
+  private static boolean loadsNothing(VmMethod method, Vm vm) {
+    VmLoader loader = method.holder.loader();
+    VmLoader boot = vm.loaders.of(Object.class);
+    String descriptor = method.descriptor();
+    for (int at = descriptor.indexOf('L'); at >= 0; ) {
+      int end = descriptor.indexOf(';', at);
+      String name = descriptor.substring(at + 1, end);
+      if (loader.asked(name) == null && !(loader.isBuiltIn() && boot.asked(name) != null)) {
+        return false;
+      }
+      at = descriptor.indexOf('L', end);
+    }
+    return true;
   }
 
   private List<VmMethod> compiledOrCalled(Vm vm, long calls) {
