@@ -7,6 +7,7 @@ import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.vm.VmSettings;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
@@ -47,10 +48,10 @@ public final class Instance implements Runnable {
   /** Not System.err, which the service may replace, lock or send to its logger. */
   final PrintStream log = new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8);
 
-  /** Whether the JVM is exiting, and whether a signal asked for that. */
+  /** Whether the JVM is exiting, and for a seeder how. */
   volatile boolean exiting;
 
-  volatile boolean hurried;
+  volatile @Nullable Exit exit;
 
   final Room room = new Room(this);
 
@@ -89,7 +90,11 @@ public final class Instance implements Runnable {
       }
       throw e;
     }
-    Runtime.getRuntime().addShutdownHook(instance.threads.newThread("exit", instance));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            instance.isToldToSeed()
+                ? ExitHook.create(instance.threads, instance, instrumentation)
+                : instance.threads.newThread("exit", instance));
     instance.gate.start();
   }
 
@@ -173,11 +178,12 @@ public final class Instance implements Runnable {
   }
 
   /** The options may not have been read. */
+  private boolean isToldToSeed() {
+    return ";".concat(words).concat(";").contains(";--seed;");
+  }
+
   private void tellAwait(String why) {
-    String all = ";" + words + ";";
-    if (all.contains(";--seed;")
-        && all.contains(";--name")
-        && Ancestry.jvmWithOptions(words) == 0) {
+    if (isToldToSeed() && words.contains("--name") && Ancestry.jvmWithOptions(words) == 0) {
       CannotSeed.start(properties.getProperty("java.home"), engine, why, words);
     }
   }
@@ -204,7 +210,7 @@ public final class Instance implements Runnable {
 
   /** Lets a seeder save its work, and writes the statistics. */
   private void exit() throws InterruptedException {
-    hurried = OwnThreads.isExitSignalled();
+    exit = isToldToSeed() ? ExitHook.exit() : null;
     exiting = true;
     SignOfLife life = awaited;
     if (life != null) {

@@ -11,7 +11,7 @@ final class OwnThreads extends ThreadGroup {
   private static final Class<?> NO_MEMORY = OutOfMemoryError.class;
 
   /** The service's -Xss may be too small for us. */
-  private static final long STACK_BYTES = 1 << 20;
+  static final long STACK_BYTES = 1 << 20;
 
   private final PrintStream log;
 
@@ -22,7 +22,10 @@ final class OwnThreads extends ThreadGroup {
 
   /** A thread that has none of its maker's thread-local values, and not its class loader. */
   Thread newThread(String job, Runnable body) {
-    Thread thread = new Thread(this, body, "fleetwarm-" + job, STACK_BYTES, false);
+    return setApart(new Thread(this, body, "fleetwarm-" + job, STACK_BYTES, false));
+  }
+
+  static Thread setApart(Thread thread) {
     thread.setContextClassLoader(ClassLoader.getPlatformClassLoader());
     thread.setDaemon(true);
     return thread;
@@ -38,18 +41,6 @@ final class OwnThreads extends ThreadGroup {
     } catch (Throwable again) {
       // The JVM would print it.
     }
-  }
-
-  /** The JVM runs its exit on a thread that is named after the signal. */
-  static boolean isExitSignalled() {
-    Thread[] threads = new Thread[2 * root().activeCount()];
-    for (int i = root().enumerate(threads, false) - 1; i >= 0; i--) {
-      String name = threads[i].getName();
-      if (name.startsWith("SIG") && name.endsWith(" handler")) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static ThreadGroup root() {

@@ -8,6 +8,7 @@ import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.Transport;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -50,7 +51,7 @@ final class Work implements Monitor.Source {
           LockSupport.parkNanos(pauseNs);
         }
       }
-      role.finish(instance.hurried);
+      role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
     } finally {
       role.close();
       explainer.close();

@@ -6,13 +6,23 @@ import java.util.Map;
 
 /** What an instance does with the cache: it seeds, or it receives. The gate's thread calls it. */
 public interface Role extends AutoCloseable {
+  /** How the JVM's exit began. Only a seeder is told. */
+  enum Exit {
+    /** By {@code System.exit(0)}. */
+    WITH_ZERO,
+    /** The last thread has ended. The status is 0 unless the main one failed. */
+    AFTER_MAIN,
+    /** With another status, or in a way that is not known. */
+    OTHER
+  }
+
   Sharing<World> sharing();
 
   /** Does all that is due, and returns for how many nanoseconds nothing more will be. */
   long work(long nowNs);
 
-  /** Called once when the JVM exits, before the client closes. A signal hurries it. */
-  default void finish(boolean hurried) throws InterruptedException {}
+  /** Called once when the JVM exits, before the client closes. */
+  default void finish(Exit exit) throws InterruptedException {}
 
   /** Says how the methods whose names contain a text are doing. */
   String explain(String filter);

@@ -7,8 +7,8 @@ import java.util.Queue;
 
 /**
  * Tells how near a seeder is to having compiled all that its traffic needs, by how much of its
- * compilers' time is recent. A count would miss a long tail of large methods. Recency is by the
- * process's CPU time, so a seeder that is idle never matures.
+ * compilers' time is recent. A count would miss a long tail of large methods. Recency is by the CPU
+ * time that {@link Traffic} counts, so a seeder that is idle never matures.
  */
 final class Maturity {
   /** Recent is the last fifth of the seeder's work, and at least this much of it. */
@@ -46,7 +46,7 @@ final class Maturity {
     return Math.clamp(total == 0 ? 0 : 1 - WEIGHT * recent / total, 0, isBacklog ? 0.9 : 1);
   }
 
-  /** The clock that the other methods are given. */
+  /** All of the process's CPU time. */
   long cpuNs() {
     Native.syscall(CLOCK, OF_THE_PROCESS, time, 0, 0, 0, 0);
     return Raw.word(time) * 1_000_000_000 + Raw.word(time + Long.BYTES);

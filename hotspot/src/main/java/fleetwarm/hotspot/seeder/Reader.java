@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.client.OwnThread;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
@@ -40,6 +41,12 @@ final class Reader implements Runnable {
   /** Whether a full heap has ended the thread. It could not have said so itself. */
   volatile boolean starved;
 
+  /** Whether C2 has compiled a method that is not the JDK's. */
+  volatile boolean sawServiceCode;
+
+  /** Whether the thread ended because all that is hot was compiled. */
+  volatile boolean complete;
+
   private final Seeder.Setup setup;
   private final Runnable wake;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
@@ -75,6 +82,7 @@ final class Reader implements Runnable {
 
   @Override
   public void run() {
+    OwnThread.begin();
     if (!VmFlags.isOn("BackgroundCompilation")) {
       // This thread would wait for C2, while C2 waits for it.
       setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
@@ -119,6 +127,7 @@ final class Reader implements Runnable {
           if (finishing && isQuiet(lastNs)) {
             sweep.replaceUpTo(untraced, session.vm);
             if (!sweep.compileHot(session.vm) && !isC2Busy()) {
+              complete = true;
               return;
             }
             lastNs = System.nanoTime();
@@ -161,6 +170,10 @@ final class Reader implements Runnable {
     }
     VmMethod method = compilation.method();
     compiles.incrementAndGet();
+    ClassLoader loader = method.holder.mirror().getClassLoader();
+    if (loader != null && loader != ClassLoader.getPlatformClassLoader()) {
+      sawServiceCode = true;
+    }
     try {
       if (compilation.id() <= untraced) {
         compileAgain(compilation);

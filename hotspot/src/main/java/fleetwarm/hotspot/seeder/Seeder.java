@@ -4,10 +4,12 @@ import fleetwarm.claims.Ledger;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.protocol.Note;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
@@ -35,16 +37,22 @@ public final class Seeder implements Role {
   private static final int MAX_LISTED = 40;
   private static final long SAVE_MS = 20_000;
   private static final long LAST_COMPILES_MS = 120_000;
-  private static final long LAST_RECORD_MS = 5_000;
+  private static final long LAST_RECORD_MS = 1_000;
+  private static final long SAVE_AFTER_SIGNAL_MS = 3_000;
+  private static final long SIGNAL_CHECK_MS = 100;
 
   private final Setup setup;
   private final Sharing<World> sharing;
   private final Reader reader;
   private final Thread thread;
   private final Maturity maturity = new Maturity();
+  private final Traffic traffic = new Traffic(System.nanoTime());
+  private final Ending ending = new Ending();
   private final Eagerness eagerness = new Eagerness();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
+  private double matureShare;
+  private boolean isSeeded;
   private boolean gaveUp;
   private long nextReportNs = System.nanoTime();
 
@@ -79,15 +87,31 @@ public final class Seeder implements Role {
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
       sharing.shrink();
-      if (reader.starved && !gaveUp) {
+      if (reader.starved && !gaveUp && !isSeeded) {
         gaveUp = true;
         setup.unable().accept("the heap was full");
       }
       eagerness.consider(Reader.isC2Busy(), maturity.cpuNs());
-      maturity.compiled(VmCompilers.busyTicks(), maturity.cpuNs());
-      sharing.reportSeeded(savedShare() * maturity.share(Reader.isC2Busy(), maturity.cpuNs()));
+      measure(nowNs);
+      report(matureShare);
     }
     return nextReportNs - nowNs;
+  }
+
+  /** Compiles also cease when the code cache is full, and go unheard when the reader has ended. */
+  private void measure(long nowNs) {
+    if (thread.isAlive()
+        && !Steering.isStopped()
+        && traffic.look(ServiceThreads.read(), nowNs, maturity.cpuNs())) {
+      maturity.compiled(VmCompilers.busyTicks(), traffic.servedNs());
+      matureShare = maturity.share(Reader.isC2Busy(), traffic.servedNs());
+    }
+  }
+
+  private void report(double compiledShare) {
+    double share = savedShare() * compiledShare;
+    isSeeded |= 100 * share >= Note.SEEDED_PERCENT;
+    sharing.reportSeeded(share);
   }
 
   /** A pack starts with the hottest entries, and a boot needs first what was compiled first. */
@@ -109,19 +133,48 @@ public final class Seeder implements Role {
         : 1 - (double) unsaved.cardinality() / published.cardinality();
   }
 
-  /** A service that ends by itself has shown all that it does. One that is stopped may not have. */
+  /** A program that did work of its own and then succeeded has shown all that it does. */
   @Override
-  public void finish(boolean hurried) throws InterruptedException {
-    long compilesMs = hurried ? 0 : LAST_COMPILES_MS;
-    reader.finish(compilesMs);
-    thread.join(compilesMs + LAST_RECORD_MS);
+  public void finish(Exit exit) throws InterruptedException {
+    boolean succeeds = ending.isSuccess(exit);
+    compileTheRest();
     work(System.nanoTime());
-    String problem = sharing.save(SAVE_MS);
+    long savingNs = System.nanoTime();
+    String problem = save(savingNs);
     if (!problem.isEmpty()) {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
     }
-    sharing.reportSeeded(savedShare() * (hurried ? maturity.share(false, maturity.cpuNs()) : 1));
-    sharing.save(SAVE_MS);
+    boolean hasWorked = reader.sawServiceCode || traffic.servedNs() > 0;
+    report(succeeds && hasWorked && reader.complete ? 1 : matureShare);
+    save(savingNs);
+  }
+
+  private void compileTheRest() throws InterruptedException {
+    long startNs = System.nanoTime();
+    if (!ending.isSignalled()) {
+      reader.finish(LAST_COMPILES_MS);
+    }
+    while (thread.isAlive() && !ending.isSignalled() && msSince(startNs) < LAST_COMPILES_MS) {
+      thread.join(SIGNAL_CHECK_MS);
+    }
+    reader.finish(0);
+    thread.join(LAST_RECORD_MS);
+  }
+
+  /** Returns what is not saved, or "". A signal that comes meanwhile shortens the wait too. */
+  private String save(long sinceNs) throws InterruptedException {
+    while (true) {
+      long askedNs = System.nanoTime();
+      String problem = sharing.save(SIGNAL_CHECK_MS);
+      boolean isFinal = problem.isEmpty() || msSince(askedNs) < SIGNAL_CHECK_MS / 2;
+      if (isFinal || msSince(sinceNs) >= (ending.isSignalled() ? SAVE_AFTER_SIGNAL_MS : SAVE_MS)) {
+        return problem;
+      }
+    }
+  }
+
+  private static long msSince(long startNs) {
+    return (System.nanoTime() - startNs) / 1_000_000;
   }
 
   @Override

@@ -35,7 +35,8 @@ public final class Wire {
     Crypto.use(StubCrypto.create());
   }
 
-  private static void open(Instrumentation instrumentation, String... packages) {
+  /** Opens packages of {@code java.base} to our classes, and only to those. */
+  public static void open(Instrumentation instrumentation, String... packages) {
     Map<String, Set<Module>> opens = new HashMap<>();
     for (String name : packages) {
       opens.put(name, Set.of(Wire.class.getModule()));

@@ -57,8 +57,8 @@ public final class Races {
       seeder.work(System.nanoTime());
       Thread.sleep(5);
     }
-    seeder.finish(/* hurried= */ true);
     seeder.close();
+    seeder.finish(Seeder.Exit.OTHER);
     return cache.entry;
   }
 

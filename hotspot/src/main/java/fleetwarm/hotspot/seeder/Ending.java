@@ -1,0 +1,68 @@
+package fleetwarm.hotspot.seeder;
+
+import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.role.Role;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmMethod;
+import jdk.internal.misc.Signal;
+
+/**
+ * Tells how the service came to its end. The interpreter counts each method's calls from the JVM's
+ * start, so those counts show what happened even before the agent was up, and need no handler that
+ * the service could see or replace.
+ */
+final class Ending {
+  private final Loaders loaders = new Loaders();
+
+  /** Whether a signal has gone to any handler in Java, the JVM's own or the service's. */
+  boolean isSignalled() {
+    return wasCalled(Signal.class, "dispatch", "(I)V");
+  }
+
+  /** Whether the service ends by itself, and is known to do so with status 0. */
+  boolean isSuccess(Role.Exit exit) {
+    return !isSignalled()
+        && switch (exit) {
+          case WITH_ZERO -> true;
+          case AFTER_MAIN -> hasMainReturned();
+          case OTHER -> false;
+        };
+  }
+
+  /** Which thread died of an exception is not known, so any may have been the main one. */
+  private boolean hasMainReturned() {
+    return isMainClassInitialized()
+        && !wasCalled(Thread.class, "dispatchUncaughtException", "(Ljava/lang/Throwable;)V");
+  }
+
+  /** The launcher reports by itself what the class's initializer throws. */
+  private boolean isMainClassInitialized() {
+    Class<?> helper = loaders.of(Object.class).asked("sun/launcher/LauncherHelper");
+    try {
+      return helper != null
+          && Raw.UNSAFE.getReference(
+                  helper, Raw.UNSAFE.staticFieldOffset(helper.getDeclaredField("appClass")))
+              instanceof Class<?> main
+          && VmClass.isInitialized(main);
+    } catch (NoSuchFieldException anotherLauncher) {
+      return false;
+    }
+  }
+
+  /** In doubt, it was. */
+  private boolean wasCalled(Class<?> type, String name, String descriptor) {
+    Vm vm = new Vm(loaders);
+    try {
+      VmMethod method = vm.classOf(type).method(name, descriptor);
+      return method == null || MethodState.callsOf(method) > 0;
+    } catch (Redefined e) {
+      return true;
+    } finally {
+      vm.release();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package fleetwarm.hotspot.seeder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TrafficTest {
+  private static final long LOOK_NS = 250_000_000;
+  private static final long SPELL_NS = Traffic.LOOKS_IN_A_SPELL * LOOK_NS;
+
+  private final Traffic traffic = new Traffic(0);
+  private long nowNs;
+  private long listenerNs;
+  private long workerNs;
+
+  @Test
+  void timer_besideHealthChecks_neverCounts() {
+    run(100, 0.0005, 0.3);
+
+    assertThat(traffic.servedNs()).isZero();
+  }
+
+  @Test
+  void scrapes_nowAndThen_neverCount() {
+    for (int i = 0; i < 10; i++) {
+      run(1, 0.02, 0.02);
+      run(6, 0, 0);
+    }
+
+    assertThat(traffic.servedNs()).isZero();
+  }
+
+  @Test
+  void lightTraffic_countsFromItsSecondSpell_andUntilItStops() {
+    run(11, 0.002, 0.008);
+    run(10, 0, 0);
+
+    assertThat(traffic.servedNs()).isEqualTo(10 * SPELL_NS / 100);
+  }
+
+  @Test
+  void busyWorkers_withNoListener_count() {
+    run(3, 0, 1);
+
+    assertThat(traffic.servedNs()).isEqualTo(2 * SPELL_NS);
+  }
+
+  /** With these shares of a core. The listener is always awake, and the worker at times. */
+  private void run(int spells, double listener, double worker) {
+    for (int look = 0; look < spells * Traffic.LOOKS_IN_A_SPELL; look++) {
+      nowNs += LOOK_NS;
+      listenerNs += Math.round(listener * LOOK_NS);
+      workerNs += Math.round(worker * LOOK_NS);
+      traffic.look(
+          List.of(
+              new Traffic.Reading(1, true, listenerNs),
+              new Traffic.Reading(2, look % 2 == 0, workerNs)),
+          nowNs,
+          listenerNs + workerNs);
+    }
+  }
+}
