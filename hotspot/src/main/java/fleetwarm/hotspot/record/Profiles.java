@@ -50,9 +50,9 @@ public final class Profiles {
       int cells = (int) Native.run(COUNT_CELLS, null, null, at, 0);
       at += Long.BYTES;
       for (int i = 0; i < cells; i++, at += Long.BYTES) {
-        // No count comes near an address.
+        // No class lies lower. A count that equals a class's address is lost, which does no harm.
         long word = Raw.word(at);
-        if (word > Integer.MAX_VALUE >> 2 && classes.get(word & ~FLAGS) != null) {
+        if (word > 0xFFFF && classes.get(word & ~FLAGS) != null) {
           // A thread that finds an argument's cell empty on its second look stores a mix of two
           // classes there. So only a receiver's row may become empty.
           long rest = i < rowCells ? 0 : (word & FLAGS) | UNKNOWN;
