@@ -182,7 +182,12 @@ final class Instance extends Thread {
   private static boolean seed(Tiering tiers) {
     String problem;
     try {
-      problem = tiers.save(SEED_LIMIT_MS);
+      // A run on a large build that is seeded already has thousands of entries to make sure of.
+      long before;
+      do {
+        before = confirmed(tiers);
+        problem = tiers.save(SEED_LIMIT_MS);
+      } while (!problem.isEmpty() && confirmed(tiers) > before);
     } catch (InterruptedException e) {
       problem = "it was interrupted";
     }
@@ -190,6 +195,10 @@ final class Instance extends Thread {
       System.err.println("fleetwarm: seeding failed: " + problem);
     }
     return problem.isEmpty();
+  }
+
+  private static long confirmed(Tiering tiers) {
+    return tiers.statistics().getOrDefault("entries_confirmed", 0).longValue();
   }
 
   private Map<String, ? extends Number> statistics() {

@@ -17,6 +17,7 @@ final class Borrowed {
 
   private final Map<String, Loan> loans = new LinkedHashMap<>();
   private final double lot = Chance.RANDOM.nextDouble();
+  private long settled;
   private int savers;
   private int crowd = 1;
   private boolean owesShare;
@@ -28,6 +29,10 @@ final class Borrowed {
 
   synchronized int size() {
     return loans.size();
+  }
+
+  synchronized long settled() {
+    return settled;
   }
 
   synchronized void countSaver(int change) {
@@ -62,6 +67,7 @@ final class Borrowed {
 
   /** A majority has its entry. */
   synchronized void settle(Loan loan) {
+    settled++;
     if (isCurrent(loan)) {
       loans.remove(loan.routine());
     }

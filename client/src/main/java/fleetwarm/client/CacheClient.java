@@ -179,6 +179,11 @@ public final class CacheClient implements AutoCloseable {
     desk.borrowed.add(routine, variant);
   }
 
+  /** How many entries that were {@link #relyOn relied on} a majority has been shown to have. */
+  public long confirmed() {
+    return desk.borrowed.settled();
+  }
+
   /** Lets a {@link Received#variant} that the caller has dropped be delivered again. */
   public void forget(long variant) {
     desk.inbox.forget(variant);

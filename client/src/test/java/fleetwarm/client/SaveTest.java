@@ -56,6 +56,7 @@ class SaveTest extends Fixture {
         .isNotEmpty()
         .allSatisfy(publish -> assertThat(publish.entries()).containsExactly(entry));
     assertThat(nodes.get(1).holds("a")).isTrue();
+    assertThat(client.confirmed()).isOne();
   }
 
   @Test

@@ -80,6 +80,7 @@ public final class ClientTransport implements Transport {
   @Override
   public void addStatistics(Map<String, Number> statistics) {
     client().counters().addTo(statistics);
+    statistics.put("entries_confirmed", client().confirmed());
   }
 
   @Override
