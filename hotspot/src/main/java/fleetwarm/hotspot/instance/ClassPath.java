@@ -28,12 +28,12 @@ final class ClassPath {
     }
     URLClassPath path = (URLClassPath) read(loader, BuiltinClassLoader.class, "ucp");
     List<URL> urls = field(path, "path");
-    // An agent before ours has had the same search, and may be reading the jars.
+    // An agent before ours has had the same search, as under plain java.
     if (urls.size() != givenEntries() + 1 || !urls.getLast().getPath().endsWith("/agent.jar")) {
       return;
     }
+    // The jars are left to the collector, as a thread of another agent's may be reading one.
     synchronized (path) {
-      path.closeLoaders();
       ClassPath.<List<?>>field(path, "loaders").clear();
       ClassPath.<Map<?, ?>>field(path, "lmap").clear();
       Collection<URL> unopened = field(path, "unopenedUrls");
@@ -42,8 +42,6 @@ final class ClassPath {
       for (URL url : urls) {
         unopened.add(url);
       }
-      Raw.UNSAFE.putBoolean(
-          path, Raw.UNSAFE.objectFieldOffset(URLClassPath.class, "closed"), false);
     }
   }
 
