@@ -161,7 +161,7 @@ final class Code implements Roots {
         && (!named.isLink() || (linked.size() < MOST_LINKS && linked.add(inode)))) {
       sum = ofFolder(file, inode, walk, place + "/");
     }
-    hasChanged |= sum != 0 && start.isNew(named);
+    hasChanged |= sum != 0 && start.isNew(file, named);
     return sum;
   }
 
@@ -196,7 +196,7 @@ final class Code implements Roots {
       long length = in.length();
       content = Coverage.ofContent(in.checksum(0, length), length);
     }
-    if (start.isNew(inode)) {
+    if (start.isNew(file, inode)) {
       hasChanged = true;
     } else if (coverage != null) {
       coverage.add(walk == Walk.TREE ? content : Coverage.atPlace(content, place));
@@ -206,7 +206,7 @@ final class Code implements Roots {
 
   /** Null if the file is no jar. */
   private @Nullable Jar read(File file, Inode inode, boolean keep) throws IOException {
-    boolean isNew = start.isNew(inode);
+    boolean isNew = start.isNew(file, inode);
     try (CodeFile in = new CodeFile(file)) {
       if (keep) {
         in.keep();
@@ -221,6 +221,6 @@ final class Code implements Roots {
 
   private void noteMove(@Nullable File folder) {
     Inode inode = folder == null ? null : Inode.at(folder);
-    hasChanged |= inode != null && start.isNew(inode);
+    hasChanged |= folder != null && inode != null && start.isNew(folder, inode);
   }
 }

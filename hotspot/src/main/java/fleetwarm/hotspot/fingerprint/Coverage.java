@@ -68,7 +68,7 @@ public final class Coverage {
   /** Tells whether {@code --code} could have covered a file: it was there at the start. */
   public boolean couldHave(File file) {
     Inode inode = Inode.of(file);
-    return inode != null && !start.isNew(inode);
+    return inode != null && !start.isNew(file, inode);
   }
 
   private boolean has(long content) {

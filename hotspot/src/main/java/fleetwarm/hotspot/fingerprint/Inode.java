@@ -16,6 +16,8 @@ public final class Inode {
 
   private static final int STAT = 4;
   private static final int LSTAT = 6;
+  private static final int READLINK = 89;
+  private static final int LONGEST_PATH = 4096;
   private static final int GETEUID = 107;
   private static final int STAT_BYTES = 144;
   private static final int NUMBER = 8;
@@ -60,6 +62,23 @@ public final class Inode {
     return inode != null
         && inode.isFolder()
         && inode.owner == (int) Native.syscall(GETEUID, 0, 0, 0, 0, 0, 0);
+  }
+
+  /** The path that a link holds, or the link's own if it has gone. */
+  static File targetOf(File link) {
+    long path = allocate(link);
+    long text = Raw.allocate(LONGEST_PATH);
+    try {
+      long length = Native.syscall(READLINK, path, text, LONGEST_PATH, 0, 0, 0);
+      if (length < 0) {
+        return link;
+      }
+      File target = new File(new String(Raw.bytes(text, (int) length), PATHS));
+      return target.isAbsolute() ? target : new File(link.getParentFile(), target.getPath());
+    } finally {
+      Raw.UNSAFE.freeMemory(text);
+      Raw.UNSAFE.freeMemory(path);
+    }
   }
 
   /** A path in C's form, which the caller frees. */

@@ -2,15 +2,21 @@ package fleetwarm.hotspot.fingerprint;
 
 import java.io.File;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which files a launch named when the JVM started. They are read only once a node has answered, and
  * by then a deploy may have put others in their place.
  */
 final class Start implements Roots {
+  private static final int MOST_LINKS = 40;
+
   private final long startedAtMs;
   private final Map<File, Inode> roots = new HashMap<>();
+  private final Set<File> steps = new HashSet<>();
+  private boolean wasSwapped;
 
   Start(long startedAtMs) {
     this.startedAtMs = startedAtMs;
@@ -21,6 +27,7 @@ final class Start implements Roots {
     Inode inode = Inode.of(entry);
     if (inode != null) {
       roots.put(entry, inode);
+      checkWayTo(entry, 0);
     }
   }
 
@@ -38,17 +45,41 @@ final class Start implements Roots {
         return false;
       }
     }
-    return true;
+    return !wasSwapped;
   }
 
   /**
-   * Tells whether a file or a link was made, written or moved since the start, or a folder moved. A
-   * time that has not come yet is another machine's, and tells nothing.
+   * Tells whether a file or a link was made, written or moved since the start, or a folder moved.
    */
-  boolean isNew(Inode inode) {
-    long changedMs = inode.changedNs / 1_000_000;
-    return changedMs >= startedAtMs
-        && changedMs <= System.currentTimeMillis()
-        && !(inode.isFolder() && inode.changedNs == inode.writtenNs);
+  boolean isNew(File file, Inode inode) {
+    if (!isSinceStart(inode.changedNs)) {
+      return false;
+    }
+    if (!inode.isFolder()) {
+      return true;
+    }
+    // A container's file system changes every folder above a file that is written. A move also
+    // writes to the folder's parent.
+    Inode parent = Inode.of(new File(file, ".."));
+    return inode.changedNs != inode.writtenNs && parent != null && isSinceStart(parent.writtenNs);
+  }
+
+  /** A time that has not come yet is another machine's, and tells nothing. */
+  private boolean isSinceStart(long timeNs) {
+    long timeMs = timeNs / 1_000_000;
+    return timeMs >= startedAtMs && timeMs <= System.currentTimeMillis();
+  }
+
+  /** The service runs already, so a link or a folder on the way may have been swapped by now. */
+  private void checkWayTo(File end, int links) {
+    for (File step = end; step != null && steps.add(step); step = step.getParentFile()) {
+      Inode inode = Inode.at(step);
+      if (inode != null && !inode.isFile()) {
+        wasSwapped |= isNew(step, inode);
+        if (inode.isLink() && links < MOST_LINKS) {
+          checkWayTo(Inode.targetOf(step), links + 1);
+        }
+      }
+    }
   }
 }

@@ -85,6 +85,22 @@ class FingerprintTest {
     assertThat(running.get()).isNotIn(before, launched(option).get());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"latest", "current"})
+  void link_setBeforeTheAgentsFirstLook_isNotThatBuild(String onTheWay) throws Exception {
+    Hash build = of(jar("v1/a.jar", "A.class", "one"));
+    Files.createSymbolicLink(folder.resolve("current"), Path.of("latest"));
+    // The kernel's clock for files is up to a tick behind.
+    Thread.sleep(50);
+    startedAtMs = System.currentTimeMillis();
+    assertThat(of(folder + "/v1/a.jar")).isEqualTo(build);
+    Thread.sleep(50);
+
+    Files.createSymbolicLink(folder.resolve("latest"), Path.of("v1"));
+
+    assertThat(of(folder + "/" + onTheWay + "/a.jar")).isNotEqualTo(build);
+  }
+
   @Test
   void jar_countsByWhichVersionsOfItsClassesApply() throws IOException {
     String multi = "Multi-Release: true\n";
