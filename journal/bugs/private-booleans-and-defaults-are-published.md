@@ -10,6 +10,6 @@
 
 Which way a branch went still shows. C2 orders blocks by the profile and puts a trap where nothing ran, so the machine code itself says it. Without the profile there would be no optimized code to share.
 
-**Cost.** Shared code loads such statics.
+**Cost.** Shared code loads such statics. The samples [install as many entries](../stricter-secrets.md).
 
 **Test.** `faults/private-booleans-and-defaults-are-published`.

@@ -1,0 +1,15 @@
+# What stricter secrets cost
+
+Two rules came at once: a [private static](bugs/private-booleans-and-defaults-are-published.md) is hidden whatever its type, and only
+[classes that the fingerprint covers](bugs/generated-class-in-a-file-is-published.md) travel. These are the counts of `--stats` at the commit before them, and with them.
+
+| Sample | Requests | `installed_from_cache`, before | After | `not_shared_private`, before | After |
+| --- | --- | --- | --- | --- | --- |
+| payments | 60,000 | 3,970 | 3,923 | 0 | 6 |
+| documents | 16,000 | 3,742 | 3,781 | 0 | 4 |
+| shop | 8 cycles of 1,000, on one connection | 3,373 | 3,380 | 0 | 2 |
+
+A seeder got the requests and exited. Then an instance got as many others. Each figure is one run with the serial collector, on four cores that other work was using, so
+differences of a percent say nothing. No sample needed `--code` or `--public`.
+
+Steady speed was not measured. Shared code now loads each private boolean, default and object where it used to fold them.
