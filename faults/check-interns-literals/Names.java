@@ -9,6 +9,9 @@ public class Names {
     for (int i = 0; i < (busy ? 3_000_000 : 20); i++) {
       state(busy ? i % 2 - 1 : i);
     }
+    if (args[0].equals("overdrawn")) {
+      state(-1);
+    }
     System.in.read();
     String word = new StringBuilder(args[1]).append("drawn").toString();
     System.out.println(word + " is new to the pool: " + (word.intern() == word));

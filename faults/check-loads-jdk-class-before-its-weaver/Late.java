@@ -27,6 +27,9 @@ public class Late {
     for (int i = 0; i < 20 && args[0].equals("calls"); i++) {
       size("text");
     }
+    for (int i = 0; i < 20 && args[0].equals("stacks"); i++) {
+      size(new java.util.Stack<Object>());
+    }
     System.in.read();
     instrumentation.addTransformer(
         new ClassFileTransformer() {

@@ -47,6 +47,10 @@ public class Tolls {
     return Lane.CURRENCY;
   }
 
+  static String spell(int i) {
+    return "north";
+  }
+
   static boolean load(int i) throws Exception {
     return Class.forName("Lane") != null;
   }

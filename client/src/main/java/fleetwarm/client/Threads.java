@@ -4,19 +4,22 @@ package fleetwarm.client;
  * How the client's threads start and wait. They live in somebody else's process, whose interrupts
  * and full heap are not meant for them: only closing the client ends one.
  */
-final class Threads {
-  private Threads() {}
+final class Threads implements Runnable {
+  private final Runnable body;
+
+  private Threads(Runnable body) {
+    this.body = body;
+  }
+
+  @Override
+  public void run() {
+    OwnThread.begin();
+    body.run();
+  }
 
   /** Throws {@link OutOfMemoryError} if the process may have no more threads. */
   static Thread start(String job, Runnable body) {
-    Thread thread =
-        new Thread(body, "fleetwarm-" + job) {
-          @Override
-          public void run() {
-            OwnThread.begin();
-            super.run();
-          }
-        };
+    Thread thread = new Thread(new Threads(body), "fleetwarm-" + job);
     thread.setDaemon(true);
     thread.start();
     return thread;

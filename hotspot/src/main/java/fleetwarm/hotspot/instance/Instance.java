@@ -9,6 +9,7 @@ import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.vm.VmSettings;
+import fleetwarm.hotspot.vm.VmThread;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
@@ -83,7 +84,8 @@ public final class Instance implements Runnable {
     Instance instance = new Instance(words, engine, instrumentation);
     try {
       Room.addMetaspace();
-      Seclusion.arrange();
+      OwnThread.beginWith(VmThread.hiding());
+      JdkClasses.start();
     } catch (RuntimeException | LinkageError e) {
       if (instance.runsPlainFor(e)) {
         return;
@@ -113,7 +115,13 @@ public final class Instance implements Runnable {
       // The message quotes options, which are not for the cache's readers.
       log.println("fleetwarm: running as plain java: " + e.getMessage());
       tellAwait("fleetwarm's options are wrong, as its standard error tells");
+    } catch (OutOfMemoryError e) {
+      monitor.stopped();
+      if (room.await(0)) {
+        log.println("fleetwarm: sharing no more code: the service's memory was full");
+      }
     } catch (RuntimeException | LinkageError e) {
+      monitor.stopped();
       if (!runsPlainFor(e)) {
         throw e;
       }
@@ -153,7 +161,7 @@ public final class Instance implements Runnable {
     fingerprint = build;
     options.seedOnlyIfAble(log);
     if (sharing) {
-      Work.share(this, options, build, monitor.connect(options, build, log), monitor);
+      new Comeback(this, monitor).share(options, build);
     }
   }
 

@@ -23,6 +23,7 @@ final class JdkClasses {
     "java.lang.Long$LongCache",
     "java.lang.Short$ShortCache",
     "java.lang.StringUTF16",
+    "java.lang.reflect.Modifier",
     "java.nio.ByteBufferAsLongBufferL",
     "java.util.LinkedHashSet",
     "java.util.Random",

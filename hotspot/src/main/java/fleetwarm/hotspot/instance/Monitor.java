@@ -4,7 +4,6 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.protocol.Traits;
 import fleetwarm.sharing.ClientTransport;
-import fleetwarm.sharing.Transport;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * threads that report them, and tells the cache whether the instance is warm.
  */
 final class Monitor {
+  private static final String INSTALLS = "installed_from_cache";
   private static final long PERIOD_NS = 1_000_000_000L;
 
   /** Whatever has statistics. It is asked on the gate's thread. */
@@ -28,9 +28,13 @@ final class Monitor {
   private long dueNs = System.nanoTime() + PERIOD_NS;
   private @Nullable ClientTransport transport;
   private boolean seeding;
+  private volatile boolean stopped;
+
+  /** By the connections before this one. */
+  private long earlierInstalls;
 
   /** Makes the way to the cache. The client's thread will read the key and the service's code. */
-  Transport connect(Options options, Fingerprint build, PrintStream log) {
+  ClientTransport connect(Options options, Fingerprint build, PrintStream log) {
     Callable<CacheClient.Config> config =
         new Callable<>() {
           @Override
@@ -44,6 +48,7 @@ final class Monitor {
       made.expectNoEntries();
     }
     transport = made;
+    earlierInstalls = installsIn(latest);
     return made;
   }
 
@@ -58,22 +63,33 @@ final class Monitor {
   void sample(Source source) {
     Map<String, Number> statistics = new LinkedHashMap<>();
     source.addStatistics(statistics);
+    statistics.put(INSTALLS, installsIn(statistics) + earlierInstalls);
     String cold = seeding ? "seeding" : whyCold(statistics);
     statistics.put("warm", cold.isEmpty() ? 1 : 0);
     latest = statistics;
+    stopped = false;
     if (transport != null) {
       transport.reportCold(cold);
     }
   }
 
+  /** Until the next sample, the instance does not follow the cache. This takes no heap. */
+  void stopped() {
+    stopped = true;
+  }
+
   /** Any thread may call this. */
   Map<String, Number> latest() {
-    return latest;
+    Map<String, Number> statistics = new LinkedHashMap<>(latest);
+    if (stopped) {
+      statistics.put("cache_reachable", 0);
+    }
+    return statistics;
   }
 
   /** Returns "" if more entries have gone in than were refused. Many are never needed. */
   static String whyCold(Map<String, Number> statistics) {
-    long installed = statistics.getOrDefault("installed_from_cache", 0).longValue();
+    long installed = installsIn(statistics);
     if (statistics.getOrDefault("rejected", 0).longValue() > installed) {
       return "most entries' claims fail";
     } else if (installed > 0) {
@@ -82,5 +98,9 @@ final class Monitor {
     return statistics.getOrDefault("entries_received", 0).longValue() > 0
         ? "has not yet run a method that has an entry"
         : "no entries";
+  }
+
+  private static long installsIn(Map<String, Number> statistics) {
+    return statistics.getOrDefault(INSTALLS, 0).longValue();
   }
 }

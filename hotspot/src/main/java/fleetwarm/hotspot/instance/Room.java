@@ -2,13 +2,14 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.vm.VmFlags;
 import java.util.concurrent.locks.LockSupport;
+import jdk.internal.misc.VM;
 
 /** The memory that the agent needs beside the service's. */
 final class Room {
   /** More than twice what a seeder of a small service takes. The JVM commits only what is used. */
   private static final long METASPACE_BYTES = 8 << 20;
 
-  private static final long HEAP_BYTES = 4 << 20;
+  private static final long HEAP_BYTES = 2 << 20;
   private static final long LOOK_NS = 100_000_000;
 
   /** Resolved now: that takes heap, which is gone when they are needed. */
@@ -24,7 +25,8 @@ final class Room {
 
   /** A limit that the user has given is for the service's classes, so ours come on top. */
   static void addMetaspace() {
-    long limit = VmFlags.get("MaxMetaspaceSize");
+    String given = String.join(" ", VM.getRuntimeArguments());
+    long limit = given.contains("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     if (limit > 0 && limit + METASPACE_BYTES > 0) {
       VmFlags.set("MaxMetaspaceSize", limit + METASPACE_BYTES);
     }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.codec.Memory;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
@@ -16,19 +17,13 @@ import java.util.function.Consumer;
 final class Work implements Monitor.Source {
   private final Instance instance;
   private final Role role;
-  private final Runnable wake = new Wake();
+  private final Runnable wake;
 
-  private Work(Instance instance, Options options, Fingerprint build, Transport transport) {
+  Work(Instance instance, Options options, Fingerprint build, Transport transport, Memory memory) {
     this.instance = instance;
-    Sharing.Wiring wiring =
-        new Sharing.Wiring(transport, wake, new NativeMemory(), NativeMemory.BUDGET_BYTES);
+    wake = new Wake(instance);
+    Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, NativeMemory.BUDGET_BYTES);
     role = options.seed ? seeder(options, build, wiring) : new Receiver(wiring);
-  }
-
-  static void share(
-      Instance instance, Options options, Fingerprint build, Transport transport, Monitor monitor)
-      throws InterruptedException {
-    new Work(instance, options, build, transport).run(monitor);
   }
 
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
@@ -38,7 +33,7 @@ final class Work implements Monitor.Source {
         wiring);
   }
 
-  private void run(Monitor monitor) throws InterruptedException {
+  void run(Monitor monitor) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     try {
       while (!instance.exiting) {
@@ -73,7 +68,14 @@ final class Work implements Monitor.Source {
     }
   }
 
-  private final class Wake implements Runnable {
+  /** The client keeps it, and must not keep the role by that. */
+  private static final class Wake implements Runnable {
+    private final Instance instance;
+
+    Wake(Instance instance) {
+      this.instance = instance;
+    }
+
     @Override
     public void run() {
       instance.wake();

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.machine;
 
+import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -173,6 +174,9 @@ public final class Native {
         long symbol =
             Raw.word(entries + (long) Long.BYTES * Raw.u2(Raw.word(method + bodyAt) + nameAt));
         if (Arrays.equals(wanted, Raw.bytes(symbol + textAt, Raw.u2(symbol + lengthAt)))) {
+          if (!Modifier.isNative(Raw.u2(method + VmTables.offset("Method::_access_flags")))) {
+            throw new UnsupportedJvm("another agent has wrapped our native methods");
+          }
           Raw.UNSAFE.putLongVolatile(null, method + VmTables.sizeOf("Method"), code);
         }
       }

@@ -36,6 +36,7 @@ final class NativeBlocks implements Blocks {
   private final List<@Nullable Chunk> chunks = new ArrayList<>();
 
   private @Nullable Chunk filling;
+  private boolean ended;
 
   NativeBlocks() {
     chunks.add(null);
@@ -97,7 +98,21 @@ final class NativeBlocks implements Blocks {
     return moved;
   }
 
+  /** For good: no handle may come to mean another block. */
+  synchronized void freeAll() {
+    ended = true;
+    for (int number = 0; number < chunks.size(); number++) {
+      Chunk chunk = chunks.set(number, null);
+      if (chunk != null) {
+        Mapping.free(chunk.address);
+      }
+    }
+  }
+
   private synchronized int put(@Nullable Object base, long offset, int length) {
+    if (ended) {
+      throw new IllegalStateException("all blocks have been freed");
+    }
     int room = roomFor(length);
     Chunk chunk = filling;
     if (chunk == null || chunk.usedBytes + room > CHUNK_BYTES) {

@@ -2,8 +2,10 @@ package fleetwarm.hotspot.names;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.vm.VmStrings;
+import org.jspecify.annotations.Nullable;
 
-/** A string that stands in a class file. */
+/** A string that stands in a class file. It is there once the service or a compiler interns it. */
 public final class Literal extends Name {
   private final String text;
 
@@ -20,8 +22,8 @@ public final class Literal extends Name {
   }
 
   @Override
-  protected Object find(World world) {
-    return text.intern();
+  protected @Nullable Object find(World world) {
+    return VmStrings.interned(text);
   }
 
   /** Char by char, since a literal may hold half of a surrogate pair. */

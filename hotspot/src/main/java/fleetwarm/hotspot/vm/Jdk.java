@@ -10,7 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class Jdk {
   private static final long LINK = link();
 
+  private static final long AGENTS = Libjvm.symbol("_ZN12JvmtiEnvBase17_head_environmentE");
+
   private Jdk() {}
+
+  /** Tells whether there is an agent besides us. Its transformer could tell who loads a class. */
+  public static boolean isWatched() {
+    long first = Raw.UNSAFE.getLongVolatile(null, AGENTS);
+    return first != 0 && Raw.word(first + Unpublished.AGENT_NEXT) != 0;
+  }
 
   /** Loads a class of {@code java.base}, without initializing it. */
   public static @Nullable Class<?> load(String name) {

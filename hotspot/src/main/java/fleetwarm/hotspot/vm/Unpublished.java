@@ -28,6 +28,9 @@ public final class Unpublished {
   /** Of {@code JavaThread::_suspend_flags}. */
   public static final int THREAD_DEOPTIMIZES_OBJECTS = 8;
 
+  /** {@code JvmtiEnvBase::_next}. */
+  static final int AGENT_NEXT = 0x10;
+
   public static final int CLASS_NEST_HOST = 0xF8;
   public static final int CLASS_FIELD_STATUS = 0x1D0;
   public static final int FIELD_FINAL_IS_WRITTEN_LATER = 4;

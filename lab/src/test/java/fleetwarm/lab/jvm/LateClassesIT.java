@@ -104,6 +104,7 @@ class LateClassesIT {
 
     instance.call("Tolls.mend", 1);
     instance.call("Tolls.load", 1);
+    instance.call("Tolls.spell", 1); // Else the entry would only wait for this literal.
 
     instance.awaitWords(TICKET, "thrown away");
     assertThat(instance.call(TICKET, 2)).contains("ClassFormatError");

@@ -29,7 +29,7 @@ public final class Arguments {
     }
     option = words[next++];
     if (option.equals("--help") || option.equals("-h")) {
-      throw new UsageException.HelpWanted();
+      throw UsageException.HelpWanted.create();
     }
     int equals = option.indexOf('=');
     if (option.startsWith("--") && equals > 0) {

@@ -11,5 +11,10 @@ public class UsageException extends Exception {
     public HelpWanted() {
       super("--help");
     }
+
+    /** A caller of this does not load the class merely by being verified. */
+    static UsageException create() {
+      return new HelpWanted();
+    }
   }
 }

@@ -1,0 +1,28 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import org.jspecify.annotations.Nullable;
+
+/** The VM's table of interned strings. */
+public final class VmStrings {
+  private static final long LOOK_UP = lookUp();
+
+  private VmStrings() {}
+
+  /** The interned string with this text, or null. Unlike {@link String#intern}, it adds none. */
+  public static @Nullable String interned(String text) {
+    return (String) Native.fetch(LOOK_UP, text.toCharArray(), null, text.length(), 0);
+  }
+
+  /** The search does not block, so the array stays where it is. */
+  private static long lookUp() {
+    VmProcedure vm = new VmProcedure();
+    Word chars = vm.code.add(vm.code.load(vm.one, 0), Raw.UNSAFE.arrayBaseOffset(char[].class));
+    Word found = vm.code.call(Libjvm.symbol("_ZN11StringTable6lookupEPKti"), chars, vm.a);
+    vm.give(vm.code.call(VmProcedure.MAKE_HANDLE, found));
+    return vm.finish();
+  }
+}
