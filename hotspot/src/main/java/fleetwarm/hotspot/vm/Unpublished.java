@@ -101,7 +101,6 @@ public final class Unpublished {
   public static final int COMPILE_ENV = 0x168;
   public static final int ENV_FACTORY = 0x38;
   public static final int ENV_TASK = 0x70;
-  public static final int ENV_RETAINS_LOCALS = 0xA1;
   public static final int FACTORY_METADATA = 0x8;
   public static final int FACTORY_OBJECTS = 0xA0;
   public static final int FACTORY_BUCKETS = 61;
