@@ -20,6 +20,7 @@ public class Main {
 END
 compile classes src/module-info.java src/shop/Main.java
 
+# shellcheck disable=SC2317
 has_verdict() {
   grep -q 'entry point' installs.log || "$launcher" explain --pid "$pid" 2>&1 | grep -q 'the processor has'
 }
