@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 public class Host {
   public static class Card {}
 
+  /** Interned, or an entry that has one would wait for that and never be judged. */
+  static final String[] ANSWERS = {"by card", "not by card"};
+
   @SuppressWarnings("unchecked")
   public static void main(String[] args) throws Exception {
     ClassLoader loader = new URLClassLoader(new URL[] {Path.of(args[0]).toUri().toURL()});
