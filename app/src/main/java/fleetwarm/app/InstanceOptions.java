@@ -55,6 +55,8 @@ final class InstanceOptions {
     options.cache.check();
     if (options.seed && (options.interpretOnly || !options.cache.namesACache())) {
       throw new UsageException("--seed needs a cache, and cannot go with --interpret-only");
+    } else if (options.seed) {
+      options.cache.startSeeding();
     }
     return options;
   }

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Decides which notes an instance still owes the cache: its name and its seeded share if it has a
  * name, and its traits once it has saved code. What the pack or the feed shows is not sent again,
- * so a crowd says each thing about once. Any thread may call it.
+ * so a crowd says each thing about once. Only a seeder gives the name anew. Any thread may call it.
  */
 final class Announcer {
   /** Notes wait for up to twice this, for the feed to bring somebody else's. */
@@ -18,6 +18,7 @@ final class Announcer {
   private static final long UNKNOWN = -1;
 
   private String name = "";
+  private long seedingSinceS;
   private boolean nameStored;
   private Traits traits = Traits.NONE;
   private boolean traitsStored;
@@ -28,10 +29,15 @@ final class Announcer {
   private long epoch = UNKNOWN;
   private long dueNs;
 
-  synchronized void start(String buildName, Traits buildTraits) {
-    name = buildName;
-    traits = buildTraits;
-    postpone();
+  synchronized void start(CacheClient.Config config) {
+    name = config.name();
+    seedingSinceS = config.seedingSinceS();
+    traits = config.traits();
+    if (seedingSinceS == 0) {
+      postpone();
+    } else {
+      dueNs = System.nanoTime();
+    }
   }
 
   synchronized void seeded(double share) {
@@ -46,7 +52,7 @@ final class Announcer {
   /** Takes a note that the cache has. */
   synchronized void saw(Note note) {
     if (note.kind() == Note.Kind.NAME) {
-      nameStored |= note.text().equals(name);
+      nameStored |= note.text().equals(name) && note.number() >= seedingSinceS;
     } else if (note.kind() == Note.Kind.SEEDED && note.subject().equals(name)) {
       storedPercent = Math.max(storedPercent, note.number());
     } else if (note.kind() == Note.Kind.TRAITS) {
@@ -87,7 +93,8 @@ final class Announcer {
   synchronized List<Note> news(boolean withShare) {
     List<Note> notes = new ArrayList<>();
     if (owesName()) {
-      notes.add(new Note(Note.Kind.NAME, name, System.currentTimeMillis() / 1_000));
+      long atS = seedingSinceS == 0 ? System.currentTimeMillis() / 1_000 : seedingSinceS;
+      notes.add(new Note(Note.Kind.NAME, name, atS));
     }
     if (withShare && owesShare()) {
       notes.add(Note.seeded(name, percent));

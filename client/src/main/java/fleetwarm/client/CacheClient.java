@@ -31,6 +31,8 @@ public final class CacheClient implements AutoCloseable {
    * @param cohort the expected traffic mix, or the empty string; a hint for choosing variants
    * @param name what operators call the build, or the empty string
    * @param traits the fingerprint's parts in public words, for {@link Receiver#unseeded}
+   * @param seedingSinceS for a seeder, the second of the epoch at which it started, and so gave the
+   *     build its name anew; else 0
    */
   public record Config(
       List<Address> addresses,
@@ -38,10 +40,22 @@ public final class CacheClient implements AutoCloseable {
       Hash fingerprint,
       String cohort,
       String name,
-      Traits traits) {
+      Traits traits,
+      long seedingSinceS) {
     public Config {
       Label.checkCohort(cohort);
       Note.checkName(name);
+    }
+
+    /** For an instance that is no seeder. */
+    public Config(
+        List<Address> addresses,
+        FleetKey key,
+        Hash fingerprint,
+        String cohort,
+        String name,
+        Traits traits) {
+      this(addresses, key, fingerprint, cohort, name, traits, 0);
     }
 
     /** For a build with no traits. */

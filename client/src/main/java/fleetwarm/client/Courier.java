@@ -58,13 +58,18 @@ final class Courier {
 
   /** Returns whether they were saved. They are about the present {@link #epoch} and no other. */
   boolean deliver(List<Note> notes) throws InterruptedException {
-    return attempt(Parcel.of(notes, config)) == PublishAttempt.State.SAVED;
+    return deliverOnce(Parcel.of(notes, config));
   }
 
   /** Returns whether they were saved in that epoch. */
   boolean deliver(List<Note> notes, long inEpoch) throws InterruptedException {
     epoch = inEpoch;
     return deliver(notes);
+  }
+
+  /** Returns whether it was saved in the present {@link #epoch}. */
+  boolean deliverOnce(Parcel parcel) throws InterruptedException {
+    return attempt(parcel) == PublishAttempt.State.SAVED;
   }
 
   /**

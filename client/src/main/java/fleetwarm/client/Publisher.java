@@ -33,6 +33,7 @@ final class Publisher extends Thread {
   private final Announcer announcer;
   private final Borrowed borrowed;
   private final Courier courier;
+  private final Witnesses witnesses = new Witnesses();
   private final Backoff backoff = new Backoff();
   private final Backoff loansBackoff = new Backoff();
   private @Nullable Guarantor guarantor;
@@ -166,6 +167,7 @@ final class Publisher extends Thread {
     if (outcome == Courier.Outcome.SAVED) {
       announcer.learnEpoch(courier.epoch());
       announcer.savedCode();
+      witnesses.add(parcel.entries);
       for (Publication publication : batch) {
         outbox.end(publication, Publication.State.SAVED, courier.epoch());
       }
@@ -252,7 +254,8 @@ final class Publisher extends Thread {
       return;
     }
     announcer.learnEpoch(courier.epoch());
-    boolean mayTellShare = announcer.owesShare() && borrowed.size() == 0;
+    boolean mayTellShare =
+        announcer.owesShare() && borrowed.size() == 0 && witnesses.areStillSaved(courier);
     List<Note> notes = announcer.news(mayTellShare);
     if (mayTellShare && borrowed.size() > 0) {
       notes = announcer.news(false); // The share may have risen by what was borrowed meanwhile.

@@ -15,7 +15,7 @@ final class Session {
     variants = new VariantFetcher(config, network, desk);
     follower = new Follower(config, network, desk);
     if (config.key().mayPublish()) {
-      desk.announcer.start(config.name(), config.traits());
+      desk.announcer.start(config);
     } else {
       desk.outbox.shut(Publication.State.REFUSED);
     }

@@ -55,6 +55,8 @@ final class Options {
     if (seed && !cache.namesACache()) {
       seed = false;
       log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
+    } else if (seed) {
+      cache.startSeeding();
     }
   }
 

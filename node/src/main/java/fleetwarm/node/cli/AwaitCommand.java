@@ -1,6 +1,7 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import java.io.IOException;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Spec;
       "Wait until a build is seeded: a seeder with this --name has compiled and saved nearly all "
           + "that its traffic needs.",
       "The exit status is 0 once it is, and otherwise 1, with the reason. Give each build a name "
-          + "of its own: of several with one name, the last to get it counts."
+          + "of its own: of several with one name, the last to get it counts.",
+      "An answer must stand for 10 s, or until the timeout, as a seeder that has just started may change it."
     },
     footerHeading = "%nExample:%n",
     footer = "  fleetwarm await --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --timeout 10m")
@@ -35,8 +37,10 @@ final class AwaitCommand implements Callable<Integer> {
   /** A seeder that gave up longer before our start may have a successor on its way. */
   private static final int FRESH_S = 60;
 
-  /** A seeder that gives up may still name its build within this time. */
-  private static final int NAMING_S = 2;
+  /** A seeder that has just been started needs time to be heard, and may change the answer. */
+  private static final long SETTLE_NS = Duration.ofSeconds(10).toNanos();
+
+  private record Finding(Optional<Hash> seeded, boolean refused) {}
 
   @Mixin CacheOptions cache = new CacheOptions();
 
@@ -70,19 +74,31 @@ final class AwaitCommand implements Callable<Integer> {
     long startNs = System.nanoTime();
     long startS = System.currentTimeMillis() / 1_000;
     try (CacheAdmin admin = cache.connect()) {
+      Finding standing = null;
+      long sinceNs = startNs;
       while (true) {
         Survey survey = new Survey(admin.status());
+        long nowNs = System.nanoTime();
         Optional<Build> build =
             survey.named(name).stream()
                 .max(Comparator.comparingLong(each -> each.notes().namedAtS(name)));
-        if (survey.isServing() && build.filter(this::isSeeded).isPresent()) {
-          command.getOut().println(progress(build.get(), "is seeded"));
-          return 0;
-        }
         Optional<Note> refusal = refusal(survey, build);
-        if (refusal.filter(note -> note.number() >= startS - FRESH_S).isPresent()) {
+        Optional<Build> seeded =
+            build.filter(each -> survey.isServing() && refusal.isEmpty() && isSeeded(each));
+        Finding answer = new Finding(seeded.map(Build::fingerprint), refusal.isPresent());
+        if (!answer.equals(standing)) {
+          standing = answer;
+          sinceNs = nowNs;
+        }
+        boolean isLate = timeout.compareTo(Duration.ofNanos(nowNs - startNs)) <= 0;
+        boolean stands = isLate || nowNs - sinceNs >= SETTLE_NS;
+        if (stands && seeded.isPresent()) {
+          command.getOut().println(progress(seeded.get(), "is seeded"));
+          return 0;
+        } else if (stands
+            && refusal.filter(note -> note.number() >= startS - FRESH_S).isPresent()) {
           throw new IOException(words(refusal.get()));
-        } else if (timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNs)) <= 0) {
+        } else if (isLate) {
           throw new IOException(
               reason(survey, build) + refusal.map(note -> "; " + words(note)).orElse(""));
         }
@@ -100,8 +116,8 @@ final class AwaitCommand implements Callable<Integer> {
     long namedAtS = named.map(build -> build.notes().namedAtS(name)).orElse(0L);
     return survey.builds().stream()
         .flatMap(build -> build.notes().cannotSeed(name).stream())
-        .filter(note -> note.number() + NAMING_S >= namedAtS)
-        .findAny();
+        .filter(note -> note.number() >= namedAtS)
+        .max(Comparator.comparingLong(Note::number));
   }
 
   private String words(Note refusal) {
@@ -117,6 +133,9 @@ final class AwaitCommand implements Callable<Integer> {
       String hint = survey.warnings().stream().map(warning -> "; " + warning).findAny().orElse("");
       return "no build is named '%s'; start an instance with that --name, this cache and a key that may publish%s"
           .formatted(name, hint);
+    }
+    if (isSeeded(named.get())) {
+      return progress(named.get(), "was seeded before");
     }
     StringBuilder reason = new StringBuilder(progress(named.get(), "is not seeded"));
     reason.append(", and ").append(percent).append("% is needed");

@@ -28,6 +28,7 @@ public final class CacheOptions {
   private List<Address> addresses = List.of();
   private String cohort = "";
   private String name = "";
+  private long seedingSinceS;
   private volatile boolean hasReadKey;
 
   public CacheOptions() {
@@ -79,6 +80,11 @@ public final class CacheOptions {
     name = label;
   }
 
+  /** For an instance's {@code --seed}: from now on the name means this build. */
+  public void startSeeding() {
+    seedingSinceS = System.currentTimeMillis() / 1_000;
+  }
+
   public String name() {
     return name;
   }
@@ -119,14 +125,16 @@ public final class CacheOptions {
       @Override
       public CacheClient.Config call() throws IOException {
         FleetKey key = key(); // Before the hash, which may outlast a short run.
-        return new CacheClient.Config(addresses, key, fingerprint.get(), cohort, name);
+        return new CacheClient.Config(
+            addresses, key, fingerprint.get(), cohort, name, Traits.NONE, seedingSinceS);
       }
     };
   }
 
   /** For an instance that names a cache. It reads the key. */
   public CacheClient.Config config(Hash fingerprint, Traits traits) throws IOException {
-    return new CacheClient.Config(addresses, key(), fingerprint, cohort, name, traits);
+    return new CacheClient.Config(
+        addresses, key(), fingerprint, cohort, name, traits, seedingSinceS);
   }
 
   /** For a tool that fetches a pack, and must not count as one of the build's instances. */
