@@ -26,6 +26,7 @@ public final class Fingerprint implements Supplier<Hash> {
   private final Map<String, String> traits = new LinkedHashMap<>();
   private final @Nullable Coverage coverage;
   private @Nullable Hash hash;
+  private boolean hasChanged;
 
   /**
    * Reads nothing yet.
@@ -66,6 +67,14 @@ public final class Fingerprint implements Supplier<Hash> {
   public Coverage coverage() {
     get();
     return Objects.requireNonNull(coverage);
+  }
+
+  /**
+   * Tells whether code was replaced before it could be read, so that no other JVM has this build.
+   */
+  public synchronized boolean hasChanged() {
+    get();
+    return hasChanged;
   }
 
   /** The jars of agents, and what they have put on the boot class path. */
@@ -119,12 +128,13 @@ public final class Fingerprint implements Supplier<Hash> {
     return agents.isEmpty() ? "none" : agents.substring(2);
   }
 
-  private static String describe(Code code) {
+  private String describe(Code code) {
     return code.hasChanged() ? changed() : Long.toHexString(code.digest());
   }
 
   /** Nobody can tell any more which code runs, so this is a build of its own. */
-  private static String changed() {
+  private String changed() {
+    hasChanged = true;
     return "changed since the start, " + Long.toHexString(System.nanoTime());
   }
 }

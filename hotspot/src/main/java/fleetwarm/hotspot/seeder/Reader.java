@@ -109,6 +109,12 @@ final class Reader implements Runnable {
     Session session = new Session(setup, loaders, new Places());
     try {
       Probe.run(tap, session);
+      if (setup.build().hasChanged()) {
+        setup
+            .unable()
+            .accept("its code's files changed as it started, so no instance has its build");
+        return;
+      }
       session = session.renewedIfStale();
       int untraced = Tap.lastCompile();
       Sweep sweep = new Sweep(setup.instrumentation());
