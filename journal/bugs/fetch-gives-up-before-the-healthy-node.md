@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `SlowNodesTest.fetch_nodesDieInALargeAnswer_getsItFromTheLast`. `PaceTest` and `FlushTest` now hold the times that `SlowNodesTest` and `PublishTest` took from the real clock: 200 ms for each stalled or thin node, and 160 ms for an exit.
+**Test.** `SlowNodesTest.*nodesDie*`. `PaceTest` bounds a stalled or thin node at 200 ms, and `FlushTest` an exit at 160 ms, both on a clock that the test moves.

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What all of one client's links share. Any thread may call it. */
 final class Network {
-  /** A race has asked one more node after each of these. */
-  private static final int SILENCE_PER_NODE_MS = 200;
+  private static final int FIRST_SILENCE_MS = 100;
+
+  /** A race asks a second node after so long, and each further one after twice that. */
+  final int firstSilenceMs;
 
   final Meters meters;
   final Resolver resolver;
@@ -27,6 +29,12 @@ final class Network {
   private volatile boolean unanswered;
 
   Network(List<Address> addresses, FleetKey key, Resolver resolver, Meters meters) {
+    this(addresses, key, resolver, meters, FIRST_SILENCE_MS);
+  }
+
+  Network(
+      List<Address> addresses, FleetKey key, Resolver resolver, Meters meters, int firstSilenceMs) {
+    this.firstSilenceMs = firstSilenceMs;
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("the cache needs at least one address");
     }
@@ -84,7 +92,7 @@ final class Network {
 
   /** Whether every node has had its chance and none has reacted, so that an exit need not wait. */
   boolean isKnownSilent() {
-    return !meters.reachable && unansweredMs() >= (long) SILENCE_PER_NODE_MS * addresses.size();
+    return !meters.reachable && unansweredMs() >= 2L * firstSilenceMs * addresses.size();
   }
 
   void close() {

@@ -16,9 +16,6 @@ import java.util.concurrent.TimeUnit;
  * thread.
  */
 final class Race {
-  private static final int FIRST_SILENCE_MS = 100;
-  private static final int LATER_SILENCE_MS = 200;
-
   private final List<Link> links;
   private final int first;
   private final int width;
@@ -80,15 +77,16 @@ final class Race {
 
   private Call awaitWinner(Request request, Class<? extends Answer> wanted)
       throws IOException, InterruptedException {
+    int silenceMs = links.get(0).network.firstSilenceMs;
     boolean askNext = calls.isEmpty();
     for (int ended = 0; ended < Math.max(width, calls.size()); ) {
       boolean overdue = Clock.msUntil(deadlineNs) == 0 && !calls.isEmpty();
       if (askNext && !overdue && calls.size() < links.size()) {
-        Call call = newCall(request, calls.isEmpty() ? FIRST_SILENCE_MS : LATER_SILENCE_MS);
+        Call call = newCall(request, calls.isEmpty() ? silenceMs : 2 * silenceMs);
         call.link.submit(call);
       }
       boolean last = overdue && isNoneAtWork();
-      Call.Event event = events.poll(last ? 0 : FIRST_SILENCE_MS, TimeUnit.MILLISECONDS);
+      Call.Event event = events.poll(last ? 0 : silenceMs, TimeUnit.MILLISECONDS);
       Call latest = calls.get(calls.size() - 1);
       if (event == null) {
         if (last) {

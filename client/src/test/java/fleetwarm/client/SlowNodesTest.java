@@ -6,6 +6,7 @@ import fleetwarm.client.FakeNode.Fault;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Request;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The first nodes that a client asks begin their answers, and then are slow. {@link PaceTest} has
@@ -23,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowNodesTest extends Fixture {
   private static final int MINORITY = 3;
   private static final int ENTRY_BYTES = 100_000;
+
+  /** What a thin link of 20 kB/s has sent after 0.8 s. */
+  private static final int TRIAL_BYTES = 6 * 4_096;
 
   enum Slowness {
     STALLS,
@@ -97,14 +100,40 @@ class SlowNodesTest extends Fixture {
     assertSlowOnesWereLeftSoon(nodes);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1_000})
-  void fetch_nodesDieInALargeAnswer_getsItFromTheLast(int lastIsLateMs) throws Exception {
+  @Test
+  void requestVariants_nodesDieInALargeAnswer_getsItFromTheLast() throws Exception {
+    List<FakeNode> nodes = clusterWhoseFirstTwoAskedDie();
+    CacheClient client = client(nodes);
+    eventually(() -> recorder.booted);
+
+    client.requestVariants("a");
+
+    eventually(() -> recorder.routines().contains("a"));
+    assertThat(nodes).allMatch(node -> !node.requests(Request.FetchRoutine.class).isEmpty());
+  }
+
+  /** No node counts as silent here, since a busy machine would add hedges to the count. */
+  @Test
+  void requestVariants_nodesDieInALargeAnswer_takesThreeRequests() throws Exception {
+    List<Address> addresses = addresses(clusterWhoseFirstTwoAskedDie());
+    Desk desk = new Desk(recorder, Desk.standardBudget());
+    Network network = new Network(addresses, key, new Resolver(), desk.meters, PATIENCE_MS);
+    closing((AutoCloseable) network::close);
+    var config = new CacheClient.Config(addresses, key, BUILD, "mix");
+
+    new VariantFetcher(config, network, desk).request("a");
+
+    eventually(() -> recorder.routines().contains("a"));
+    assertThat(slowed).hasValue(3);
+  }
+
+  @Test
+  void fetch_nodesDieInALargeAnswerAndTheLastIsLate_waitsForIt() throws Exception {
     List<FakeNode> nodes = cluster(3);
     Entry entry = storeLarge(nodes, "a", false);
     nodes.get(0).fault = Fault.DIES_MID_ANSWER;
     nodes.get(1).fault = Fault.DIES_MID_ANSWER;
-    nodes.get(2).delayMs = lastIsLateMs;
+    nodes.get(2).delayMs = 1_000;
     Network network = new Network(addresses(nodes), key, new Resolver(), new Meters());
     closing((AutoCloseable) network::close);
     Request request = new Request.FetchName(BUILD, entry.name());
@@ -147,6 +176,20 @@ class SlowNodesTest extends Fixture {
         .hasSizeLessThanOrEqualTo(nodes.size());
   }
 
+  private List<FakeNode> clusterWhoseFirstTwoAskedDie() throws IOException {
+    List<FakeNode> nodes = cluster(3);
+    storeLarge(nodes, "a", false);
+    for (FakeNode node : nodes) {
+      node.onRequest =
+          asked -> {
+            if (asked instanceof Request.FetchRoutine && slowed.incrementAndGet() < 3) {
+              node.fault = Fault.DIES_MID_ANSWER;
+            }
+          };
+    }
+    return nodes;
+  }
+
   private Entry storeLarge(List<FakeNode> nodes, String routine, boolean inPack) {
     String code = new BigInteger(8 * ENTRY_BYTES, random).toString(32);
     List<Entry> same = nodes.stream().map(n -> store(n, BUILD, routine, code, inPack)).toList();
@@ -171,6 +214,6 @@ class SlowNodesTest extends Fixture {
     assertThat(nodes)
         .filteredOn(SlowNodesTest::isSlow)
         .hasSize(MINORITY)
-        .allSatisfy(node -> assertThat(node.sentBytes).hasValueLessThan(ENTRY_BYTES));
+        .allSatisfy(node -> assertThat(node.sentBytes).hasValueLessThan(TRIAL_BYTES + 1));
   }
 }
