@@ -7,6 +7,6 @@
 **Cause.** The gate's thread was the first to load that class, and did so through the service's transformer, which used a lambda itself. The VM
 remembers a failed resolution for good.
 
-**Fix.** [No transformer runs on our threads](agent-start-deadlocks-with-a-transformer.md).
+**Fix.** [The JDK's classes that we need are loaded before `main`](agent-start-deadlocks-with-a-transformer.md).
 
 **Test.** `faults/agent-start-breaks-all-lambdas`.

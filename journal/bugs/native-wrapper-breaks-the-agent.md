@@ -6,6 +6,6 @@
 
 **Cause.** `Native` binds its methods by hand, and a transformer had renamed them and put wrappers in their place.
 
-**Fix.** [No transformer sees a class that our threads load](agent-start-deadlocks-with-a-transformer.md). `Native` also refuses to bind a method that is not native.
+**Fix.** [No transformer sees a class of ours](agent-start-deadlocks-with-a-transformer.md). `Native` also refuses to bind a method that is not native.
 
 **Test.** `faults/native-wrapper-breaks-the-agent`.

@@ -26,6 +26,8 @@ import java.lang.instrument.Instrumentation;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +86,7 @@ public final class Instance implements Runnable {
     Instance instance = new Instance(words, engine, instrumentation);
     try {
       Room.addMetaspace();
-      OwnThread.beginWith(VmThread.hiding());
+      hideOwnClasses();
       JdkClasses.start();
     } catch (RuntimeException | LinkageError e) {
       if (instance.runsPlainFor(e)) {
@@ -98,6 +100,11 @@ public final class Instance implements Runnable {
                 ? ExitHook.create(instance.threads, instance, instrumentation)
                 : instance.threads.newThread("exit", instance));
     instance.gate.start();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static void hideOwnClasses() {
+    ((Consumer<IntUnaryOperator>) Instance.class.getClassLoader()).accept(VmThread.hiding());
   }
 
   /** The gate's thread or the exit's. What they throw goes to {@link OwnThreads}. */

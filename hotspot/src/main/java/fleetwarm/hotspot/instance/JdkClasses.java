@@ -1,9 +1,12 @@
 package fleetwarm.hotspot.instance;
 
+import jdk.internal.misc.VM;
+
 /**
  * The JDK's classes that our threads need and that a JVM may not have started by itself. They start
  * before main, for two reasons. One whose initializer meets a full heap is broken for good, for the
- * service too. And no transformer sees a class that one of our threads loads.
+ * service too. And one that our thread loads runs other agents' transformers there, which may then
+ * deadlock with main, or meet a class that they need themselves, which the VM fails for good.
  *
  * <p>To find them, run an instance and a seeder with {@code -Xlog:class+init}, which names threads.
  * None may read a setting: see {@code LateSettingsIT}.
@@ -45,15 +48,113 @@ final class JdkClasses {
     "jdk.internal.util.random.RandomSupport"
   };
 
+  /**
+   * These need only be loaded, and only beside another agent. {@code -Xlog:class+load} has them.
+   */
+  private static final String LOADED =
+      """
+      java.io.BufferedReader
+      java.io.EOFException
+      java.io.FileInputStream$1
+      java.io.FileOutputStream$1
+      java.io.InputStreamReader
+      java.io.InterruptedIOException
+      java.io.RandomAccessFile$1
+      java.io.Reader
+      java.io.StringWriter
+      java.lang.AssertionError
+      java.lang.ClassValue
+      java.lang.IllegalStateException
+      java.lang.InstantiationException
+      java.lang.InterruptedException
+      java.lang.MatchException
+      java.lang.NoSuchFieldError
+      java.lang.NumberFormatException
+      java.lang.Readable
+      java.lang.ScopedValue
+      java.lang.UnsupportedOperationException
+      java.lang.invoke.VarHandle$AccessDescriptor
+      java.lang.reflect.Proxy
+      java.net.ConnectException
+      java.net.SocketException
+      java.net.SocketTimeoutException
+      java.net.UnknownHostException
+      java.nio.CharBuffer
+      java.nio.HeapCharBuffer
+      java.nio.charset.CharsetDecoder
+      java.nio.charset.CoderResult
+      java.nio.file.FileAlreadyExistsException
+      java.nio.file.FileSystemException
+      java.security.GeneralSecurityException
+      java.security.InvalidKeyException
+      java.security.KeyException
+      java.util.ArrayList$SubList
+      java.util.ArrayList$SubList$1
+      java.util.Arrays$ArrayItr
+      java.util.Arrays$ArrayList
+      java.util.DualPivotQuicksort
+      java.util.DualPivotQuicksort$SortOperation
+      java.util.HashMap$ValueIterator
+      java.util.HashMap$Values
+      java.util.LinkedHashMap$LinkedEntryIterator
+      java.util.LinkedHashMap$LinkedEntrySet
+      java.util.LinkedHashMap$LinkedHashIterator
+      java.util.LinkedHashMap$LinkedValueIterator
+      java.util.LinkedHashMap$LinkedValues
+      java.util.NoSuchElementException
+      java.util.ReverseOrderListView
+      java.util.ReverseOrderListView$Rand
+      java.util.StringTokenizer
+      java.util.TreeMap$Entry
+      java.util.TreeMap$EntryIterator
+      java.util.TreeMap$EntrySet
+      java.util.TreeMap$PrivateEntryIterator
+      java.util.concurrent.ConcurrentHashMap$CounterCell
+      java.util.concurrent.ConcurrentHashMap$KeyIterator
+      java.util.concurrent.ConcurrentLinkedQueue$Node
+      java.util.concurrent.CopyOnWriteArrayList$COWIterator
+      java.util.concurrent.CountDownLatch$Sync
+      java.util.concurrent.ExecutionException
+      java.util.concurrent.ForkJoinPool$ManagedBlocker
+      java.util.concurrent.LinkedBlockingQueue$Node
+      java.util.concurrent.ThreadLocalRandom
+      java.util.concurrent.locks.AbstractQueuedSynchronizer$ConditionNode
+      java.util.concurrent.locks.AbstractQueuedSynchronizer$ConditionObject
+      java.util.concurrent.locks.AbstractQueuedSynchronizer$ExclusiveNode
+      java.util.concurrent.locks.AbstractQueuedSynchronizer$SharedNode
+      java.util.concurrent.locks.Condition
+      java.util.function.LongSupplier
+      java.util.zip.DataFormatException
+      java.util.zip.ZipException
+      jdk.internal.event.Event
+      jdk.internal.event.ThreadSleepEvent
+      jdk.internal.ref.Cleaner
+      sun.nio.cs.ISO_8859_1$Decoder
+      sun.nio.cs.StreamDecoder
+      """;
+
   private JdkClasses() {}
 
   static void start() {
     for (String name : NAMES) {
-      try {
-        Class.forName(name, true, null);
-      } catch (ClassNotFoundException e) {
-        // Another build of the JDK does without it, and so do we.
+      load(name, true);
+    }
+    int agents = 0;
+    for (String option : VM.getRuntimeArguments()) {
+      agents += option.startsWith("-javaagent:") || option.startsWith("-agent") ? 1 : 0;
+    }
+    if (agents > 1) {
+      for (String name : LOADED.split("\n", 0)) {
+        load(name, false);
       }
+    }
+  }
+
+  private static void load(String name, boolean initialize) {
+    try {
+      Class.forName(name, initialize, null);
+    } catch (ClassNotFoundException e) {
+      // Another build of the JDK does without it, and so do we.
     }
   }
 }

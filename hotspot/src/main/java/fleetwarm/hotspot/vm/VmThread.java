@@ -3,31 +3,41 @@ package fleetwarm.hotspot.vm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
+import java.util.function.IntUnaryOperator;
 
-/** The VM's record of the calling thread, which must not be a virtual one. */
-public final class VmThread implements Runnable {
+/** The VM's record of the calling thread. */
+public final class VmThread implements IntUnaryOperator {
   private static final long RECORD = Raw.UNSAFE.objectFieldOffset(Thread.class, "eetop");
 
   private VmThread() {}
 
   /**
-   * Once a thread has run this, the VM tells no agent what it does, and so calls no transformer on
-   * it. There one could wait for a lock of main's while main waits for the class, or meet a class
-   * that it needs itself, which the VM then fails for good. It needs no symbol table.
+   * Given 1, it has the VM tell no agent what the calling thread does, so that no transformer runs
+   * on it. Given 0, it ends that. It returns what held before, and needs no symbol table.
    */
-  public static Runnable hiding() {
+  public static IntUnaryOperator hiding() {
     if (VmTables.sizeOf("JavaThread") != Unpublished.THREAD_BYTES
         || VmTables.offset("JavaThread::_terminated") != Unpublished.THREAD_TERMINATED) {
       throw new UnsupportedJvm("its threads have another layout");
     }
-    return new VmThread();
+    VmThread hiding = new VmThread();
+    // Our class loader calls it, so it must have resolved all its classes by then.
+    hiding.applyAsInt(hiding.applyAsInt(1));
+    return hiding;
   }
 
   @Override
-  public void run() {
-    Raw.UNSAFE.putByte(current() + Unpublished.THREAD_HIDES_EVENTS, (byte) 1);
+  public int applyAsInt(int hidden) {
+    long record = current();
+    if (record == 0) {
+      return 0;
+    }
+    int before = Raw.u1(record + Unpublished.THREAD_HIDES_EVENTS);
+    Raw.UNSAFE.putByte(record + Unpublished.THREAD_HIDES_EVENTS, (byte) hidden);
+    return before;
   }
 
+  /** 0 for a virtual thread. */
   static long current() {
     return Raw.UNSAFE.getLong(Thread.currentThread(), RECORD);
   }
