@@ -37,7 +37,7 @@ final class Help {
   private static final String KEY_OPTION =
       """
         --key-file FILE        The fleet key. Default: FLEETWARM_KEY_FILE, else
-                               ~/.config/fleetwarm/fleet.key.
+                               fleetwarm/fleet.key in XDG_CONFIG_HOME or ~/.config.
       """;
 
   private static final String INSTANCE_OPTIONS =
@@ -84,7 +84,7 @@ final class Help {
       %s
       Examples:
         fleetwarm replay -cp pay.jar com.example.Pay < requests > responses
-        fleetwarm replay -cp pay.jar --cache 127.0.0.1:7400 --stats stats.json Pay < requests
+        fleetwarm replay -cp pay.jar --cache a:7400,b:7400,c:7400 --stats s.json Pay < requests
       """;
 
   private static final String SERVE =
@@ -98,7 +98,7 @@ final class Help {
         --listen HOST:PORT     The address to serve on. Port 0 picks a free one.
       %s
       Example:
-        fleetwarm serve -cp pay.jar --cache 127.0.0.1:7400 --listen 127.0.0.1:8080 Pay
+        fleetwarm serve -cp pay.jar --cache a:7400,b:7400,c:7400 --listen 127.0.0.1:8080 Pay
         curl --data-binary 'a request' http://127.0.0.1:8080/handle
       """;
 

@@ -13,7 +13,8 @@ final class KeyOption {
       names = "--key-file",
       paramLabel = "FILE",
       description =
-          "The fleet key. Default: FLEETWARM_KEY_FILE, else ~/.config/fleetwarm/fleet.key.")
+          "The fleet key. Default: FLEETWARM_KEY_FILE, else fleetwarm/fleet.key in"
+              + " XDG_CONFIG_HOME or ~/.config.")
   @Nullable String file;
 
   Path path() {

@@ -1,0 +1,21 @@
+# A bad cache can delay a start on one core by more than 200 ms (open)
+
+**Found by** a model's check of the promises, before e0f0cbc.
+
+**Shows as.** [The figures](../../docs/figures.md#a-dead-cache) have today's delays. The medians keep the 200 ms. On the stock JVM, a cache that dies in the pack misses them at the p99,
+and two plain starts differ by too much to settle the other kinds.
+
+**Cause.** No thread of the service waits. Once a node answers, the agent loads its classes, hashes the build and checks what has come, on the service's only core.
+
+**What the other fixes cost.** Nothing that shows. In three alternating runs of 72 rounds, the median delays in ms were:
+
+| | Dead | Silent | Cut off |
+| --- | --- | --- | --- |
+| Stock JVM, e0f0cbc | 41, 66, 59 | 49, 70, 64 | 152, 152, 150 |
+| Stock JVM, 9948bc1 | 62, 59, 63 | 55, 73, 63 | 154, 168, 143 |
+| Small runtime, e0f0cbc | 14, 15, 18 | 14, 15, 15 | 14, 14, 16 |
+| Small runtime, 9948bc1 | 15, 17, 19 | 15, 19, 19 | 16, 16, 20 |
+
+**Not tried.** A lower priority for the agent's threads until the first answer. A large guest was not timed again.
+
+**Test.** None, as it is a timing. `faults/lib-start-delay` measures it.
