@@ -2,6 +2,7 @@ package fleetwarm.hotspot.fingerprint;
 
 import fleetwarm.hotspot.vm.Digest;
 import java.io.File;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,6 +45,10 @@ final class Code implements Roots {
   private final Set<Inode> trees = new HashSet<>();
   private final Set<Inode> linked = new HashSet<>();
   private final List<Inode> ancestors = new ArrayList<>();
+
+  /** What the web archive holds whose unpacked folder is being walked. */
+  private @Nullable Coverage packed;
+
   private int keptJars;
   private long digest;
   private boolean hasChanged;
@@ -155,21 +160,54 @@ final class Code implements Roots {
     }
     long sum = 0;
     if (inode.isFile() && walk.counts(file.getName())) {
-      sum = ofFile(file, inode, walk, place);
+      sum = isUnpacked(file, inode) ? 0 : ofFile(file, inode, walk, place);
     } else if (inode.isFolder()
         && mayHoldCode(file, inode, walk)
         && (!named.isLink() || (linked.size() < MOST_LINKS && linked.add(inode)))) {
-      sum = ofFolder(file, inode, walk, place + "/");
+      File war = new File(file + ".war");
+      sum =
+          walk == Walk.TREE && packed == null && war.isFile()
+              ? ofUnpacked(file, inode, war, place + "/")
+              : ofFolder(file, inode, walk, place + "/");
     }
     hasChanged |= sum != 0 && start.isNew(file, named);
     return sum;
   }
 
+  /**
+   * Tomcat unpacks a web archive into the folder of its name, and runs what it finds there. So only
+   * what differs from the archive counts.
+   */
+  private long ofUnpacked(File folder, Inode inode, File war, String place) throws IOException {
+    if (new File(folder, "META-INF/war-tracker").lastModified() != war.lastModified()) {
+      return 0; // Tomcat has not finished it, or will replace it.
+    }
+    try (CodeFile in = new CodeFile(war)) {
+      packed = new Coverage(start);
+      var unused = new Jar(war, in, packed);
+      return ofFolder(folder, inode, Walk.TREE, place);
+    } catch (ZipException | FileNotFoundException noArchiveOrBeingReplaced) {
+      return 0;
+    } finally {
+      packed = null;
+    }
+  }
+
+  private boolean isUnpacked(File file, Inode inode) throws IOException {
+    if (packed == null || start.isNew(file, inode)) {
+      return packed != null;
+    }
+    String name = file.getName();
+    if (!name.endsWith(".class") && !name.endsWith(".jar")) {
+      return true; // Tomcat loads no other, and the archive's digest has none.
+    }
+    try (CodeFile in = new CodeFile(file)) {
+      return packed.hasNested(in.checksum(0, in.length()), in.length());
+    }
+  }
+
   private boolean mayHoldCode(File folder, Inode inode, Walk walk) {
-    // A servlet container is unpacking a web archive into the folder of its name.
-    boolean counts =
-        walk == Walk.TREE ? !new File(folder + ".war").isFile() : !folder.getName().contains(".");
-    return counts
+    return (walk == Walk.TREE || !folder.getName().contains("."))
         && ancestors.size() < MOST_DEPTH
         && !ancestors.contains(inode)
         && !isKernels(inode);
