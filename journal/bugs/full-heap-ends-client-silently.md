@@ -12,4 +12,7 @@ failure. That is said once, when there is heap to say it, and the metrics show i
 
 **Cost.** The pack is fetched again, and some native tables are not freed. Each wait is twice as long as the last, which bounds both.
 
+**What failed.** At first the client's threads went on trying while the heap was full, and in 2 of 10 loaded runs `main` then got an `OutOfMemoryError` after it had let go.
+We take G1's limit on collection time for the cause, but did not confirm that. The client is now closed at once, and its pauses take no heap.
+
 **Test.** `faults/full-heap-ends-client-silently`.

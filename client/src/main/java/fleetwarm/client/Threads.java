@@ -1,10 +1,17 @@
 package fleetwarm.client;
 
+import java.util.concurrent.locks.LockSupport;
+
 /**
  * How the client's threads start and wait. They live in somebody else's process, whose interrupts
  * and full heap are not meant for them: only closing the client ends one.
  */
 final class Threads implements Runnable {
+  static {
+    // Finding the class takes heap, which may be gone by the first pause.
+    LockSupport.parkNanos(0);
+  }
+
   private final Runnable body;
 
   private Threads(Runnable body) {
@@ -35,12 +42,9 @@ final class Threads implements Runnable {
     }
   }
 
-  /** An interrupt only cuts it short. */
+  /** An interrupt only cuts it short. Unlike {@link Thread#sleep(long)}, it takes no heap. */
   static void sleep(long ms) {
-    try {
-      Thread.sleep(ms);
-    } catch (InterruptedException | OutOfMemoryError notForUs) {
-      // As above.
-    }
+    LockSupport.parkNanos(ms * 1_000_000);
+    var unused = Thread.interrupted();
   }
 }

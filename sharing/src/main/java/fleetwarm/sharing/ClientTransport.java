@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The real cache, through the client. It tells the user when the cache comes or goes. */
@@ -145,10 +146,12 @@ public final class ClientTransport implements Transport {
       OwnThread.begin();
       while (!closed) {
         try {
-          sleep(TICK_MS);
+          // Thread.sleep would take heap, and so set off collections of one that is full.
+          LockSupport.parkNanos(TICK_MS * 1_000_000L);
+          var unused = interrupted();
           inbox.tick();
-        } catch (InterruptedException | OutOfMemoryError notForUs) {
-          // Both are the program's affair. The next tick does as well.
+        } catch (OutOfMemoryError notForUs) {
+          // That is the program's affair. The next tick does as well.
         }
       }
     }

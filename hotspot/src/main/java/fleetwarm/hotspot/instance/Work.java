@@ -49,8 +49,12 @@ final class Work implements Monitor.Source {
       role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
     } finally {
       role.close();
-      explainer.close();
-      role.sharing().close();
+      try {
+        explainer.close();
+      } finally {
+        // Also with a full heap, where each try of the client's costs the service two collections.
+        role.sharing().close();
+      }
       monitor.sample(this);
     }
   }
