@@ -9,7 +9,7 @@ final class Room {
   /** More than twice what a seeder of a small service takes. The JVM commits only what is used. */
   private static final long METASPACE_BYTES = 8 << 20;
 
-  private static final long HEAP_BYTES = 2 << 20;
+  private static final int HEAP_BYTES = 2 << 20;
   private static final long LOOK_NS = 100_000_000;
 
   /** Resolved now: that takes heap, which is gone when they are needed. */
@@ -33,20 +33,38 @@ final class Room {
   }
 
   /**
-   * Waits so long at least, and until the heap has room. Returns false if the JVM exits first. It
-   * tries no allocation to find out, as a failed one would set off {@code ExitOnOutOfMemoryError}.
+   * Waits so long at least, and until the heap has room. Returns false if the JVM exits first.
+   *
+   * <p>Given a time, it tries an allocation whenever that has doubled, as a quiet service may never
+   * collect its garbage. So give none before the heap has been full: a failed try would set off
+   * {@code ExitOnOutOfMemoryError}.
    */
   boolean await(long leastNs) {
+    long tryNs = leastNs;
     for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
       var unused = Thread.interrupted();
-      if (System.nanoTime() - startNs >= leastNs && hasHeap()) {
+      long waitedNs = System.nanoTime() - startNs;
+      if (waitedNs >= leastNs && hasHeap()) {
         return true;
+      } else if (tryNs > 0 && waitedNs >= tryNs) {
+        tryNs *= 2;
+        if (canAllocate()) {
+          return true;
+        }
       }
     }
     return false;
   }
 
-  /** Garbage counts as used, but the JVM collects before a heap gets this full of it. */
+  private static boolean canAllocate() {
+    try {
+      return new byte[HEAP_BYTES].length > 0;
+    } catch (OutOfMemoryError stillFull) {
+      return false;
+    }
+  }
+
+  /** Garbage counts as used. */
   private boolean hasHeap() {
     long most = runtime.maxMemory();
     long free = most - runtime.totalMemory() + runtime.freeMemory();
