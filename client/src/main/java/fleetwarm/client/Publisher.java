@@ -75,7 +75,6 @@ final class Publisher extends Thread {
 
   @Override
   public void run() {
-    OwnThread.begin();
     for (boolean isDone = false; !isDone; ) {
       try {
         isDone = stepSafely();

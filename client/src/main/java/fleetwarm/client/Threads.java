@@ -6,27 +6,17 @@ import java.util.concurrent.locks.LockSupport;
  * How the client's threads start and wait. They live in somebody else's process, whose interrupts
  * and full heap are not meant for them: only closing the client ends one.
  */
-final class Threads implements Runnable {
+final class Threads {
   static {
     // Finding the class takes heap, which may be gone by the first pause.
     LockSupport.parkNanos(0);
   }
 
-  private final Runnable body;
-
-  private Threads(Runnable body) {
-    this.body = body;
-  }
-
-  @Override
-  public void run() {
-    OwnThread.begin();
-    body.run();
-  }
+  private Threads() {}
 
   /** Throws {@link OutOfMemoryError} if the process may have no more threads. */
   static Thread start(String job, Runnable body) {
-    Thread thread = new Thread(new Threads(body), "fleetwarm-" + job);
+    Thread thread = new Thread(body, "fleetwarm-" + job);
     thread.setDaemon(true);
     thread.start();
     return thread;

@@ -2,7 +2,6 @@ package fleetwarm.sharing;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Keeper;
-import fleetwarm.client.OwnThread;
 import fleetwarm.client.Publication;
 import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Received;
@@ -143,7 +142,6 @@ public final class ClientTransport implements Transport {
 
     @Override
     public void run() {
-      OwnThread.begin();
       while (!closed) {
         try {
           // Thread.sleep would take heap, and so set off collections of one that is full.

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.instance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.client.OwnThread;
 import fleetwarm.client.Socket;
 import fleetwarm.hotspot.fingerprint.Inode;
 import fleetwarm.hotspot.role.Role;
@@ -90,7 +89,6 @@ final class Explainer implements Runnable {
   /** The socket's thread. */
   @Override
   public void run() {
-    OwnThread.begin();
     for (Listener open = listener; open != null; open = listener) {
       try {
         answer(open.accept());

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.instance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.client.OwnThread;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
@@ -110,7 +109,6 @@ public final class Instance implements Runnable {
   /** The gate's thread or the exit's. What they throw goes to {@link OwnThreads}. */
   @Override
   public void run() {
-    OwnThread.begin();
     try {
       if (Thread.currentThread() == gate) {
         Wire.useSockets(instrumentation);

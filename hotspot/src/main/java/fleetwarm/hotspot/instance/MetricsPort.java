@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.OwnThread;
 import fleetwarm.client.Socket;
 import fleetwarm.hotspot.wire.Listener;
 import fleetwarm.hotspot.wire.SystemSockets;
@@ -33,7 +32,6 @@ final class MetricsPort implements Runnable {
 
   @Override
   public void run() {
-    OwnThread.begin();
     Listener listener;
     try {
       String host = address.host().replace("[", "").replace("]", "");

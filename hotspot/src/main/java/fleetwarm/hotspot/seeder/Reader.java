@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.seeder;
 
-import fleetwarm.client.OwnThread;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
@@ -82,7 +81,6 @@ final class Reader implements Runnable {
 
   @Override
   public void run() {
-    OwnThread.begin();
     if (!VmFlags.isOn("BackgroundCompilation")) {
       // This thread would wait for C2, while C2 waits for it.
       setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
