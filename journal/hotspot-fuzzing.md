@@ -57,6 +57,9 @@ Our next guess was that C2 only follows C1 here, so cached code was excused only
 200705 broke that rule, all in `((Wide) new Impl()).m(x)`. C1's code puts the receiver into the profile before its call throws, and C2 inlines by the
 profile. In a ten-line program under plain `java`, that call throws until C2 compiles it, at the 5,376th round, and then returns.
 
+The skip stays in `MIXED`, where the JVM's own C1 and C2 compile the programs too and make that call as they do under plain `java`. An answer does not tell whose code gave it.
+`CONSUMER` plays the same requests on the same entries with cached code alone, and nothing is skipped there.
+
 ## What it found
 
 No crash, and no wrong answer that plain `java` does not give too.

@@ -80,6 +80,4 @@ lambda failed to link, under plain `java` too.
 
 - The agent's threads, classes and megabytes: in thread dumps, in another agent's transformer, and against a limit on the heap or on
   metaspace that leaves no margin at all.
-- `CompileCommand=dontinline`, and intrinsics that are turned off for single methods, do not change code that a seeder without them
-  compiled. `exclude` does.
 - Of two live loaders of one class whose first class has one name, only the newer takes code. The other is right, and warms up by itself.

@@ -47,6 +47,9 @@ public class Late {
       HANGS.await();
     }
     Class.forName("Discount", true, loader);
+    // Shared code waits until the literals that it holds are interned.
+    "discounted".intern();
+    "NoClassDefFoundError".intern();
     for (int i = 0, n = Integer.parseInt(args[1]); i < n; i++) {
       prices.apply(i < 20 ? 0 : i & 1);
     }

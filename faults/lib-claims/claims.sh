@@ -59,3 +59,9 @@ instance_until() {
 
 # control TITLE: the last instance must have answered as plain java did.
 control() { cmp -s expected got || broken "the control, $1, differs: $(cat got got.err)"; }
+
+# code_of METHOD: says whether the last instance had cached code for it.
+code_of() {
+  method=$1
+  if has_code; then echo "$method had cached code"; else echo "$method had no cached code"; fi
+}

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.claims.Nestmates;
 import fleetwarm.hotspot.claims.Visible;
 import fleetwarm.hotspot.names.AtSite;
 import fleetwarm.hotspot.names.Name;
+import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmSite;
@@ -71,6 +72,10 @@ final class Resolution {
     if (needsNest(site, declarer, user)) {
       naming.claim(new Nestmates(naming.of(user.mirror()), naming.of(declarer.mirror())));
     }
+    if (isFinalThroughInterface(site, declarer)) {
+      // The VM asks whether the receiver has the interface only when it resolves such a call.
+      naming.present(new AtSite(AtSite.Linkage.RESOLUTION, method, site.bci));
+    }
     if (declarer.loader() != user.loader()) {
       types(descriptor, declarer.loader());
       for (String name : namesIn(descriptor)) {
@@ -113,6 +118,12 @@ final class Resolution {
   /** Only the JDK can define such a class, so all loaders that have it have the same. */
   private static boolean isTheJdks(String name) {
     return name.startsWith("java/");
+  }
+
+  private static boolean isFinalThroughInterface(VmSite site, VmClass declarer) {
+    return site.opcode == Bytecode.INVOKEINTERFACE
+        && declarer.mirror() == Object.class
+        && Objects.requireNonNull(declarer.method(site.memberName(), site.descriptor())).isFinal();
   }
 
   private static boolean needsNest(VmSite site, VmClass declarer, VmClass user) {

@@ -32,10 +32,10 @@ final class InstallProcedure {
   private static final long RESERVE_BYTES =
       Math.max(1 << 20, VmFlags.get("ReservedCodeCacheSize") / 8);
 
-  private static final long LOCK = Libjvm.symbol("_ZN5Mutex4lockEv");
+  static final long LOCK = Libjvm.symbol("_ZN5Mutex4lockEv");
   private static final long LOCK_AT_ONCE =
       Libjvm.symbol("_ZN5Mutex28lock_without_safepoint_checkEv");
-  private static final long UNLOCK = Libjvm.symbol("_ZN5Mutex6unlockEv");
+  static final long UNLOCK = Libjvm.symbol("_ZN5Mutex6unlockEv");
   private static final long ALLOCATE =
       Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
   private static final long COPY = Native.function("memcpy");

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -24,6 +25,8 @@ public final class Installation {
     LOST_BET,
     /** A method in it has failed to link, which may have happened since its claims were checked. */
     FAILED_LINK,
+    /** This JVM's options forbid C2 to inline a method in it, or to use some intrinsic there. */
+    FORBIDDEN,
     /** The method has C2's code already. */
     TOO_LATE,
     /** The claims must be checked again. */
@@ -57,6 +60,9 @@ public final class Installation {
       Outcome outcome = resolve(image, world, found, plan + Plan.VALUES);
       if (outcome != null) {
         return new Result(outcome, 0);
+      }
+      if (isForbidden(method, found)) {
+        return new Result(Outcome.FORBIDDEN, 0);
       }
       Plan.write(plan, image, world.vm.redefinitions());
       outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];
@@ -92,6 +98,18 @@ public final class Installation {
       }
     }
     return null;
+  }
+
+  /** The code names each method that is inlined in it. */
+  private static boolean isForbidden(VmMethod compiled, Object[] symbols) {
+    for (Object symbol : symbols) {
+      if (symbol instanceof VmMethod other
+          && other.address != compiled.address
+          && Exclusions.keepsApart(compiled, other)) {
+        return true;
+      }
+    }
+    return Exclusions.limitsIntrinsics(compiled);
   }
 
   private static long valueOf(Object symbol, byte form) {

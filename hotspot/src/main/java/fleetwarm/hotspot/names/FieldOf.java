@@ -4,6 +4,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmStatics;
 import org.jspecify.annotations.Nullable;
 
 /** The value of a field that never changes once it is set. */
@@ -27,7 +28,9 @@ public final class FieldOf extends Name {
       return null;
     }
     if (object == null) {
-      return Jdk.initialize(type) ? field.read(type.mirror()) : null;
+      return Jdk.initialize(type) && VmStatics.trust(type.mirror())
+          ? field.read(type.mirror())
+          : null;
     }
     Object instance = world.resolve(object);
     return instance != null && type.mirror().isInstance(instance) ? field.read(instance) : null;

@@ -42,7 +42,7 @@ final class MethodSlot implements Installer<World> {
     totals.count(outcome, System.nanoTime() - startNs);
     return switch (outcome) {
       case INSTALLED -> Outcome.RESTING;
-      case SAME_OBJECTS, LOST_BET, FAILED_LINK -> Outcome.REFUTED;
+      case SAME_OBJECTS, LOST_BET, FAILED_LINK, FORBIDDEN -> Outcome.REFUTED;
       case UNLOADED, TOO_LATE, REDEFINED, DEBUGGED, NO_ROOM -> Outcome.LATER;
     };
   }

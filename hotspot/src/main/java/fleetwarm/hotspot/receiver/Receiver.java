@@ -7,6 +7,7 @@ import fleetwarm.hotspot.install.Installation;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.names.World;
@@ -75,6 +76,7 @@ public final class Receiver implements Role, Observer<World> {
   private boolean shrunk;
 
   public Receiver(Sharing.Wiring wiring) {
+    Tripwires.lay();
     sharing = Sharing.start(newLedger(), this, wiring, System.nanoTime());
   }
 

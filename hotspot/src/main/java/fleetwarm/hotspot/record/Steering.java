@@ -28,6 +28,8 @@ public final class Steering {
   static void prepare() {
     // What C2 finds out about callees that it does not inline has no dependency.
     VmFlags.set("EstimateArgEscape", 0);
+    // It makes a new string where an empty builder gives the literal.
+    VmFlags.set("OptimizeStringConcat", 0);
     // The JVM's library may be out of a short call's reach in another process.
     VmFlags.set("ForceUnreachable", 1);
     // Any agent that asks the VM for anything turns this on, and C2's code must then say where its

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.fingerprint.Coverage;
+import fleetwarm.hotspot.install.Overwrites;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.record.LoadedClassFiles;
 import fleetwarm.hotspot.secrets.ClassFiles;

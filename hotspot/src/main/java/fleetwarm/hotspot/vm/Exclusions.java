@@ -3,20 +3,39 @@ package fleetwarm.hotspot.vm;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.VmTables;
 
 /**
- * The methods that C2 would never compile in this JVM: huge ones, and those that the user keeps it
- * off by {@code CompileCommand} or a compiler directive.
+ * What C2 would never do in this JVM: compile a huge method, or do what the user forbids by {@code
+ * CompileCommand} or a compiler directive.
  */
 public final class Exclusions {
   /** HotSpot's {@code HugeMethodLimit}, which only its debug builds let change. */
   private static final int MOST_BYTES =
       VmFlags.isOn("DontCompileHugeMethods") ? 8000 : Integer.MAX_VALUE;
 
+  private static final long RELEASE = Libjvm.symbol("_ZN15DirectivesStack7releaseEP12DirectiveSet");
   private static final long IS_EXCLUDED = isExcluded();
+  private static final long FORBIDS_INLINING = forbidsInlining();
+  private static final long CONTROLS_INTRINSICS = controlsIntrinsics();
+
+  /** {@code InlineMatcher::dont_inline}. */
+  private static final int DONT_INLINE = 1;
 
   private Exclusions() {}
+
+  /** Tells whether the user keeps C2 from inlining one method in the code of another. */
+  public static boolean keepsApart(VmMethod compiled, VmMethod inlined) {
+    return Native.run(FORBIDS_INLINING, null, null, compiled.address, inlined.address) != 0;
+  }
+
+  /** Tells whether the user has turned an intrinsic off for this method, and not for all. */
+  public static boolean limitsIntrinsics(VmMethod compiled) {
+    return Native.run(CONTROLS_INTRINSICS, null, null, compiled.address, 0) != 0;
+  }
 
   public static boolean has(VmMethod method) {
     return method.codeSize() > MOST_BYTES
@@ -25,16 +44,64 @@ public final class Exclusions {
 
   private static long isExcluded() {
     VmProcedure vm = new VmProcedure();
-    Procedure p = vm.code;
-    Word directives =
-        p.call(
-            Libjvm.symbol(
-                "_ZN15DirectivesStack20getMatchingDirectiveERK12methodHandleP16AbstractCompiler"),
-            vm.handleOf(vm.a),
-            Word.of(VmSettings.optimizingCompiler()));
-    Word excluded = p.load(directives, Unpublished.DIRECTIVE_EXCLUDE, 1);
-    p.call(Libjvm.symbol("_ZN15DirectivesStack7releaseEP12DirectiveSet"), directives);
+    Word directives = directivesOf(vm);
+    Word excluded = vm.code.load(directives, Unpublished.DIRECTIVE_EXCLUDE, 1);
+    vm.code.call(RELEASE, directives);
     vm.give(excluded);
     return vm.finish();
+  }
+
+  private static long forbidsInlining() {
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Word inlined = vm.handleOf(vm.b);
+    Word directives = directivesOf(vm);
+    Word byDirective =
+        p.call(
+            Libjvm.symbol("_ZN12DirectiveSet14matches_inlineERK12methodHandlei"),
+            directives,
+            inlined,
+            Word.of(DONT_INLINE));
+    p.call(RELEASE, directives);
+    Word byCommand =
+        p.call(Libjvm.symbol("_ZN14CompilerOracle17should_not_inlineERK12methodHandle"), inlined);
+    vm.give(p.low(p.or(byDirective, byCommand), 1));
+    return vm.finish();
+  }
+
+  /** The JVM's own flags are in the default directives too, and are part of the build. */
+  private static long controlsIntrinsics() {
+    long isOff = Libjvm.symbol("_ZN12DirectiveSet21is_intrinsic_disabledE13vmIntrinsicID");
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Label done = p.label();
+    Word directives = directivesOf(vm);
+    Word usual =
+        p.call(
+            Libjvm.symbol("_ZN15DirectivesStack19getDefaultDirectiveEP16AbstractCompiler"),
+            Word.of(VmSettings.optimizingCompiler()));
+    Word id = p.variable(Word.ZERO);
+    p.jumpIf(directives, Test.EQUAL, usual, done);
+    // All that C2 can put in place of a call come before the VM's adapters.
+    p.set(id, Word.of(VmTables.constant("vmIntrinsics::_invokeBasic")));
+    Label next = p.here();
+    p.set(id, p.add(id, -1));
+    p.jumpIfZero(id, done);
+    p.jumpIfZero(p.low(p.call(isOff, directives, id), 1), next);
+    p.jumpUnlessZero(p.low(p.call(isOff, usual, id), 1), next);
+    p.mark(done);
+    p.call(RELEASE, usual);
+    p.call(RELEASE, directives);
+    vm.give(id);
+    return vm.finish();
+  }
+
+  /** Those for compiling the procedure's first method. They must be released. */
+  private static Word directivesOf(VmProcedure vm) {
+    return vm.code.call(
+        Libjvm.symbol(
+            "_ZN15DirectivesStack20getMatchingDirectiveERK12methodHandleP16AbstractCompiler"),
+        vm.handleOf(vm.a),
+        Word.of(VmSettings.optimizingCompiler()));
   }
 }

@@ -8,7 +8,6 @@ import fleetwarm.hotspot.machine.Raw;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -126,7 +125,7 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   }
 
   private long lookUp(long procedure, @Nullable ClassLoader loader, String name) {
-    byte[] text = name.getBytes(StandardCharsets.UTF_8);
+    byte[] text = VmSymbol.bytesOf(name);
     return loader == null && !isBuiltIn() ? 0 : Native.run(procedure, loader, text, text.length, 0);
   }
 

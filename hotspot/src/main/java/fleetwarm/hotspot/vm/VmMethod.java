@@ -70,6 +70,10 @@ public final class VmMethod {
     return Modifier.isStatic(accessOf(address));
   }
 
+  public boolean isFinal() {
+    return Modifier.isFinal(accessOf(address));
+  }
+
   public boolean isPrivate() {
     return Modifier.isPrivate(accessOf(address));
   }

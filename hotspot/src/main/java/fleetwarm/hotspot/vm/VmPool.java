@@ -6,13 +6,13 @@ import fleetwarm.hotspot.machine.VmTables;
 import org.jspecify.annotations.Nullable;
 
 /** A class's constant pool, and the tables of what its entries have been resolved to. */
-final class VmPool {
-  private static final long TAGS = VmTables.offset("ConstantPool::_tags");
+public final class VmPool {
+  public static final long TAGS = VmTables.offset("ConstantPool::_tags");
   private static final long VERSION = VmTables.offset("ConstantPool::_major_version");
   private static final long OPERANDS = VmTables.offset("ConstantPool::_operands");
   private static final long CACHE = VmTables.offset("ConstantPool::_cache");
   private static final long ENTRIES = VmTables.sizeOf("ConstantPool");
-  private static final long BYTES = VmTables.offset("Array<u1>::_data");
+  public static final long BYTES = VmTables.offset("Array<u1>::_data");
   private static final long SHORTS = VmTables.offset("Array<u2>::_data");
   private static final long REFERENCES = VmTables.offset("ConstantPoolCache::_resolved_references");
   private static final long REFERENCE_MAP = VmTables.offset("ConstantPoolCache::_reference_map");
@@ -37,7 +37,7 @@ final class VmPool {
   private static final int INVOKE_DYNAMIC = 18;
   private static final int UNRESOLVED_CLASS = VmTables.constant("JVM_CONSTANT_UnresolvedClass");
 
-  private static final int FAILED_CLASS = VmTables.constant("JVM_CONSTANT_UnresolvedClassInError");
+  public static final int FAILED_CLASS = VmTables.constant("JVM_CONSTANT_UnresolvedClassInError");
   private static final long FIND_BYTE = Native.function("memchr");
 
   private final long address;

@@ -1,0 +1,142 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmPool;
+import fleetwarm.hotspot.vm.VmStatics;
+
+/**
+ * Hooks for two rare events that break a claim, and that HotSpot does not watch for its own code:
+ * the service finds a static final in order to overwrite it, or an instruction fails for good to
+ * resolve a class that is loaded. Each runs on the service's thread, in the VM, and takes all
+ * compiled code out of use before that thread goes on.
+ */
+public final class Tripwires {
+  /** More than a {@code DeoptimizationScope} takes. */
+  private static final int SCOPE_BYTES = 64;
+
+  private static boolean areLaid;
+
+  private final Detours detours = new Detours();
+  private final long discardAll = discardAll();
+  private final long locate = locate();
+
+  private Tripwires() {}
+
+  /** Call it before any claim is checked. They stay for good. */
+  public static synchronized void lay() {
+    if (!areLaid) {
+      Tripwires wires = new Tripwires();
+      wires.watchUnsafe();
+      wires.watchNativeCode();
+      wires.watchResolution();
+      areLaid = true;
+      if (wasUnsafeAsked()) {
+        VmStatics.noteUnmarked();
+      }
+    }
+  }
+
+  private static boolean wasUnsafeAsked() {
+    Vm vm = new Vm(new Loaders());
+    try {
+      return Overwrites.wasAskedForAStatic(vm);
+    } catch (Redefined e) {
+      return wasUnsafeAsked();
+    } finally {
+      vm.release();
+    }
+  }
+
+  /** The first argument is room for the result. */
+  private void watchUnsafe() {
+    long original = Libjvm.symbol("_ZNK13InstanceKlass5fieldEi");
+    Procedure p = new Procedure();
+    p.call(locate, p.argument(1));
+    p.give(p.call(original, p.argument(0), p.argument(1), p.argument(2)));
+    detours.redirectIn(original, p.finish(), "Unsafe_StaticFieldOffset0");
+  }
+
+  private void watchNativeCode() {
+    long original = Libjvm.symbol("_ZN13InstanceKlass10jni_id_forEi");
+    Procedure p = new Procedure();
+    p.call(locate, p.argument(0));
+    p.give(p.call(original, p.argument(0), p.argument(1)));
+    detours.redirectIn(original, p.finish(), "jni_GetStaticFieldID", "jni_FromReflectedField");
+  }
+
+  /** No claim can have held for a class that the loader has not given. */
+  private void watchResolution() {
+    long original =
+        Libjvm.symbol(
+            "_ZN12ConstantPool24save_and_throw_exceptionERK18constantPoolHandlei11constantTagP10JavaThread");
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Word index = p.low(p.argument(1), 4);
+    Word thread = p.argument(3);
+    p.call(original, p.argument(0), index, p.argument(2), thread);
+    Word pool = p.load(p.argument(0), 0);
+    Word tag = p.load(p.add(p.load(pool, VmPool.TAGS), index), VmPool.BYTES, 1);
+    p.jumpIf(tag, Test.UNEQUAL, Word.of(VmPool.FAILED_CLASS), done);
+    Word user = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
+    Word data = p.load(user, VmTables.offset("Klass::_class_loader_data"));
+    Word loaded =
+        p.call(
+            Libjvm.symbol(
+                "_ZN16SystemDictionary28find_instance_or_array_klassEP6ThreadP6Symbol6Handle"),
+            thread,
+            p.call(Libjvm.symbol("_ZNK12ConstantPool13klass_name_atEi"), pool, index),
+            p.load(data, VmTables.offset("ClassLoaderData::_class_loader")));
+    p.jumpIfZero(loaded, done);
+    p.call(discardAll);
+    p.mark(done);
+    p.give(Word.ZERO);
+    detours.redirectIn(original, p.finish(), "_ZN12ConstantPool13klass_at_impl");
+  }
+
+  /**
+   * Takes the class of a static. Trust ends only once the code is gone, for a second asker's sake.
+   */
+  private long locate() {
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Word statuses = p.load(p.argument(0), Unpublished.CLASS_FIELD_STATUS);
+    p.setBits(statuses, VmStatics.MARKS, VmStatics.LOCATED, true);
+    p.jumpIfZero(p.and(p.load(statuses, VmStatics.MARKS, 1), VmStatics.TRUSTED), done);
+    p.call(discardAll);
+    p.setBits(statuses, VmStatics.MARKS, VmStatics.TRUSTED, false);
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /**
+   * It counts as a redefinition, so that all verdicts are dropped. An install reads that count
+   * under the same lock, and so either fails or has its code in place by then.
+   */
+  private static long discardAll() {
+    Procedure p = new Procedure();
+    Word lock = p.load(Word.of(Libjvm.symbol("Compile_lock")), 0);
+    Word count = Word.of(Vm.REDEFINITIONS);
+    p.call(InstallProcedure.LOCK, lock);
+    p.store(count, 0, p.add(p.load(count, 0), 1));
+    p.call(InstallProcedure.UNLOCK, lock);
+    Word scope = p.buffer(SCOPE_BYTES);
+    p.call(Libjvm.symbol("_ZN19DeoptimizationScopeC1Ev"), scope);
+    p.call(
+        Libjvm.symbol("_ZN9CodeCache36mark_all_nmethods_for_deoptimizationEP19DeoptimizationScope"),
+        scope);
+    p.call(Libjvm.symbol("_ZN19DeoptimizationScope17deoptimize_markedEv"), scope);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+}

@@ -1,0 +1,57 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+
+/**
+ * Whether a class's static finals can be trusted to keep their values. To overwrite one, the
+ * service must first ask the VM where it lies, through JNI or through reflection and {@code
+ * Unsafe}.
+ *
+ * <p>Two marks stand in spare bits of the status of the class's first field. Whoever sets one then
+ * reads the other, so of a check and an asker at least one sees the other.
+ */
+public final class VmStatics {
+  /** The service has asked where one of them lies. */
+  public static final int LOCATED = 0x40;
+
+  /** A verdict, and so shared code, may rest on one's value. */
+  public static final int TRUSTED = 0x80;
+
+  /** Where the marks are in a class's table of statuses. */
+  public static final long MARKS = VmTables.offset("Array<u1>::_data");
+
+  private static final long NATIVE_IDS = VmTables.offset("InstanceKlass::_jni_ids");
+  private static final long REFLECTED = Raw.UNSAFE.objectFieldOffset(Class.class, "reflectionData");
+
+  private static volatile boolean hasUnmarked;
+
+  private VmStatics() {}
+
+  /** Says that {@code Unsafe} was asked for some static before anything marked its class. */
+  public static void noteUnmarked() {
+    hasUnmarked = true;
+  }
+
+  /** Marks a class that has a static as trusted, unless the service may overwrite one. */
+  public static boolean trust(Class<?> holder) {
+    // The JDK's native code asks for many of its statics, only to read them.
+    if (holder.getClassLoader() == null) {
+      return true;
+    }
+    long marks = Raw.word(VmClass.addressOf(holder) + Unpublished.CLASS_FIELD_STATUS) + MARKS;
+    return (Raw.u1(marks) & LOCATED) == 0
+        && !hasNativeIds(holder)
+        && !(hasUnmarked && wasReflectedOn(holder))
+        && (Raw.UNSAFE.getAndBitwiseOrByte(null, marks, (byte) TRUSTED) & LOCATED) == 0;
+  }
+
+  public static boolean hasNativeIds(Class<?> holder) {
+    return Raw.word(VmClass.addressOf(holder) + NATIVE_IDS) != 0;
+  }
+
+  /** A class's lists of members may be collected and begun anew, but this trace stays. */
+  public static boolean wasReflectedOn(Class<?> type) {
+    return Raw.UNSAFE.getReferenceVolatile(type, REFLECTED) != null;
+  }
+}
