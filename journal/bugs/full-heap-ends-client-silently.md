@@ -12,7 +12,7 @@ failure. That is said once, when there is heap to say it, and the metrics show i
 
 **Cost.** The pack is fetched again, and some native tables are not freed. Each wait is twice as long as the last, which bounds both.
 
-**What failed.** At first the client's threads went on trying while the heap was full, and in 2 of 10 loaded runs `main` then got an `OutOfMemoryError` after it had let go.
-We take G1's limit on collection time for the cause, but did not confirm that. The client is now closed at once, and its pauses take no heap.
+**Left.** In 2 of 10 loaded runs the service's `main` ended with an `OutOfMemoryError`, as it did in none of 64 under plain `java`. Closing the client at once, and pausing without
+heap, left 1 of 25. We suspect that our failed allocations use up G1's limit on collection time, but did not confirm that.
 
 **Test.** `faults/full-heap-ends-client-silently`.
