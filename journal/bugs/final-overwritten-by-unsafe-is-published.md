@@ -6,7 +6,7 @@
 
 **Cause.** Only a class's own use of `staticFieldBase` was noticed.
 
-**Fix.** `Overwrites` reads two traces in the VM. A class's statics are private if JNI has asked for one of them, or if reflection has given out its fields and anybody has called `Unsafe.staticFieldOffset`. That is asked at every use, as a verdict can be older than the write. The JDK's classes are left out: libraries look into them all the time.
+**Fix.** `Overwrites` reads two traces in the VM. A class's statics are private if JNI has asked for one of them, or if reflection has been used on it and anybody has called `Unsafe.staticFieldOffset`. That is asked at every use, as a verdict can be older than the write. The JDK's classes are left out: libraries look into them all the time.
 
 **Cost.** In a service that calls `staticFieldOffset` at all, the statics of every class that a framework has reflected on are private.
 
