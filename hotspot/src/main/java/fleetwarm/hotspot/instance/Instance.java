@@ -86,6 +86,7 @@ public final class Instance implements Runnable {
     try {
       Room.addMetaspace();
       hideOwnClasses();
+      Ancestry.mark(words);
       JdkClasses.start();
     } catch (RuntimeException | LinkageError e) {
       if (instance.runsPlainFor(e)) {
