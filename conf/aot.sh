@@ -99,7 +99,7 @@ prepare_aot() {
   rm -f "$aot/fleetwarm.key" "$aot/$aot_cache"
   read_jvm_arguments "$@"
   check_jdk
-  [ -z "$obstacle" ] || fail "cannot make an AOT cache: $obstacle."
+  [ -z "$obstacle" ] || fail "cannot make an AOT cache: $obstacle${culprit:+ ($culprit)}."
   [ -z "$unfit_option" ] || fail "no AOT cache is known to be right with $unfit_option; leave that out."
 
   files=$(list_sources) || exit

@@ -42,7 +42,7 @@ done
 shift
 
 run_plain() {
-  say "running as plain java: $obstacle"
+  say "running as plain java: $obstacle${culprit:+ ($culprit)}"
   if [ -n "$seeding" ]; then
     (
       unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS

@@ -1,12 +1,13 @@
 # shellcheck shell=sh disable=SC2034,SC2154
 # Finds out, without starting it, whether a JVM would start with the agent. It leaves in $obstacle
-# why not. Whatever the JVM survives is for the agent to find.
+# why not. A seeder saves that in the cache, so a path goes into $culprit, and an option's value nowhere.
+# Whatever the JVM survives is for the agent to find.
 
 # shellcheck source=/dev/null
 . "$home/conf/words.sh"
 
 agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot
-obstacle='' runs_nothing='' add_module=''
+obstacle='' culprit='' runs_nothing='' add_module=''
 modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize='' sets_avx=''
 
 # Where the code is: the values of -jar, -cp and -p.
@@ -28,7 +29,7 @@ note_option() {
   -Djava.system.class.loader=*) has_loader=yes ;;
   -XX:ArchiveClassesAtExit=* | -XX:+AutoCreateSharedArchive | -XX:+RecordDynamicDumpInfo | -Xshare:dump | \
     -XX:DumpLoadedClassList=* | -XX:AOTCacheOutput=* | -XX:AOTMode=record | -XX:AOTMode=create)
-    obstacle="with $1 the JVM may write an archive of classes, which it cannot beside an agent"
+    obstacle="with ${1%%=*} the JVM may write an archive of classes, which it cannot beside an agent"
     ;;
   -XX:SharedArchiveFile=* | -XX:AOTCache=* | -Xshare:on) has_archive=yes ;;
   -XX:UseAVX=*) sets_avx=yes ;;
@@ -38,7 +39,7 @@ note_option() {
     *) cramped='' ;;
     esac
     ;;
-  -minimal | -zero | -XXaltjvm=* | --disable-@files) obstacle="the agent cannot start with $1" ;;
+  -minimal | -zero | -XXaltjvm=* | --disable-@files) obstacle="the agent cannot start with ${1%%=*}" ;;
   esac
   case $1 in
   -javaagent:* | -agentlib:* | -agentpath:* | -Xrun* | -Xshare:* | -Xbootclasspath* | --patch-module=* | \
@@ -202,13 +203,14 @@ check_jdk() {
   fi
   case $agent${options-} in *[!\ -~]*)
     reaches_an_agent "$agent${options-}" ||
-      obstacle="the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path and options: $agent ${options-}"
+      obstacle="the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path and options" culprit="$agent ${options-}"
     ;;
   esac
   case $agent in
-  *=*) obstacle="the JVM takes no agent from a path with '=', such as $agent" ;;
+  *=*) obstacle="the JVM takes no agent from a path with '='" culprit=$agent ;;
   *[!\ -~]*)
-    [ "$(locale charmap 2>/dev/null)" = UTF-8 ] || obstacle="the JVM needs a UTF-8 locale to read $agent"
+    [ "$(locale charmap 2>/dev/null)" = UTF-8 ] ||
+      obstacle="the JVM needs a UTF-8 locale to read the agent's path" culprit=$agent
     ;;
   esac
 }
