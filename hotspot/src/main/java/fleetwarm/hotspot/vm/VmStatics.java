@@ -2,6 +2,7 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import java.lang.ref.Reference;
 
 /**
  * Whether a class's static finals can be trusted to keep their values. To overwrite one, the
@@ -23,6 +24,11 @@ public final class VmStatics {
 
   private static final long NATIVE_IDS = VmTables.offset("InstanceKlass::_jni_ids");
   private static final long REFLECTED = Raw.UNSAFE.objectFieldOffset(Class.class, "reflectionData");
+  private static final long REFERENT = Raw.UNSAFE.objectFieldOffset(Reference.class, "referent");
+  private static final Class<?> LISTS = Jdk.type("java.lang.Class$ReflectionData");
+  private static final long ALL_FIELDS = Raw.UNSAFE.objectFieldOffset(LISTS, "declaredFields");
+  private static final long PUBLIC_FIELDS =
+      Raw.UNSAFE.objectFieldOffset(LISTS, "declaredPublicFields");
 
   private static volatile boolean hasUnmarked;
 
@@ -42,7 +48,7 @@ public final class VmStatics {
     long marks = Raw.word(VmClass.addressOf(holder) + Unpublished.CLASS_FIELD_STATUS) + MARKS;
     return (Raw.u1(marks) & LOCATED) == 0
         && !hasNativeIds(holder)
-        && !(hasUnmarked && wasReflectedOn(holder))
+        && !(hasUnmarked && gaveOutFields(holder))
         && (Raw.UNSAFE.getAndBitwiseOrByte(null, marks, (byte) TRUSTED) & LOCATED) == 0;
   }
 
@@ -53,5 +59,20 @@ public final class VmStatics {
   /** A class's lists of members may be collected and begun anew, but this trace stays. */
   public static boolean wasReflectedOn(Class<?> type) {
     return Raw.UNSAFE.getReferenceVolatile(type, REFLECTED) != null;
+  }
+
+  /**
+   * The narrower trace, since {@code sun.misc.Unsafe} asks for a static of its own when it starts.
+   * Lists that have been collected tell nothing.
+   */
+  private static boolean gaveOutFields(Class<?> type) {
+    Object held = Raw.UNSAFE.getReferenceVolatile(type, REFLECTED);
+    if (held == null) {
+      return false;
+    }
+    Object lists = Raw.UNSAFE.getReferenceVolatile(held, REFERENT);
+    return lists == null
+        || Raw.UNSAFE.getReferenceVolatile(lists, ALL_FIELDS) != null
+        || Raw.UNSAFE.getReferenceVolatile(lists, PUBLIC_FIELDS) != null;
   }
 }

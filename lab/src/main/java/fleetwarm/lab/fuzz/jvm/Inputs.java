@@ -31,12 +31,6 @@ record Inputs(Path folder, List<Tenant> tenants) {
   static final String BOOT = "boot.jar";
   static final String BUILDS = "builds.jar";
 
-  /**
-   * Directives that keep the programs' methods out of all other code. A {@code dontinline} for them
-   * would keep out their cached code too, in which they are inlined in each other.
-   */
-  static final String APART = "apart.directives";
-
   /** Each call is made so often, so that a seeder's C2 has profiles which it trusts. */
   private static final int REPEATS = 24;
 
@@ -65,18 +59,6 @@ record Inputs(Path folder, List<Tenant> tenants) {
     List.of(Host.class, Jolts.class, Pace.class, Callers.class, StockSystem.class)
         .forEach(type -> host.add(type.getName()));
     jar(HOST, copies(host));
-    Files.writeString(
-        folder.resolve(APART),
-        """
-        [{match: "%1$s*::*", Enable: true},
-         {match: "*::*", inline: ["-%1$s*::*", "-%2$s::%3$s", "-%4$s::%5$s"]}]
-        """
-            .formatted(
-                Jolts.GUESTS,
-                Pace.class.getName(),
-                Pace.HERALD,
-                Jolts.class.getName(),
-                Jolts.JOLT));
     jar(BOOT, copies(List.of(Type.getInternalName(WhiteBox.class))));
     Map<String, byte[]> builds = firstClass("builds");
     tenants.forEach(tenant -> builds.putAll(tenant.moved(tenant.program().build())));

@@ -60,10 +60,7 @@ enum Role {
         "-Xmx600m -Xmn16m -Dpace=instance -Djolts.gap=150 -XX:CompileCommand=CompileThresholdScaling,%s::%s,%s "
             .formatted(Pace.class.getName(), Pace.HERALD, NEVER);
     static final String UNCOMPILED =
-        forPrograms("CompileThresholdScaling", NEVER)
-            + "-XX:CompilerDirectivesFile="
-            + Inputs.APART
-            + " ";
+        forPrograms("CompileThresholdScaling", NEVER) + forPrograms("dontinline", "true");
 
     /** A long queue neither raises thresholds nor drops the methods that are idle meanwhile. */
     static final String PATIENT_QUEUES =
