@@ -25,7 +25,7 @@ public final class Installation {
     LOST_BET,
     /** A method in it has failed to link, which may have happened since its claims were checked. */
     FAILED_LINK,
-    /** This JVM's options forbid C2 to inline a method in it, or to use some intrinsic there. */
+    /** This JVM's options forbid C2 some intrinsic in this method. */
     FORBIDDEN,
     /** The method has C2's code already. */
     TOO_LATE,
@@ -61,7 +61,7 @@ public final class Installation {
       if (outcome != null) {
         return new Result(outcome, 0);
       }
-      if (isForbidden(method, found)) {
+      if (Exclusions.limitsIntrinsics(method)) {
         return new Result(Outcome.FORBIDDEN, 0);
       }
       Plan.write(plan, image, world.vm.redefinitions());
@@ -98,18 +98,6 @@ public final class Installation {
       }
     }
     return null;
-  }
-
-  /** The code names each method that is inlined in it. */
-  private static boolean isForbidden(VmMethod compiled, Object[] symbols) {
-    for (Object symbol : symbols) {
-      if (symbol instanceof VmMethod other
-          && other.address != compiled.address
-          && Exclusions.keepsApart(compiled, other)) {
-        return true;
-      }
-    }
-    return Exclusions.limitsIntrinsics(compiled);
   }
 
   private static long valueOf(Object symbol, byte form) {

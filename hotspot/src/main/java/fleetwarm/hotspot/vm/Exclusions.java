@@ -19,18 +19,9 @@ public final class Exclusions {
 
   private static final long RELEASE = Libjvm.symbol("_ZN15DirectivesStack7releaseEP12DirectiveSet");
   private static final long IS_EXCLUDED = isExcluded();
-  private static final long FORBIDS_INLINING = forbidsInlining();
   private static final long CONTROLS_INTRINSICS = controlsIntrinsics();
 
-  /** {@code InlineMatcher::dont_inline}. */
-  private static final int DONT_INLINE = 1;
-
   private Exclusions() {}
-
-  /** Tells whether the user keeps C2 from inlining one method in the code of another. */
-  public static boolean keepsApart(VmMethod compiled, VmMethod inlined) {
-    return Native.run(FORBIDS_INLINING, null, null, compiled.address, inlined.address) != 0;
-  }
 
   /** Tells whether the user has turned an intrinsic off for this method, and not for all. */
   public static boolean limitsIntrinsics(VmMethod compiled) {
@@ -48,24 +39,6 @@ public final class Exclusions {
     Word excluded = vm.code.load(directives, Unpublished.DIRECTIVE_EXCLUDE, 1);
     vm.code.call(RELEASE, directives);
     vm.give(excluded);
-    return vm.finish();
-  }
-
-  private static long forbidsInlining() {
-    VmProcedure vm = new VmProcedure();
-    Procedure p = vm.code;
-    Word inlined = vm.handleOf(vm.b);
-    Word directives = directivesOf(vm);
-    Word byDirective =
-        p.call(
-            Libjvm.symbol("_ZN12DirectiveSet14matches_inlineERK12methodHandlei"),
-            directives,
-            inlined,
-            Word.of(DONT_INLINE));
-    p.call(RELEASE, directives);
-    Word byCommand =
-        p.call(Libjvm.symbol("_ZN14CompilerOracle17should_not_inlineERK12methodHandle"), inlined);
-    vm.give(p.low(p.or(byDirective, byCommand), 1));
     return vm.finish();
   }
 
