@@ -67,7 +67,8 @@ class DistributionIT {
     Running cluster = start(jdk, "", "cluster --nodes 1 --data user/" + port + " --port " + port);
     cluster.awaitOut("ready");
     // With -Xshare:on the JVM refuses to start on an archive that does not fit.
-    String replay = "replay -cp classes --stats user/stats --cache 127.0.0.1:" + port + " Prices";
+    String replay =
+        "replay --seed -cp classes --stats user/stats --cache 127.0.0.1:" + port + " Prices";
     assertThat(start(jdk, "-Xshare:on", replay).send(Sandbox.requests()).endInput())
         .isEqualTo(new Result(0, Sandbox.prices(3), ""));
     assertThat(box.stat("user/stats", "published_saved")).isPositive();

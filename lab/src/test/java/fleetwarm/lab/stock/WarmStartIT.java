@@ -42,7 +42,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WarmStartIT {
   private static final int SEEDED_ENTRIES = 1_500;
   private static final int INSTALLS = 500;
-  private static final int PAUSE_POLLS = 50;
+  private static final int CYCLES = 5;
+  private static final int PAUSE_POLLS = 1_200;
   private static final String SERIAL = "-XX:+UseSerialGC";
   private static final String G1 = "-XX:+UseG1GC";
 
@@ -124,7 +125,7 @@ final class WarmStartIT {
     assertThat(seeder.messages()).doesNotContain("fleetwarm:");
   }
 
-  /** Runs cycles until there are so many installs, and then runs all of its requests twice. */
+  /** Runs a few cycles, waits for so many installs, and then runs all of its requests twice. */
   private Outcome run(Checked work, String collector, int installs) throws Exception {
     Path log = scratch.newFile(".log");
     Instance warm =
@@ -133,16 +134,13 @@ final class WarmStartIT {
             .cached(work, cache, List.of());
     List<Script> scripts = work.job().requests();
     int cycle = scripts.stream().mapToInt(Script::cycleLines).sum();
-    do {
-      long next = warm.answers() + cycle;
-      warm.resume();
-      await(warm, () -> warm.answers() >= next);
-      warm.pause();
-      // Installs come in the pause, but only for methods that are in use by then.
-      for (int i = 0; i < PAUSE_POLLS && installsIn(log) < installs; i++) {
-        Thread.sleep(100);
-      }
-    } while (!warm.hasFailed() && installsIn(log) < installs);
+    await(warm, () -> warm.answers() >= (long) CYCLES * cycle);
+    warm.pause();
+    // Installs come in the pause, but only for methods that are in use by then.
+    for (int i = 0; i < PAUSE_POLLS && installsIn(log) < installs; i++) {
+      Thread.sleep(100);
+    }
+    assertThat(installsIn(log)).isGreaterThanOrEqualTo(installs);
     long goal = warm.answers() + 2L * scripts.stream().mapToInt(Script::linesToRecord).sum();
     warm.resume();
     await(warm, () -> warm.answers() >= goal);
