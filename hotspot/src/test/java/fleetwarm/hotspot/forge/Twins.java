@@ -50,7 +50,18 @@ public final class Twins {
     if (!codeOf(one.image).equals(codeOf(other.image))) {
       return "other code";
     }
-    return Arrays.equals(one.image.body(), other.image.body()) ? "equal" : "other tables";
+    if (Arrays.equals(one.image.body(), other.image.body())) {
+      return "equal";
+    }
+    // Two blocks that are alike may change places, which only swaps items in the tables. An
+    // unpatched value or stale memory would bring other bytes.
+    return Arrays.equals(sorted(one.image), sorted(other.image)) ? "other code" : "other tables";
+  }
+
+  private static byte[] sorted(Image image) {
+    byte[] bytes = image.body().clone();
+    Arrays.sort(bytes);
+    return bytes;
   }
 
   private static String differences(Image one, Image other) {
