@@ -102,6 +102,4 @@ marker means, and in the VM's state around the install: its queue, its flags and
   on one machine, and not on Intel's, nor with APX.
 - A hook changes four bytes of a call that other threads may be running. One that spans two cache lines may not be
   fetched whole.
-- A class can have a private or static method beside one of the same name and descriptor that the VM adds to throw
-  an error. A name finds either.
 - The optimizer was not searched for facts that it uses without recording them, beyond the known ones.

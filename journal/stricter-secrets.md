@@ -13,3 +13,15 @@ A seeder got the requests and exited. Then an instance got as many others. Each 
 differences of a percent say nothing. No sample needed `--code` or `--public`.
 
 Steady speed was not measured. Shared code now loads each private boolean, default and object where it used to fold them.
+
+## Statics outside the JDK
+
+Later [all of these became private](bugs/guarded-final-is-published.md). The method is the same, with 24,000 requests on eight connections for shop.
+
+| Sample | `installed_from_cache`, at e054201 | After | `not_shared_private`, at e054201 | After |
+| --- | --- | --- | --- | --- |
+| payments | 4,003 | 3,933 | 20 | 20 |
+| documents | 3,751 | 3,781 | 3 | 15 |
+| shop | 3,270 | 3,202 | 3 | 1 |
+
+Steady speed was not measured. Shared code now loads a library's tables, offsets and singletons.

@@ -6,7 +6,7 @@ compile classes "$here/Frames.java"
 plain -cp classes Frames 20 bad
 instance - -cp classes Frames 20 bad
 control "with an empty cache"
-seed -cp classes Frames 400000 good
+seed_public -cp classes Frames 400000 good
 
 plain -cp classes Frames 20 good
 warm Frames.payload -cp classes Frames 20 good

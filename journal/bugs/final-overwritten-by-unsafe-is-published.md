@@ -10,4 +10,6 @@
 
 **Cost.** In a service that calls `staticFieldOffset` at all, the statics of every class that a framework has reflected on are private.
 
+**Since replaced** by [a stricter rule](guarded-final-is-published.md), which needs no trace outside the JDK.
+
 **Test.** `faults/final-overwritten-by-unsafe-is-published`, and `PublicityTest`.

@@ -10,4 +10,6 @@
 
 **Cost.** In a service that calls `Unsafe.staticFieldOffset`, more classes' statics are private.
 
+**Since replaced** by [a stricter rule](guarded-final-is-published.md), which needs no trace outside the JDK.
+
 **Test.** `faults/overwritten-final-is-published-after-a-collection`.

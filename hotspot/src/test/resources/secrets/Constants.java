@@ -4,7 +4,6 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
-import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteOrder;
@@ -19,7 +18,7 @@ import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.IntUnaryOperator;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
-import sun.misc.Unsafe;
+import jdk.internal.misc.Unsafe;
 
 /** Statics that follow from the build. The first word of each one's name is its level. */
 class Constants {
@@ -119,8 +118,7 @@ class Constants {
     static final int DEEP_COUNT = Feature.values().length;
     static final int DEEP_ORDINAL = Feature.DEEP_COMMENTS.ordinal();
     static final String DEEP_NAME = Feature.DEEP_COMMENTS.name();
-    static final int PRIVATE_DEFAULTS =
-        Feature.defaults(); // Reflection can write an enum's fields.
+    static final int DEEP_DEFAULTS = Feature.defaults();
     static final Feature[] LENGTH_ALL = Feature.values();
   }
 
@@ -157,9 +155,7 @@ class Constants {
         MethodType type = MethodType.methodType(int.class, int.class, int.class);
         DEEP_MAX = lookup.findStatic(Math.class, "max", type);
         DEEP_BOUND = MethodHandles.insertArguments(DEEP_MAX, 0, 5);
-        Field field = Unsafe.class.getDeclaredField("theUnsafe");
-        field.setAccessible(true);
-        Unsafe unsafe = (Unsafe) field.get(null);
+        Unsafe unsafe = Unsafe.getUnsafe();
         DEEP_OFFSET = unsafe.objectFieldOffset(Handles.class.getDeclaredField("state"));
         DEEP_SHIFT = 31 - Integer.numberOfLeadingZeros(unsafe.arrayIndexScale(Object[].class));
       } catch (ReflectiveOperationException e) {

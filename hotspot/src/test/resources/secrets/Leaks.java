@@ -323,7 +323,6 @@ class Leaks {
     static final int PRIVATE_ROW = Shared.LENGTH_ROWS[0].length;
     static final int PRIVATE_COPIED = Shared.LENGTH_TABLE.clone()[0];
     static final int PRIVATE_FIELD = Shared.DEEP_OBJECT.variable;
-    static final int PRIVATE_REFLECTED = Shared.DEEP_OBJECT.pin;
     static final int PRIVATE_HELD = ((int[]) Shared.DEEP_HOLDS_ARRAY.left())[0];
     static final int PRIVATE_ATOMIC = Shared.DEEP_ATOMIC.get();
     static final String PRIVATE_TEXT = Shared.VALUE_BUILDER.toString();
@@ -552,13 +551,5 @@ class Leaks {
 
   static class Egg {
     static final int PRIVATE_AGE = Hen.PRIVATE_AGE + 1;
-  }
-
-  static class Patched {
-    static final int PRIVATE_SET_BY_UNSAFE = Integer.parseInt("0");
-
-    static void patch(sun.misc.Unsafe unsafe, java.lang.reflect.Field field) {
-      unsafe.putInt(unsafe.staticFieldBase(field), unsafe.staticFieldOffset(field), secret());
-    }
   }
 }

@@ -56,11 +56,12 @@ final class Privacy {
   /** How much may be published of a value that C2 has read from a field. */
   Level of(VmField field, Level ofHolder, Read read) {
     Class<?> type = field.holder.mirror();
+    Object value = read.value() == null ? null : read.value().object;
     if (field.isStatic()) {
       // A lambda form may hold its handle, so it is as public as the path that led to it.
       return Origins.isLambdaForm(type) && ofHolder == Level.DEEP
           ? Level.DEEP
-          : publicity.of(type, field.name());
+          : publicity.of(type, field.name(), value);
     }
     if (type == Class.class) {
       return read.isReference() ? Level.VALUE : Level.DEEP;
@@ -68,7 +69,6 @@ final class Privacy {
     if (ofHolder == Level.DEEP || (type == Enum.class && isShown(ofHolder))) {
       return publicity.isAsConstructed(type, field.name()) ? Level.DEEP : Level.PRIVATE;
     }
-    Object value = read.value() == null ? null : read.value().object;
     return saysWhatIsCalled(type, value) ? Level.VALUE : Level.PRIVATE;
   }
 

@@ -6,13 +6,16 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmPool;
 import fleetwarm.hotspot.vm.VmStatics;
+import java.lang.instrument.Instrumentation;
 
 /**
  * Hooks for two rare events that break a claim, and that HotSpot does not watch for its own code:
@@ -46,10 +49,28 @@ public final class Tripwires {
     }
   }
 
+  /** For a seeder, which must know whose statics the service may have overwritten. */
+  public static synchronized void layForStatics(Instrumentation instrumentation) {
+    if (!areLaid) {
+      Tripwires wires = new Tripwires();
+      wires.watchUnsafe();
+      wires.watchNativeCode();
+      areLaid = true;
+      if (wasUnsafeAsked()) {
+        for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+          VmStatics.markIfReflectedOn(type);
+        }
+      }
+    }
+  }
+
   private static boolean wasUnsafeAsked() {
     Vm vm = new Vm(new Loaders());
     try {
-      return Overwrites.wasAskedForAStatic(vm);
+      VmMethod asker =
+          vm.classOf(Raw.UNSAFE.getClass())
+              .method("staticFieldOffset", "(Ljava/lang/reflect/Field;)J");
+      return asker == null || MethodState.callsOf(asker) > 0;
     } catch (Redefined e) {
       return wasUnsafeAsked();
     } finally {

@@ -23,10 +23,15 @@ public interface ClassFiles {
     return false;
   }
 
+  /** Only such a class's initializer is analysed. */
+  default boolean isJdk(Class<?> type) {
+    return JdkStatics.isJdk(type);
+  }
+
   /** Tells whether other code of a class than what it has now may have run. */
   boolean wasRedefined(Class<?> type);
 
-  /** Tells whether native code or {@code Unsafe} may have written a static final of a class. */
+  /** Tells whether native code or {@code Unsafe} may have written a static final of the JDK's. */
   boolean mayBeOverwritten(Class<?> holder);
 
   /** What a name in the code of a class stands for, if that is loaded already. Never loads. */

@@ -73,19 +73,6 @@ final class Declared {
     return overrides ? found : null;
   }
 
-  /**
-   * Tells whether only a constructor writes this field. Frameworks fill the final fields of
-   * ordinary classes and enums through reflection.
-   */
-  boolean isSafeFromReflection() {
-    return member.is(ACC_FINAL) && guardsFinals(holder);
-  }
-
-  /** Tells whether reflection refuses to write the final fields that a class declares. */
-  static boolean guardsFinals(Class<?> holder) {
-    return holder.isRecord() || holder.isHidden() || JdkStatics.isJdk(holder);
-  }
-
   Cell cellIn(Thing.Instance instance) {
     return instance.field(holder, member.name(), member.descriptor());
   }

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.secrets;
 
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+
 import fleetwarm.hotspot.secrets.Thing.Given;
 import fleetwarm.hotspot.secrets.Thing.Holder;
 import fleetwarm.hotspot.secrets.Thing.Instance;
@@ -134,7 +136,7 @@ final class Heap {
     for (Thing thing : object.things) {
       if (thing instanceof Instance instance) {
         result = result.or(read(field.cellIn(instance))).given(read(instance.construction));
-        result = field.isSafeFromReflection() ? result : result.given(read(instance.exposure));
+        result = field.member.is(ACC_FINAL) ? result : result.given(read(instance.exposure));
       } else if (thing instanceof Given given && isPublicIn(given.kind, field)) {
         result = result.or(Given.value(Kind.ofFirm(field.member.descriptor())));
       } else {
@@ -147,7 +149,7 @@ final class Heap {
 
   private static boolean isPublicIn(Kind kind, Declared field) {
     boolean isKnown = kind == Kind.FIRM ? field.holder != Class.class : field.holder == Enum.class;
-    return isKnown && field.isSafeFromReflection();
+    return isKnown && field.member.is(ACC_FINAL);
   }
 
   void storeField(Value object, Declared field, Value value) {

@@ -19,8 +19,8 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
- * The analysis of one class's initializer. Each step is taken once, and again whenever a cell that
- * it read has grown, until none grows. Nothing of the class is run.
+ * The analysis of an initializer of the JDK's. Each step is taken once, and again whenever a cell
+ * that it read has grown, until none grows. Nothing of the class is run.
  */
 final class Initializer {
   /** Bounds the time. Past it, all of the class's computed statics are private. */
@@ -65,9 +65,7 @@ final class Initializer {
 
   private void run() {
     Member initializer = file.method("<clinit>", "()V");
-    if (!JdkStatics.isJdk(holder) && file.mentions("staticFieldBase")) {
-      failure = Value.privateBy("the class writes statics through Unsafe");
-    } else if (initializer != null) {
+    if (initializer != null) {
       Body body = provenance.mayTravel(holder, "<clinit>", "()V") ? Body.build(initializer) : null;
       if (body == null) {
         failure = Value.privateBy("the initializer is generated, or not understood");
@@ -160,7 +158,10 @@ final class Initializer {
     }
     Class<?> type = provenance.resolve(step.activation.method.holder, name);
     // The VM writes the final target of a call site.
-    if (type == null || !provenance.mayTravel(type) || CallSite.class.isAssignableFrom(type)) {
+    if (type == null
+        || !provenance.files.isJdk(type)
+        || !provenance.mayTravel(type)
+        || CallSite.class.isAssignableFrom(type)) {
       return Value.privateBy("an object of " + name);
     }
     if (step.made == null) {

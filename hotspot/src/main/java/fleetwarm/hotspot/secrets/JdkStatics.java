@@ -47,11 +47,11 @@ final class JdkStatics {
   /** Null where the initializer must tell. */
   static @Nullable Kind kindOf(Class<?> holder, ParsedClass file, Member field) {
     String descriptor = field.descriptor();
-    if (Library.isUnsafe(descriptor)) {
-      return Kind.SEALED;
-    }
     if (!isJdk(holder)) {
       return null;
+    }
+    if (Library.isUnsafe(descriptor)) {
+      return Kind.SEALED;
     }
     String name = holder.getName();
     if (name.startsWith("java.lang.invoke.")) {

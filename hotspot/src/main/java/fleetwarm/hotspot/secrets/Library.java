@@ -86,8 +86,7 @@ final class Library {
           Map.entry("java/nio/charset/Charset", words("forName name")),
           Map.entry("java/util/regex/Pattern", words("compile quote pattern")),
           Map.entry("java/util/Locale", words("of")),
-          Map.entry("jdk/internal/misc/Unsafe", words(LAYOUT)),
-          Map.entry("sun/misc/Unsafe", words(LAYOUT)));
+          Map.entry("jdk/internal/misc/Unsafe", words(LAYOUT)));
 
   private Library() {}
 
@@ -108,8 +107,7 @@ final class Library {
   }
 
   static boolean isUnsafe(String descriptor) {
-    return descriptor.equals("Ljdk/internal/misc/Unsafe;")
-        || descriptor.equals("Lsun/misc/Unsafe;");
+    return descriptor.equals("Ljdk/internal/misc/Unsafe;");
   }
 
   /** Which object is passed as such a parameter does not show in a function's result. */

@@ -24,7 +24,7 @@ public final class Provenance {
     FOREIGN
   }
 
-  private final ClassFiles files;
+  final ClassFiles files;
   private final Patterns declaredPublic;
   private final Originals originals;
   private final Shelf loaded = new Shelf();
@@ -82,16 +82,11 @@ public final class Provenance {
     beforeWeaving.clear();
   }
 
-  /** Tells whether a method is the build's, and was the same whenever an initializer ran it. */
+  /** Tells whether a method is the JDK's, and was the same whenever an initializer ran it. */
   boolean mayBeAnalysed(Declared method) {
-    return mayTravel(method.holder, method.member.name(), method.member.descriptor())
+    return files.isJdk(method.holder)
+        && mayTravel(method.holder, method.member.name(), method.member.descriptor())
         && !files.wasRedefined(method.holder);
-  }
-
-  /** Tells whether a class's static finals may hold other values than its class file gives them. */
-  boolean isTamperedWith(Class<?> holder) {
-    return files.wasRedefined(holder)
-        || (!JdkStatics.isJdk(holder) && files.mayBeOverwritten(holder));
   }
 
   /** Tells whether the literal that a static starts with comes from the build. */

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.secrets;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tells how much of a static's value follows from the build alone, and so may be published. */
 public final class Publicity {
@@ -40,9 +41,23 @@ public final class Publicity {
     return statics.kindOf(holder, staticField).level;
   }
 
-  /** Tells whether a final field of objects is known to hold what their constructors gave it. */
+  /** The same for a static that was found to hold an object, which may be its enum's constant. */
+  public Level of(Class<?> holder, String staticField, @Nullable Object value) {
+    Level level = of(holder, staticField);
+    return level == Level.PRIVATE && statics.isEnumConstant(holder, staticField, value)
+        ? Level.VALUE
+        : level;
+  }
+
+  /**
+   * Tells whether a final field of a public object is public too. Frameworks fill those of ordinary
+   * classes and enums through reflection.
+   */
   public boolean isAsConstructed(Class<?> holder, String field) {
-    return Declared.guardsFinals(holder) || patterns.cover(holder, field);
+    return holder.isRecord()
+        || holder.isHidden()
+        || JdkStatics.isJdk(holder)
+        || patterns.cover(holder, field);
   }
 
   /** Shares this one's class files, and lets the classes travel that the operator has named. */

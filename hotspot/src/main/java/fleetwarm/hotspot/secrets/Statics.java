@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Judges all static finals of a class at once, and remembers the verdicts. */
+/**
+ * Judges all static finals of one of the JDK's classes at once, and remembers the verdicts. Any
+ * other class's are private, unless the operator has named them.
+ */
 final class Statics {
   /** How many initializers may wait for each other's verdicts. */
   private static final int MOST_NESTED = 10;
@@ -39,6 +42,10 @@ final class Statics {
       Member declared = onlyField(provenance.loaded(holder), field);
       return declared == null ? Kind.PRIVATE : JdkStatics.deep(declared.descriptor());
     }
+    // Each time, since a verdict can be older than the write.
+    if (!provenance.files.isJdk(holder) || provenance.files.mayBeOverwritten(holder)) {
+      return Kind.PRIVATE;
+    }
     if (field.equals("$assertionsDisabled")) {
       // An option of the VM. Nearly every class has one, so it must not cost an analysis.
       Member flag = provenance.loaded(holder).field(field, "Z");
@@ -46,8 +53,7 @@ final class Statics {
         return Kind.FIRM;
       }
     }
-    // Each time, since a verdict can be older than the tampering.
-    if (provenance.isTamperedWith(holder)) {
+    if (provenance.files.wasRedefined(holder)) {
       ParsedClass file = provenance.loaded(holder);
       Member member = onlyField(file, field);
       Kind kind = member == null ? null : declaredKind(new Declared(holder, file, member));
@@ -72,13 +78,34 @@ final class Statics {
     return at < 0 ? Kind.PRIVATE : KINDS[verdict.charAt(at + field.length() + 2) - '0'];
   }
 
+  /** Goes by the value itself, so it holds whoever has written the field or made the object. */
+  boolean isEnumConstant(Class<?> holder, String field, @Nullable Object value) {
+    if (!(value instanceof Enum<?> constant)
+        || constant.getDeclaringClass() != holder
+        || !field.equals(constant.name())) {
+      return false;
+    }
+    int ordinal = 0;
+    for (Member member : provenance.loaded(holder).fields()) {
+      if (member.is(ACC_ENUM)) {
+        if (member.name().equals(field)) {
+          return ordinal == constant.ordinal();
+        }
+        ordinal++;
+      }
+    }
+    return false;
+  }
+
   /** The kind that a static has whatever its initializer does, or null. */
   @Nullable Kind declaredKind(Declared field) {
     Member member = field.member;
     if (declaredPublic.cover(field.holder, member.name())) {
       return JdkStatics.deep(member.descriptor());
     }
-    return member.is(ACC_FINAL) ? JdkStatics.kindOf(field.holder, field.file, member) : null;
+    return member.is(ACC_FINAL) && !provenance.files.mayBeOverwritten(field.holder)
+        ? JdkStatics.kindOf(field.holder, field.file, member)
+        : null;
   }
 
   private static String encode(Map<String, Kind> kinds) {

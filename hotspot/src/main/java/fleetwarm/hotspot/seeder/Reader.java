@@ -5,6 +5,7 @@ import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
 import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Steering;
@@ -88,6 +89,7 @@ final class Reader implements Runnable {
     }
     try (Tap tap = new Tap()) {
       opened = tap;
+      Tripwires.layForStatics(setup.instrumentation());
       read(tap);
     } catch (OutOfMemoryError e) {
       starved = true;

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.fingerprint.Coverage;
-import fleetwarm.hotspot.install.Overwrites;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.record.LoadedClassFiles;
 import fleetwarm.hotspot.secrets.ClassFiles;
@@ -12,6 +11,7 @@ import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmStatics;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -103,7 +103,7 @@ final class Session implements ClassFiles {
 
   @Override
   public boolean mayBeOverwritten(Class<?> holder) {
-    return Overwrites.mayHaveHit(holder, vm);
+    return VmStatics.isLocated(holder);
   }
 
   @Override

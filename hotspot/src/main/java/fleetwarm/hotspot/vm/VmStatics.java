@@ -39,32 +39,37 @@ public final class VmStatics {
     hasUnmarked = true;
   }
 
+  /** Marks a class as located if it has given out its fields, which {@code Unsafe} asks for. */
+  public static void markIfReflectedOn(Class<?> type) {
+    if (!type.isArray() && !type.isPrimitive() && gaveOutFields(type)) {
+      long statuses = statusesOf(type);
+      if (Raw.i4(statuses) > 0) {
+        Raw.UNSAFE.getAndBitwiseOrByte(null, statuses + MARKS, (byte) LOCATED);
+      }
+    }
+  }
+
   /** Marks a class that has a static as trusted, unless the service may overwrite one. */
   public static boolean trust(Class<?> holder) {
-    // The JDK's native code asks for many of its statics, only to read them.
-    if (holder.getClassLoader() == null) {
-      return true;
-    }
-    long marks = Raw.word(VmClass.addressOf(holder) + Unpublished.CLASS_FIELD_STATUS) + MARKS;
-    return (Raw.u1(marks) & LOCATED) == 0
-        && !hasNativeIds(holder)
-        && !(hasUnmarked && gaveOutFields(holder))
+    // Libraries list the fields of classes such as String, whose statics most code folds.
+    boolean hasTrace = hasUnmarked && holder.getClassLoader() != null && gaveOutFields(holder);
+    long marks = statusesOf(holder) + MARKS;
+    return !hasTrace
+        && !isLocated(holder)
         && (Raw.UNSAFE.getAndBitwiseOrByte(null, marks, (byte) TRUSTED) & LOCATED) == 0;
   }
 
-  public static boolean hasNativeIds(Class<?> holder) {
-    return Raw.word(VmClass.addressOf(holder) + NATIVE_IDS) != 0;
+  /** Tells whether anybody is known to have asked for a static of a class that has one. */
+  public static boolean isLocated(Class<?> holder) {
+    return (Raw.UNSAFE.getByteVolatile(null, statusesOf(holder) + MARKS) & LOCATED) != 0
+        || Raw.word(VmClass.addressOf(holder) + NATIVE_IDS) != 0;
   }
 
-  /** A class's lists of members may be collected and begun anew, but this trace stays. */
-  public static boolean wasReflectedOn(Class<?> type) {
-    return Raw.UNSAFE.getReferenceVolatile(type, REFLECTED) != null;
+  private static long statusesOf(Class<?> type) {
+    return Raw.word(VmClass.addressOf(type) + Unpublished.CLASS_FIELD_STATUS);
   }
 
-  /**
-   * The narrower trace, since {@code sun.misc.Unsafe} asks for a static of its own when it starts.
-   * Lists that have been collected tell nothing.
-   */
+  /** Lists that have been collected tell nothing, and so count. */
   private static boolean gaveOutFields(Class<?> type) {
     Object held = Raw.UNSAFE.getReferenceVolatile(type, REFLECTED);
     if (held == null) {

@@ -78,7 +78,8 @@ class ContainersTest {
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-nowarn", "" + file))
         .isZero();
 
-    Publicity publicity = new Publicity(new KnownFiles().cover(folder), List.of());
+    Publicity publicity =
+        new Publicity(new KnownFiles().takingAllForTheJdk().cover(folder), List.of());
     List<String> leaks = new ArrayList<>();
     try (URLClassLoader loader = new URLClassLoader(new URL[] {folder.toUri().toURL()})) {
       for (int i = 0; i < calls.size(); i++) {

@@ -29,6 +29,13 @@ final class KnownFiles implements ClassFiles {
   private final Map<Class<?>, byte[]> defined = new WeakHashMap<>();
   private final List<File> named = new ArrayList<>();
   private Coverage coverage;
+  private boolean takesAllForTheJdk;
+
+  /** Has the tests' own initializers analysed, as only the JDK's are otherwise. */
+  KnownFiles takingAllForTheJdk() {
+    takesAllForTheJdk = true;
+    return this;
+  }
 
   /** Makes a jar or a folder part of the build, beside the class path, as {@code --code} does. */
   KnownFiles cover(Path root) {
@@ -81,6 +88,11 @@ final class KnownFiles implements ClassFiles {
     } catch (ClassNotFoundException e) {
       return null;
     }
+  }
+
+  @Override
+  public boolean isJdk(Class<?> type) {
+    return takesAllForTheJdk || ClassFiles.super.isJdk(type);
   }
 
   @Override

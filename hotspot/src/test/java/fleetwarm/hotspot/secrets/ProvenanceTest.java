@@ -55,7 +55,7 @@ class ProvenanceTest {
   private static final byte[] PLUGIN = new Rule("plug/In").loading("run", "the plugin's").bytes();
 
   @TempDir Path folder;
-  private final KnownFiles files = new KnownFiles();
+  private final KnownFiles files = new KnownFiles().takingAllForTheJdk();
   private final Publicity publicity = new Publicity(files, List.of());
   private final Provenance provenance = publicity.provenance();
 

@@ -25,7 +25,8 @@ class PublicityFuzzTest {
   @Test
   void of_staticThatDiffersWithTheSecret_isPrivate(@TempDir Path folder) throws Exception {
     compile(folder);
-    Publicity publicity = new Publicity(new KnownFiles().cover(folder), List.of());
+    Publicity publicity =
+        new Publicity(new KnownFiles().takingAllForTheJdk().cover(folder), List.of());
     Map<String, Set<Integer>> values = new HashMap<>();
     Set<String> calledPublic = new HashSet<>();
     for (String pin : PINS) {

@@ -7,6 +7,7 @@ import fleetwarm.hotspot.secrets.Publicity.Level;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,15 +23,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cases are in the resources {@code Leaks.java} and {@code Constants.java}. */
+/**
+ * The cases are in the resources {@code Leaks.java} and {@code Constants.java}. They stand in for
+ * the JDK's classes, but where a test asks {@code ofAService}.
+ */
 class PublicityTest {
   private static final Map<String, URLClassLoader> BY_CONCATENATION = new TreeMap<>();
 
   @TempDir private static Path folder;
 
-  private final KnownFiles files = new KnownFiles().cover(folder);
+  private final KnownFiles files = new KnownFiles().takingAllForTheJdk().cover(folder);
   private final Publicity publicity = new Publicity(files, List.of());
+  private final Publicity ofAService = new Publicity(new KnownFiles().cover(folder), List.of());
 
   @BeforeAll
   static void compile() throws Exception {
@@ -44,6 +51,7 @@ class PublicityTest {
                   null,
                   messages,
                   "--add-exports=java.base/jdk.internal.vm.annotation=ALL-UNNAMED",
+                  "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                   "-XDstringConcat=" + concatenation,
                   "-d",
                   classes.toString(),
@@ -59,6 +67,51 @@ class PublicityTest {
     for (URLClassLoader loader : BY_CONCATENATION.values()) {
       loader.close();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Leaks", "Constants"})
+  void of_anyStaticOutsideTheJdk_isPrivate(String cases) throws Exception {
+    List<Field> fields =
+        Stream.concat(Stream.of(load(cases)), Stream.of(load(cases).getDeclaredClasses()))
+            .flatMap(holder -> Stream.of(holder.getDeclaredFields()))
+            .filter(field -> Modifier.isStatic(field.getModifiers()))
+            .toList();
+
+    assertThat(fields)
+        .hasSizeGreaterThan(50)
+        .allMatch(
+            field -> ofAService.of(field.getDeclaringClass(), field.getName()) == Level.PRIVATE);
+  }
+
+  @Test
+  void of_enumConstant_showsOnlyWhichItIs() {
+    assertThat(ofAService.of(Mode.class, "SLOW", Mode.SLOW)).isEqualTo(Level.VALUE);
+    assertThat(ofAService.of(Mode.class, "FAST", Mode.FAST)).isEqualTo(Level.VALUE);
+    assertThat(ofAService.of(Mode.class, "CHOSEN", Mode.CHOSEN)).isEqualTo(Level.PRIVATE);
+  }
+
+  @Test
+  void of_enumConstantThatHoldsAnotherObject_isPrivate() {
+    assertThat(ofAService.of(Mode.class, "SLOW", Mode.FAST)).isEqualTo(Level.PRIVATE);
+    assertThat(ofAService.of(Mode.class, "SLOW", null)).isEqualTo(Level.PRIVATE);
+    assertThat(ofAService.of(Mode.class, "NEW", Thread.State.NEW)).isEqualTo(Level.PRIVATE);
+  }
+
+  enum Mode {
+    SLOW,
+    FAST {};
+
+    static final Mode CHOSEN = FAST;
+  }
+
+  @Test
+  void of_staticOfTheJdkThatIsKnownByName_isPrivateOnceOverwritten() {
+    assertThat(publicity.of(Boolean.class, "TRUE")).isEqualTo(Level.DEEP);
+
+    files.overwritten.add(Boolean.class);
+
+    assertThat(publicity.of(Boolean.class, "TRUE")).isEqualTo(Level.PRIVATE);
   }
 
   @Test
@@ -171,11 +224,13 @@ class PublicityTest {
   }
 
   @Test
-  void of_namedByTheOperator_isPublicWithWhatFollowsFromIt() throws Exception {
-    Publicity told = new Publicity(files, List.of("Leaks$Sources.*_SETTING", "L*$Control"));
+  void of_namedByTheOperator_isPublicButNotWhatFollowsFromIt() throws Exception {
+    Publicity told =
+        new Publicity(
+            new KnownFiles().cover(folder), List.of("Leaks$Sources.*_SETTING", "L*$Control"));
 
     assertThat(told.of(load("Leaks$Sources"), "PRIVATE_SETTING")).isEqualTo(Level.DEEP);
-    assertThat(told.of(load("Leaks$Derived"), "PRIVATE_PRODUCT")).isEqualTo(Level.DEEP);
+    assertThat(told.of(load("Leaks$Derived"), "PRIVATE_PRODUCT")).isEqualTo(Level.PRIVATE);
     assertThat(told.of(load("Leaks$Control"), "PRIVATE_EITHER")).isEqualTo(Level.DEEP);
     assertThat(told.of(load("Leaks$Sources"), "PRIVATE_CLOCK")).isEqualTo(Level.PRIVATE);
   }

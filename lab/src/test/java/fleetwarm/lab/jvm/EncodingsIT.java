@@ -65,7 +65,7 @@ class EncodingsIT {
 
   private static void expectShared(Guest both, String seeder, String instance) throws Exception {
     String[] methods = Stage.methodsIn("Patches.java");
-    both.withFlags(seeder.split(" ")).seed(methods);
+    both.withFlags(seeder.split(" ")).withOptions("--public", "Patches.UNSAFE").seed(methods);
     both.withFlags((instance + STRAIN).split(" ")).assertWarmAndRight(methods);
   }
 }

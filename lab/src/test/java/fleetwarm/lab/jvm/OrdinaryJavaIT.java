@@ -47,7 +47,11 @@ class OrdinaryJavaIT {
   void java_seeded_runsCachedCodeAndAnswersAsPlainJava(String collector) throws Exception {
     String[] shared =
         methods.stream().filter(method -> !EXCUSED.containsKey(method)).toArray(String[]::new);
-    Jvm seeder = guest.withFlags(collector).seeder();
+    Jvm seeder =
+        guest
+            .withFlags(collector)
+            .withOptions("--public", "Language*", "--public", "Intrinsics*")
+            .seeder();
     for (String method : methods) {
       seeder.call(method, CALLS);
     }

@@ -54,7 +54,11 @@ class PatchesIT {
     stage.box.compile("extra", "public class Extra {}");
     honest = guest("classes");
     forged = guest("classes:extra");
-    fingerprint = honest.seed(Stage.methodsIn("Patches.java")).fingerprint();
+    fingerprint =
+        honest
+            .withOptions("--public", "Patches.UNSAFE")
+            .seed(Stage.methodsIn("Patches.java"))
+            .fingerprint();
     List<String> orders = new ArrayList<>();
     KINDS.forEach((method, kind) -> orders.add("Patches." + method + "(=" + kind));
     forged.copyFrom(fingerprint, orders);

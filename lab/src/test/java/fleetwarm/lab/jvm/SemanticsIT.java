@@ -30,7 +30,7 @@ class SemanticsIT {
     guest = stage.compile("classes", Stage.source("Semantics.java")).withFlags("-ea");
     Guest rewriter = stage.guest("-cp", "classes", "Semantics", "classes/Semantics$Counter.class");
     assertThat(rewriter.plain().end().status()).isZero();
-    seeder = guest.seeder();
+    seeder = guest.withOptions("--public", "Semantics.SENTINEL").seeder();
     seeder.call("Semantics.build", 1);
     seeder.call(SIZE, 1);
     seeder.awaitPublished(METHODS);
