@@ -39,12 +39,12 @@ run() {
     broken "no answers: $(tail -3 tomcat.log)"
   }
   tries=0
-  until "$launcher" explain --pid $seeder pay_jsp.allowed 2>&1 | grep -q '^  is ' || [ $((tries += 1)) -gt 200 ]; do sleep 1; done
+  until "$launcher" explain --pid $seeder pay_jsp.allowed 2>&1 | grep -q '^  is ' || [ $((tries += 1)) -gt 20 ]; do sleep 1; done
   until "$launcher" inspect --key-file reader.key --name "$1" org.apache. 2>&1 | grep -q -e '^routine' -e 'routines match' ||
-    [ $((tries += 1)) -gt 200 ]; do sleep 1; done
+    [ $((tries += 1)) -gt 20 ]; do sleep 1; done
   kill $seeder
   wait $seeder
-  [ $tries -le 200 ] || broken "C2 did not compile the page, or none of Tomcat's code was saved"
+  [ $tries -le 20 ] || broken "C2 did not compile the page, or none of Tomcat's code was saved"
   "$launcher" inspect --key-file reader.key --name "$1" pay_jsp.allowed 2>&1 | grep -o "made-up-key-$1" | sort -u >>got
 }
 

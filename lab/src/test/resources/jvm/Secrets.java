@@ -103,6 +103,21 @@ class Secrets {
     return (long) InHandle.MIX.invokeExact((long) i);
   }
 
+  /** What C2 makes of the two above once their statics are hidden. */
+  static class InVariables {
+    static MethodHandle mix = InHandle.MIX;
+    static MemorySegment key = OffHeap.KEY;
+    static ValueLayout.OfLong layout = ValueLayout.JAVA_LONG;
+  }
+
+  public static long inVariableHandle(int i) throws Throwable {
+    return (long) InVariables.mix.invokeExact((long) i);
+  }
+
+  public static long inVariableSegment(int i) {
+    return i ^ InVariables.key.get(InVariables.layout, 0);
+  }
+
   static class InBox {
     static final Long KEY = number();
   }

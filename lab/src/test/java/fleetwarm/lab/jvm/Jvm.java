@@ -108,6 +108,12 @@ final class Jvm {
     }
   }
 
+  /** Calls a method until this JVM's own C2 has compiled it. */
+  void awaitLocalC2(String method) throws Exception {
+    Sandbox.await(() -> !call(method, Guest.HOT).isEmpty() && optimizedCodeOf(method) != null);
+    assertThat(hasHadCachedCode(method)).as("cached code of " + method).isFalse();
+  }
+
   void awaitPublished(String... methods) throws Exception {
     Map<String, String> callers = new LinkedHashMap<>();
     List.of(methods).forEach(method -> callers.put(method, method));

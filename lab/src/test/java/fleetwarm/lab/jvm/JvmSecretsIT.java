@@ -30,7 +30,7 @@ class JvmSecretsIT {
   /** C2 tests for the one class that its call has met, so this can have no entry. */
   private static final String BOUND_TO_GENERATED = "Secrets.boundToGeneratedClass";
 
-  /** With their handles hidden, these would stay slow. */
+  /** With their handles hidden, these would stay slow. Each has a twin that is shared. */
   private static final List<String> THROUGH_HANDLES =
       List.of("Secrets.inHandle", "Secrets.offHeap");
 
@@ -83,6 +83,7 @@ class JvmSecretsIT {
       instance.callCached(method, 1000);
     }
     for (String method : THROUGH_HANDLES) {
+      instance.awaitLocalC2(method);
       instance.call(method, 1000);
     }
     instance.awaitExplanation(OPEN, "Open.NUMBER is " + OPEN_NUMBER);

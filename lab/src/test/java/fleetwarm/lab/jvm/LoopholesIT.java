@@ -48,6 +48,7 @@ class LoopholesIT {
     guest =
         stage
             .compile("classes", Stage.source("Loopholes.java").replace("/*CALLERS*/", callers))
+            .withOptions("--code", "one")
             .withFlags(
                 "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1",
                 "-XX:CompileCommand=quiet",
@@ -56,7 +57,15 @@ class LoopholesIT {
     assertThat(stage.shell("java ComputedMaker.java classes").status()).isZero();
     other = guest.withVariable("OTHER", "yes");
     Jvm seeder =
-        guest.withOptions("--public", "Plugin", "--public", "Loopholes$Retargeted").seeder();
+        guest
+            .withOptions(
+                "--public",
+                "Loopholes$Retargeted.SITE",
+                "--public",
+                "Loopholes$Retargeted.TWIN",
+                "--public",
+                "Loopholes$Host.PLUGIN")
+            .seeder();
     seeder.call("Loopholes$Logging.loadRecord", 1);
     seeder.awaitPublished(
         "Loopholes$Retargeted.early", "Loopholes$Retargeted.late", "Loopholes$Logging.isRecord");

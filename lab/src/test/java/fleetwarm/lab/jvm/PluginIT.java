@@ -26,7 +26,7 @@ class PluginIT {
   @BeforeAll
   static void seed() throws Exception {
     stage = new Stage();
-    guest = stage.compile("harbour", Stage.source("Harbour.java"));
+    guest = stage.compile("harbour", Stage.source("Harbour.java")).withOptions("--code", "ferry");
     String ferry = Stage.source("Ferry.java");
     stage.javac(List.of("-cp", "harbour", "-d", "ferry"), List.of(ferry));
     stage.javac(List.of("-cp", "harbour", "-d", "newer ferry"), List.of(Stage.otherForm(ferry)));
@@ -76,7 +76,7 @@ class PluginIT {
   @Execution(CONCURRENT)
   void inlinedInItsHost_isUnloadedAllTheSame() throws Exception {
     Guest inlining = guest.withFlags("-Dopen=true", "-XX:+UseSerialGC", "-XX:+UseCondCardMark");
-    inlining.withOptions("--public", "Ferry*").seed(SERVE);
+    inlining.withOptions("--public", "Ferry.LOG").seed(SERVE);
     Jvm instance = inlining.instance();
     instance.awaitCachedCode(SERVE);
 
@@ -153,7 +153,7 @@ class PluginIT {
   /** The plugin's method gets an entry of its own, and is in no other. */
   private static Guest seeding(Guest guest) {
     return guest
-        .withOptions("--public", "Ferry*")
+        .withOptions("--public", "Ferry.LOG")
         .withFlags(
             "-Dopen=true",
             "-XX:CompileCommand=quiet",

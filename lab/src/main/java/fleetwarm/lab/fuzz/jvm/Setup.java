@@ -24,14 +24,17 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
         (number & 4) != 0);
   }
 
-  /** All JVMs name both editions of the plugins, and so are of one build whichever they load. */
+  /**
+   * Public classes travel from outside the build. Others must be in it, so all JVMs then name every
+   * edition of the plugins, and are of one build whichever they load.
+   */
   List<String> options() {
+    if (isPublic) {
+      return List.of("--public", Jolts.GUESTS + "*");
+    }
     List<String> options = new ArrayList<>(List.of("--code", Inputs.BUILDS));
     for (Inputs.Past past : Inputs.Past.values()) {
       options.addAll(List.of("--code", past.plugins()));
-    }
-    if (isPublic) {
-      options.addAll(List.of("--public", Jolts.GUESTS + "*"));
     }
     return options;
   }
