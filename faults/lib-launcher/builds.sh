@@ -45,9 +45,11 @@ two_builds() {
 # await_cache PID: until an instance with "--metrics $metrics" has asked a node for its build.
 metrics=127.0.0.1:$((port + 200))
 await_cache() {
-  until python3 -c 'import sys, urllib.request as r; sys.stdout.buffer.write(r.build_opener(r.ProxyHandler({})).open(sys.argv[1]).read())' \
+  deadline=$(($(date +%s) + 120))
+  until python3 -c 'import sys, urllib.request as r; sys.stdout.buffer.write(r.build_opener(r.ProxyHandler({})).open(sys.argv[1], timeout=10).read())' \
     "http://$metrics/metrics" 2>/dev/null | grep -q '^fleetwarm_instance_cache_reachable.* 1'; do
     kill -0 "$1" || broken "the instance ended before it reached the cache"
+    [ "$(date +%s)" -lt "$deadline" ] || broken "the instance has not reached the cache in 120 s"
     sleep 0.2
   done
 }

@@ -5,8 +5,10 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ final class Code implements Roots {
     /** On a class path, a folder such as {@code .} also holds logs, data and other jars. */
     CLASSES(".class"),
     SOURCES(".java"),
-    TREE(".class .jar .war .ear .rar .sar .nar .hpi .jpi .zip");
+    TREE(".class .classdata " + Jar.ARCHIVES);
 
     private final String suffixes;
 
@@ -46,8 +48,10 @@ final class Code implements Roots {
   private final Set<Inode> linked = new HashSet<>();
   private final List<Inode> ancestors = new ArrayList<>();
 
-  /** What the web archive holds whose unpacked folder is being walked. */
-  private @Nullable Coverage packed;
+  private final Map<File, File> warsByFolder = new HashMap<>();
+
+  /** The folder of a web archive that is being walked. */
+  private @Nullable Unpacked unpacked;
 
   private int keptJars;
   private long digest;
@@ -64,6 +68,11 @@ final class Code implements Roots {
     keptJars = jars;
   }
 
+  /** Before the walk, names the web archive of a folder that does not lie beside it. */
+  void expectUnpacked(File war, File folder) {
+    warsByFolder.put(folder, war);
+  }
+
   long digest() {
     return digest;
   }
@@ -75,6 +84,10 @@ final class Code implements Roots {
 
   @Override
   public void addEntry(File entry) throws IOException {
+    addEntry(entry, /* onClassPath= */ true);
+  }
+
+  private void addEntry(File entry, boolean onClassPath) throws IOException {
     Inode inode = Inode.of(entry);
     if (inode == null || !entry.canRead() || !entries.add(inode)) {
       return;
@@ -83,7 +96,7 @@ final class Code implements Roots {
       addFolder(entry, inode, Walk.CLASSES);
       return;
     }
-    Jar jar = inode.isFile() ? read(entry, inode, keptJars-- > 0) : null;
+    Jar jar = inode.isFile() ? read(entry, inode, keptJars-- > 0, onClassPath) : null;
     if (jar != null) {
       add(jar.digest);
       addNamed(jar, "Class-Path");
@@ -102,7 +115,7 @@ final class Code implements Roots {
   public void addTree(File root) throws IOException {
     Inode inode = Inode.of(root);
     if (inode == null || !inode.isFolder()) {
-      addEntry(root);
+      addEntry(root, /* onClassPath= */ false);
     } else if (root.canRead() && trees.add(inode)) {
       addFolder(root, inode, Walk.TREE);
     }
@@ -111,7 +124,7 @@ final class Code implements Roots {
   /** Adds the file that {@code java Main.java} compiles, and those that it may use. */
   void addSources(File main) throws IOException {
     Inode inode = Inode.of(main);
-    File folder = main.getAbsoluteFile().getParentFile();
+    File folder = SourceRoot.of(main);
     Inode parent = Inode.of(folder);
     if (inode != null && parent != null && folder.canRead()) {
       add(ofFile(main, inode, Walk.SOURCES, ""));
@@ -160,49 +173,37 @@ final class Code implements Roots {
     }
     long sum = 0;
     if (inode.isFile() && walk.counts(file.getName())) {
-      sum = isUnpacked(file, inode) ? 0 : ofFile(file, inode, walk, place);
+      sum =
+          unpacked != null && unpacked.accountsFor(file, inode)
+              ? 0
+              : ofFile(file, inode, walk, place);
     } else if (inode.isFolder()
         && mayHoldCode(file, inode, walk)
         && (!named.isLink() || (linked.size() < MOST_LINKS && linked.add(inode)))) {
-      File war = new File(file + ".war");
+      File war = warsByFolder.getOrDefault(file, new File(file + ".war"));
       sum =
-          walk == Walk.TREE && packed == null && war.isFile()
+          walk == Walk.TREE && unpacked == null && war.isFile()
               ? ofUnpacked(file, inode, war, place + "/")
               : ofFolder(file, inode, walk, place + "/");
     }
-    hasChanged |= sum != 0 && start.isNew(file, named);
+    hasChanged |= sum != 0 && !named.isFile() && start.isNew(file, named);
     return sum;
   }
 
-  /**
-   * Tomcat unpacks a web archive into the folder of its name, and runs what it finds there. So only
-   * what differs from the archive counts.
-   */
+  /** Only what differs from the archive counts, so that unpacking does not change the build. */
   private long ofUnpacked(File folder, Inode inode, File war, String place) throws IOException {
-    if (new File(folder, "META-INF/war-tracker").lastModified() != war.lastModified()) {
-      return 0; // Tomcat has not finished it, or will replace it.
-    }
-    try (CodeFile in = new CodeFile(war)) {
-      packed = new Coverage(start);
-      var unused = new Jar(war, in, packed);
-      return ofFolder(folder, inode, Walk.TREE, place);
-    } catch (ZipException | FileNotFoundException noArchiveOrBeingReplaced) {
+    if (Unpacked.isStale(folder, war)) {
       return 0;
+    }
+    try {
+      Unpacked copy = new Unpacked(war, inode, start);
+      unpacked = copy;
+      return ofFolder(folder, inode, Walk.TREE, place) + copy.ofMissingFiles();
+    } catch (ZipException | FileNotFoundException noArchiveOrBeingReplaced) {
+      unpacked = null;
+      return ofFolder(folder, inode, Walk.TREE, place);
     } finally {
-      packed = null;
-    }
-  }
-
-  private boolean isUnpacked(File file, Inode inode) throws IOException {
-    if (packed == null || start.isNew(file, inode)) {
-      return packed != null;
-    }
-    String name = file.getName();
-    if (!name.endsWith(".class") && !name.endsWith(".jar")) {
-      return true; // Tomcat loads no other, and the archive's digest has none.
-    }
-    try (CodeFile in = new CodeFile(file)) {
-      return packed.hasNested(in.checksum(0, in.length()), in.length());
+      unpacked = null;
     }
   }
 
@@ -226,7 +227,7 @@ final class Code implements Roots {
 
   private long ofFile(File file, Inode inode, Walk walk, String place) throws IOException {
     if (walk == Walk.TREE && !place.endsWith(".class")) {
-      Jar jar = read(file, inode, false);
+      Jar jar = read(file, inode, /* keep= */ false, /* onClassPath= */ false);
       return jar == null ? 0 : jar.digest;
     }
     long content;
@@ -243,8 +244,13 @@ final class Code implements Roots {
   }
 
   /** Null if the file is no jar. */
-  private @Nullable Jar read(File file, Inode inode, boolean keep) throws IOException {
-    boolean isNew = start.isNew(file, inode);
+  private @Nullable Jar read(File file, Inode inode, boolean keep, boolean onClassPath)
+      throws IOException {
+    // Only a class path never opens a jar anew. And the service may have written one before it
+    // opened it, which a seeder must not publish.
+    boolean isNew =
+        start.isNew(file, inode)
+            && !(onClassPath && coverage == null && OpenJars.isUnchanged(file, inode));
     try (CodeFile in = new CodeFile(file)) {
       if (keep) {
         in.keep();

@@ -31,11 +31,6 @@ public final class Coverage {
     return Digest.mix(content, entry.hashCode());
   }
 
-  /** The JDK's version stands for the classes of its own modules. */
-  static boolean isJdkModule(String name) {
-    return name.startsWith("java.") || name.startsWith("jdk.");
-  }
-
   void add(long content) {
     if (count == contents.length) {
       contents = Arrays.copyOf(contents, count + count / 2);
@@ -62,7 +57,7 @@ public final class Coverage {
 
   /** Of the runtime image. */
   public boolean hasModule(String name) {
-    return hasImage || isJdkModule(name);
+    return hasImage || JdkModules.has(name);
   }
 
   /** Tells whether {@code --code} could have covered a file: it was there at the start. */

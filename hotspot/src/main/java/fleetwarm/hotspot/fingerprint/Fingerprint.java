@@ -85,7 +85,11 @@ public final class Fingerprint implements Supplier<Hash> {
   private Hash compute() throws IOException {
     Code code = new Code(launch.start, coverage);
     code.keepOpen(KEPT_JARS);
+    List<File> wars = TomcatContexts.expectWars(launch, code);
     launch.addRootsTo(code);
+    for (File war : wars) {
+      code.addTree(war);
+    }
     Jar mainJar = launch.mainJar();
     new Layouts(launch, mainJar).addTo(code);
     Code own = new Code(launch.start, null);

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * takes a cold JVM several times as long: see journal/starting-the-agent.md.
  */
 final class Jar {
+  /** The suffixes of archives that may hold code, each of four bytes. */
+  static final String ARCHIVES = ".jar .war .ear .rar .sar .nar .hpi .jpi .zip";
+
+  private static final byte[] ARCHIVE_BYTES = ARCHIVES.getBytes(US_ASCII);
   private static final long END = 0x06054b50;
   private static final int END_BYTES = 22;
   private static final int LONGEST_COMMENT = 0xFFFF;
@@ -36,11 +40,10 @@ final class Jar {
   /** The index is read in pieces of this size, which any one entry fits into. */
   private static final int WINDOW_BYTES = 200_000;
 
-  /** Four bytes of names: "lass", ".jar", ".war", "data", "T.MF" and "META". */
+  /** Four bytes of names: "lass", ".cla", "data", "T.MF" and "META". */
   private static final int CLASS = 0x7373616c;
 
-  private static final int JAR = 0x72616a2e;
-  private static final int WAR = 0x7261772e;
+  private static final int DOT_CLASS = 0x616c632e;
   private static final int DATA = 0x61746164;
   private static final int MF = 0x464d2e54;
   private static final int META = 0x4154454d;
@@ -82,6 +85,15 @@ final class Jar {
     try (CodeFile file = new CodeFile(path)) {
       return new Jar(path, file, null);
     }
+  }
+
+  long checksumOfIndex(CodeFile file) throws IOException {
+    return file.checksum(indexStart, indexEnd - indexStart);
+  }
+
+  /** The digest without regard to versions, which a folder with the same files has too. */
+  long contents() {
+    return contents;
   }
 
   /** The files that an attribute lists as URLs, as {@code Class-Path} does. */
@@ -139,9 +151,8 @@ final class Jar {
         break;
       }
       int suffix = int4(index, nameEnd - 4);
-      if (suffix == CLASS
-          || suffix == JAR
-          || suffix == WAR
+      if ((suffix == CLASS && int4(index, nameEnd - 6) == DOT_CLASS)
+          || ((byte) suffix == '.' && isArchive(suffix))
           || (suffix == DATA && has(index, nameEnd - HIDDEN_CLASS.length, HIDDEN_CLASS))) {
         long content = Coverage.ofContent(int4(index, at + 16), int4(index, at + 24));
         contents += content;
@@ -160,6 +171,15 @@ final class Jar {
       throw new EOFException();
     }
     return at;
+  }
+
+  private static boolean isArchive(int suffix) {
+    for (int at = 0; at < ARCHIVE_BYTES.length; at += 5) {
+      if (ARCHIVE_BYTES[at + 1] == (byte) (suffix >> 8) && int4(ARCHIVE_BYTES, at) == suffix) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean has(byte[] index, int at, byte[] text) {

@@ -73,7 +73,7 @@ public final class JdkImage {
     long sum = 0;
     for (int at = 0; at < offsets.length; at += 4) {
       long[] attributes = attributesAt(all, (int) number(offsets, at, 4));
-      if (!Coverage.isJdkModule(nameAt(attributes[MODULE], names))
+      if (!JdkModules.has(nameAt(attributes[MODULE], names))
           && nameAt(attributes[EXTENSION], names).equals("class")) {
         long size = attributes[attributes[COMPRESSED_SIZE] == 0 ? SIZE : COMPRESSED_SIZE];
         Region content = image.part(contentsStart + attributes[OFFSET], size);

@@ -49,6 +49,23 @@ public final class Launch {
     return properties.getProperty(name, "");
   }
 
+  /** Puts the values of system properties in place of {@code ${name}}. */
+  String expand(String text) {
+    int start = text.indexOf("${");
+    int end = text.indexOf('}', start + 1);
+    return start < 0 || end < 0
+        ? text
+        : text.substring(0, start)
+            + valueOf(text.substring(start + 2, end))
+            + expand(text.substring(end + 1));
+  }
+
+  /** One that is not set stays, or {@code ${name}/} would be the root of all files. */
+  private String valueOf(String name) {
+    String value = property(name);
+    return value.isEmpty() ? "${" + name + "}" : value;
+  }
+
   /** A setting of Spring Boot's PropertiesLauncher. */
   String loaderSetting(String property, String variable) {
     return properties.getProperty(property, environment.apply(variable));

@@ -79,7 +79,7 @@ final class Layouts {
         read(new File(launch.property("catalina.base"), "conf/catalina.properties"));
     for (String loader : new String[] {"common.loader", "server.loader", "shared.loader"}) {
       for (String entry : settings.getProperty(loader, "").split(",")) {
-        String path = expand(entry.strip().replace("\"", ""));
+        String path = launch.expand(entry.strip().replace("\"", ""));
         code.addTree(new File(path.replace("*.jar", "")));
       }
     }
@@ -94,29 +94,12 @@ final class Layouts {
       String inManifest = mainJar == null ? "" : mainJar.attribute("Loader-Path");
       path = read(new File(home, "loader.properties")).getProperty("loader.path", inManifest);
     }
-    for (String entry : expand(path).split(",")) {
+    for (String entry : launch.expand(path).split(",")) {
       File root = new File(entry.strip());
       if (!entry.isBlank()) {
         code.addTree(root.isAbsolute() ? root : new File(home, root.getPath()));
       }
     }
-  }
-
-  /** Puts the values of system properties in place of {@code ${name}}. */
-  private String expand(String text) {
-    int start = text.indexOf("${");
-    int end = text.indexOf('}', start + 1);
-    return start < 0 || end < 0
-        ? text
-        : text.substring(0, start)
-            + valueOf(text.substring(start + 2, end))
-            + expand(text.substring(end + 1));
-  }
-
-  /** One that is not set stays, or {@code ${name}/} would be the root of all files. */
-  private String valueOf(String name) {
-    String value = launch.property(name);
-    return value.isEmpty() ? "${" + name + "}" : value;
   }
 
   private static Properties read(File file) throws IOException {
@@ -129,7 +112,7 @@ final class Layouts {
 
   private static boolean hasOtherModulesInImage() {
     for (ResolvedModule module : ModuleLayer.boot().configuration().modules()) {
-      if (!Coverage.isJdkModule(module.name())) {
+      if (!JdkModules.has(module.name())) {
         Optional<URI> location = module.reference().location();
         if (location.isPresent() && "jrt".equals(location.get().getScheme())) {
           return true;

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.fingerprint;
 
 import java.io.File;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -37,11 +38,16 @@ final class Start implements Roots {
   }
 
   /** Tells whether each path still leads where it did. A folder may have gained logs and data. */
-  boolean rootsAreInPlace() {
+  boolean rootsAreInPlace() throws IOException {
     for (Map.Entry<File, Inode> root : roots.entrySet()) {
       Inode then = root.getValue();
       Inode now = Inode.of(root.getKey());
-      if (now == null || !now.equals(then) || (now.isFile() && now.changedNs != then.changedNs)) {
+      if (now == null || !now.equals(then)) {
+        return false;
+      }
+      if (now.isFile()
+          && now.changedNs != then.changedNs
+          && !OpenJars.isUnchanged(root.getKey(), now)) {
         return false;
       }
     }
@@ -65,7 +71,7 @@ final class Start implements Roots {
   }
 
   /** A time that has not come yet is another machine's, and tells nothing. */
-  private boolean isSinceStart(long timeNs) {
+  boolean isSinceStart(long timeNs) {
     long timeMs = timeNs / 1_000_000;
     return timeMs >= startedAtMs && timeMs <= System.currentTimeMillis();
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,7 @@ class FingerprintTest {
 
   @TempDir Path folder;
   private long startedAtMs = Long.MAX_VALUE;
+  private boolean seeds = true;
 
   @Test
   void jar_countsByItsCodeAlone() throws IOException {
@@ -69,6 +71,28 @@ class FingerprintTest {
     startedAtMs = 1_000;
 
     assertThat(of(jar)).isNotEqualTo(newBuild);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Djava.class.path=DIR/a.jar", "-Djava.class.path=DIR/main.jar"})
+  void openJar_isAnInstancesBuildUntilItsContentChanges(String option) throws Exception {
+    jar("main.jar", MANIFEST, "Class-Path: a.jar\n");
+    Path jar = Path.of(jar("a.jar", "A.class", "one"));
+    Hash build = launched(option).get();
+    startNow();
+    seeds = false;
+    try (var open = new ZipFile(jar.toFile())) {
+      Fingerprint touched = launched(option);
+      Fingerprint written = launched(option);
+      startedAtMs = Long.MAX_VALUE;
+      Files.setLastModifiedTime(jar, FileTime.fromMillis(500));
+      assertThat(touched.get()).isEqualTo(build);
+
+      jar("a.jar", "A.class", "two");
+
+      assertThat(written.get()).isNotIn(build, launched(option).get());
+      assertThat(open.size()).isOne();
+    }
   }
 
   @ParameterizedTest
@@ -236,13 +260,70 @@ class FingerprintTest {
   }
 
   @Test
-  void webArchive_countsTheSameWhileItIsUnpacked() throws IOException {
+  void webArchive_countsTheSameWhileItIsUnpacked() throws Exception {
     jar("webapps/shop.war", "WEB-INF/lib/a.jar", "one");
     Hash build = launched("-Dcatalina.base=DIR").get();
+    startNow();
 
+    Files.createDirectories(folder.resolve("webapps/shop"));
+    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build);
     jar("webapps/shop/WEB-INF/lib/a.jar", "A.class", "one");
 
     assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build);
+  }
+
+  @Test
+  void folderBesideAWebArchive_countsByHowItDiffers() throws IOException {
+    jar("webapps/shop.war", "A.class", "one", "B.class", "two", "x.glass", "", "c.zip", "three");
+    Hash build = launched("-Dcatalina.base=DIR").get();
+    write("webapps/shop/A.class", "one");
+    write("webapps/shop/c.zip", "three");
+    Hash lacking = launched("-Dcatalina.base=DIR").get();
+    write("webapps/shop/B.class", "other");
+    Hash patched = launched("-Dcatalina.base=DIR").get();
+
+    write("webapps/shop/B.class", "two");
+
+    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build);
+    assertThat(List.of(build, lacking, patched)).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "conf/Catalina/localhost/a#b.xml, a#b, '<Context docBase=\"${catalina.base}/shop.war\"/>'",
+    "conf/server.xml, ROOT, '<Context path=\"\" docBase = \"../shop.war\"/><!-- <Context docBase=\"x\"/> -->'"
+  })
+  void webArchiveOfAContext_countsUnpackedOrNot(String file, String name, String context)
+      throws IOException {
+    write(file, context);
+    Files.createDirectory(folder.resolve("webapps"));
+    jar("shop.war", "A.class", "one");
+    Hash other = launched("-Dcatalina.base=DIR").get();
+    jar("shop.war", "A.class", "two");
+    Hash build = launched("-Dcatalina.base=DIR").get();
+
+    write("webapps/" + name + "/A.class", "two");
+
+    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build).isNotEqualTo(other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.rar", "a.sar", "a.ear", "lib/a.zip"})
+  void archiveInAnArchive_counts(String inner) throws IOException {
+    assertThat(of(jar("a.ear", inner, "one"))).isNotEqualTo(of(jar("b.ear", inner, "two")));
+  }
+
+  @Test
+  void sourcesInOtherPackages_count() throws IOException {
+    String command =
+        "-Dsun.java.command=jdk.compiler/com.sun.tools.javac.launcher.SourceLauncher DIR/a/b/./M.java";
+    write("a/b/M.java", "// a; b.c\n/* d.e; */ package a /* . */\n.b;");
+    write("c/Other.java", "one");
+    Hash build = launched(command).get();
+
+    write("c/Other.java", "two");
+
+    assertThat(launched(command).get()).isNotEqualTo(build);
   }
 
   @Test
@@ -291,7 +372,19 @@ class FingerprintTest {
       }
     }
     Launch launch = new Launch(properties, variable -> "", arguments, named, startedAtMs);
-    return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"), true);
+    return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"), seeds);
+  }
+
+  /** The kernel's clock for files is up to a tick behind. */
+  private void startNow() throws InterruptedException {
+    Thread.sleep(50);
+    startedAtMs = System.currentTimeMillis();
+    Thread.sleep(50);
+  }
+
+  private void write(String name, String text) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    Files.writeString(folder.resolve(name), text);
   }
 
   /** Takes names and contents in turn. */

@@ -1,0 +1,74 @@
+package fleetwarm.hotspot.fingerprint;
+
+import fleetwarm.hotspot.machine.Raw;
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JDK keeps the index of each open jar, with the checksums of its classes. That tells a jar
+ * that was touched, linked or given other permissions from one that was written, as no time does.
+ */
+final class OpenJars {
+  private OpenJars() {}
+
+  /** Tells whether the JVM has this file open, and it still holds what it did then. */
+  static boolean isUnchanged(File file, Inode inode) throws IOException {
+    List<byte[]> indexes = indexesOf(inode);
+    if (indexes.isEmpty()) {
+      return false;
+    }
+    try (CodeFile in = new CodeFile(file)) {
+      long now = new Jar(file, in, null).checksumOfIndex(in);
+      for (byte[] index : indexes) {
+        CRC32 then = new CRC32();
+        then.update(index);
+        if (then.getValue() != now) {
+          return false;
+        }
+      }
+      return true;
+    } catch (ZipException noJar) {
+      return false;
+    }
+  }
+
+  /** Of the jars that were opened under a path that now leads to this file. */
+  private static List<byte[]> indexesOf(Inode inode) {
+    List<byte[]> indexes = new ArrayList<>();
+    for (Object source : sources()) {
+      Object key = read(source, source.getClass(), "key");
+      if (key != null
+          && read(key, key.getClass(), "file") instanceof File opened
+          && inode.equals(Inode.of(opened))
+          && read(source, source.getClass(), "cen") instanceof byte[] index) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  /** This does not initialize the class, which would read the JDK's settings. */
+  private static Object[] sources() {
+    try {
+      Class<?> type = Class.forName("java.util.zip.ZipFile$Source", false, null);
+      if (read(type, type, "files") instanceof Map<?, ?> open) {
+        synchronized (open) {
+          return open.values().toArray();
+        }
+      }
+      return new Object[0];
+    } catch (ClassNotFoundException anotherJdk) {
+      return new Object[0];
+    }
+  }
+
+  private static @Nullable Object read(Object holder, Class<?> type, String field) {
+    return Raw.UNSAFE.getReference(holder, Raw.UNSAFE.objectFieldOffset(type, field));
+  }
+}
