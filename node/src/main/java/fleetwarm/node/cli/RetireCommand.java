@@ -124,13 +124,17 @@ final class RetireCommand implements Callable<Integer> {
   }
 
   /** What has happened since the build was chosen, and undoes that choice. */
-  private static String objection(Build chosen, Build now, long cutoffMs) {
+  private String objection(Build chosen, Build now, long cutoffMs) {
     if (now.epoch() != chosen.epoch()) {
       return "has been retired meanwhile";
     } else if (!chosen.notes().names().containsAll(now.notes().names())) {
       return "has got another name meanwhile";
     }
-    return now.lastSeenInUseEpochMs() > cutoffMs ? "has been used meanwhile" : "";
+    long usedMs = now.lastSeenInUseEpochMs();
+    // A use since the choice is later than those for which other builds are kept.
+    boolean takesAPlace =
+        keepLast != null && keepLast > 0 && usedMs > chosen.lastSeenInUseEpochMs();
+    return usedMs > cutoffMs || takesAPlace ? "has been used meanwhile" : "";
   }
 
   /** Neither a pinned build nor one with no code yet takes one of the places that are kept. */
