@@ -117,15 +117,14 @@ public final class Clients {
         // part, nearly alike
         List<List<byte[]>> parts = new ArrayList<>();
         for (int i = 0; i < number(w[2]); i++) {
-          parts.add(
-              Stream.generate(
-                      () -> ByteBuffer.allocate(2_000).putLong(1_992, random().nextLong()).array())
-                  .limit(1_000)
-                  .toList());
+          parts.add(wordyPart());
         }
         try (CacheClient client = CacheClient.startWithoutReceiving(config(w[0], "", key))) {
           return client.publish(w[1], 1, bytes(random(), 100), parts).await(10_000);
         }
+      }
+      case "patchwork" -> { // BUILD PARTS
+        return patchwork(hash(w[0]), number(w[1]));
       }
       case "poll-body" -> { // BUILD: in hex, a reader's long poll after the pack
         List<Segment> pack = new ArrayList<>();
@@ -332,6 +331,38 @@ public final class Clients {
             }
           });
     }
+  }
+
+  /**
+   * Stores wordy parts, each in an entry of its own, and then an entry that only names them all, as
+   * a client of e0f0cbc does.
+   */
+  Object patchwork(Hash build, int count) {
+    List<Hash> parts = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Chunk part = Chunk.of(PartChunk.encode(wordyPart()));
+      parts.add(part.hash());
+      postEntry(build, "p" + i, List.of(part.hash()), part);
+    }
+    Answer answer = postEntry(build, "all", parts);
+    return answer instanceof Answer.Published published && published.missing().isEmpty()
+        ? "acknowledged"
+        : ((Answer.Refused) answer).reason();
+  }
+
+  Answer postEntry(Hash build, String routine, List<Hash> parts, Chunk... carried) {
+    Chunk code = Chunk.of(bytes(random(), 100));
+    var entry = Entry.of(new Label(build, routine, "", 1, 1), code.hash(), parts);
+    var chunks = Stream.concat(Stream.of(code), Stream.of(carried)).toList();
+    return post(
+        addresses.get(0), new Request.Publish(build, 0, List.of(entry), chunks), 30_000, null);
+  }
+
+  static List<byte[]> wordyPart() {
+    return Stream.generate(
+            () -> ByteBuffer.allocate(2_000).putLong(1_992, random().nextLong()).array())
+        .limit(1_000)
+        .toList();
   }
 
   void fetchAWhile(String build) throws Exception {

@@ -5,6 +5,7 @@ import fleetwarm.node.replica.View;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer.Refused;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The way to the replica and its store from other threads. Callbacks run on its thread. */
@@ -25,6 +26,10 @@ public final class ReplicaThread {
 
   void withStore(Consumer<Store> action) {
     thread.execute(() -> action.accept(store));
+  }
+
+  void withReplicaAndStore(BiConsumer<Replica, Store> action) {
+    thread.execute(() -> action.accept(replica, store));
   }
 
   void view(Consumer<View> onView) {

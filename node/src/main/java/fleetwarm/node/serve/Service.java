@@ -9,18 +9,11 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Census;
-import fleetwarm.protocol.Chunk;
-import fleetwarm.protocol.Entry;
-import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
-import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Request;
 import java.time.InstantSource;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +32,7 @@ public final class Service {
   private final WarmUp warmUp;
   private final NoteReader notes;
   private final Attendance attendance = new Attendance();
+  private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
   private long beats;
   private String loggedFullness = "";
@@ -100,7 +94,7 @@ public final class Service {
         dispatch(request, reply);
       }
     } catch (MalformedException e) {
-      reply.answer(new Refused(Reason.INVALID, String.valueOf(e.getMessage())));
+      reply.answer(invalid(e));
     }
   }
 
@@ -127,7 +121,6 @@ public final class Service {
   }
 
   private void publish(Request.Publish publish, Reply reply) {
-    checkParts(publish);
     String cohort = publish.entries().isEmpty() ? "" : publish.entries().get(0).label().cohort();
     boolean hasCode = !publish.entries().stream().allMatch(Note::isNote);
     if (hasCode) {
@@ -141,25 +134,21 @@ public final class Service {
           }
           reply.answer(answer);
         };
-    shop.replica().withReplica(replica -> replica.publish(publish, then));
+    shop.replica()
+        .withReplicaAndStore(
+            (replica, store) -> {
+              try {
+                claimSizes.check(publish, store);
+              } catch (MalformedException e) {
+                reply.answer(invalid(e));
+                return;
+              }
+              replica.publish(publish, then);
+            });
   }
 
-  /** What a node acknowledges it must be able to put in a pack. */
-  private static void checkParts(Request.Publish publish) {
-    Map<Hash, Chunk> unchecked = new HashMap<>();
-    publish.chunks().forEach(chunk -> unchecked.put(chunk.hash(), chunk));
-    Map<Hash, Long> sizes = new HashMap<>();
-    for (Entry entry : publish.entries()) {
-      long size = 0;
-      for (Hash part : new HashSet<>(entry.parts())) {
-        Chunk chunk = unchecked.remove(part);
-        if (chunk != null) {
-          sizes.put(part, PartChunk.size(PartChunk.decode(chunk.bytes())));
-        }
-        size += sizes.getOrDefault(part, 0L);
-      }
-      PartChunk.checkEntrySize(size);
-    }
+  private static Refused invalid(MalformedException e) {
+    return new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
   }
 
   private Answer.Found byRoutine(Request.FetchRoutine fetch) {

@@ -4,7 +4,6 @@ import fleetwarm.node.disk.Batch;
 import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,7 @@ import java.util.Set;
 /** The changes that will share one fsync, and who waits for it. */
 final class Commit {
   final Batch batch = new Batch();
-  final Set<Item> items = new HashSet<>();
+  final Map<Item, byte[]> items = new HashMap<>();
   final List<Runnable> waiters = new ArrayList<>();
 
   /** The builds that changed, each with the names of its new entries. */

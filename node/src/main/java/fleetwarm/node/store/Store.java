@@ -108,6 +108,13 @@ public final class Store {
     return has(new Item(build, true, name));
   }
 
+  public byte @Nullable [] chunk(BuildId build, Hash hash) {
+    Item item = new Item(build, false, hash);
+    byte[] pending = open.items.get(item);
+    pending = pending != null || syncing == null ? pending : syncing.items.get(item);
+    return pending != null ? pending : shelf.chunk(build, hash);
+  }
+
   /** The distinct chunks that the entries name and the store lacks. */
   public List<Hash> missingChunks(BuildId build, List<Entry> entries) {
     Set<Hash> knownParts = recent.partsOf(build);
@@ -127,8 +134,8 @@ public final class Store {
 
   private boolean has(Item item) {
     if (recent.contains(item)
-        || open.items.contains(item)
-        || (syncing != null && syncing.items.contains(item))) {
+        || open.items.containsKey(item)
+        || (syncing != null && syncing.items.containsKey(item))) {
       return true;
     }
     boolean onDisk = disk.contains(item.key());
@@ -161,7 +168,7 @@ public final class Store {
 
   private void put(Item item, byte[] value) {
     open.batch.put(item.key(), value);
-    open.items.add(item);
+    open.items.put(item, value);
     open.namesOf(item.build());
     Hash fingerprint = item.build().fingerprint();
     builds.put(fingerprint, build(fingerprint).plus(item.isEntry() ? 1 : 0, value.length));
@@ -294,7 +301,7 @@ public final class Store {
   private void onDurable(Commit commit, List<Holding> changed) {
     logEnd = lastSequence;
     changed.forEach(shelf::show);
-    commit.items.forEach(recent::add);
+    commit.items.keySet().forEach(recent::add);
     // Waiters that are added meanwhile run in this loop too, so that all keep their order.
     for (int i = 0; i < commit.waiters.size(); i++) {
       commit.waiters.get(i).run();
