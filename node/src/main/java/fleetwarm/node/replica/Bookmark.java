@@ -1,5 +1,6 @@
 package fleetwarm.node.replica;
 
+import java.util.stream.IntStream;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
@@ -10,10 +11,12 @@ import java.util.List;
  * go on at any node, and gets little twice.
  */
 public record Bookmark(List<Position> positions) {
+  static final Bookmark START = new Bookmark(List.of());
+
   /** No bytes are the start of every log. */
   public static Bookmark decode(byte[] bytes) {
     if (bytes.length == 0) {
-      return new Bookmark(List.of());
+      return START;
     }
     ByteReader in = new ByteReader(bytes);
     Bookmark bookmark = new Bookmark(Lists.read(in, Position::read));
@@ -29,5 +32,17 @@ public record Bookmark(List<Position> positions) {
 
   Position at(int member) {
     return member < positions.size() ? positions.get(member) : Position.START;
+  }
+
+  Bookmark with(int member, Position position) {
+    return new Bookmark(
+        IntStream.range(0, Math.max(positions.size(), member + 1))
+            .mapToObj(each -> each == member ? position : at(each))
+            .toList());
+  }
+
+  boolean covers(Bookmark other) {
+    return IntStream.range(0, other.positions.size())
+        .allMatch(member -> at(member).covers(other.at(member)));
   }
 }

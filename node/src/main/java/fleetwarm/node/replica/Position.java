@@ -11,6 +11,11 @@ public record Position(long run, long sequence) {
   /** Before the first record of every log. No run has the id 0. */
   public static final Position START = new Position(0, 0);
 
+  /** Whether one who has read so far has certainly read as far as the other. */
+  boolean covers(Position other) {
+    return other.equals(START) || (run == other.run && sequence >= other.sequence);
+  }
+
   static Position read(ByteReader in) {
     return new Position(in.unsigned(), in.unsigned());
   }

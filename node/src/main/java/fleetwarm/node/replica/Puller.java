@@ -1,5 +1,6 @@
 package fleetwarm.node.replica;
 
+import java.util.Iterator;
 import fleetwarm.node.replica.PeerMessage.Body;
 import fleetwarm.node.replica.PeerMessage.GetChunks;
 import fleetwarm.node.replica.PeerMessage.GetEntries;
@@ -37,8 +38,8 @@ final class Puller {
    */
   private static final long TRANSFER_MS = 1_000;
 
-  /** An entry that a page names. */
-  private record Wanted(BuildId build, Hash name) {}
+  /** An entry that a page names, in a record whose number is at most {@code sequence}. */
+  private record Wanted(BuildId build, Hash name, long sequence) {}
 
   /** A page that is being copied. */
   private record Work(LogPage page, Greeting greeting, Deque<Wanted> wanted) {}
@@ -46,6 +47,7 @@ final class Puller {
   private final Peer peer;
   private final Self self;
   private final Store store;
+  private final Origins origins;
   private final Host host;
   private final Rounds rounds;
   private final Line line;
@@ -55,10 +57,11 @@ final class Puller {
   private long notBeforeMs;
   private long dueMs;
 
-  Puller(Peer peer, Self self, Store store, Host host, Rounds rounds) {
+  Puller(Peer peer, Self self, Store store, Origins origins, Host host, Rounds rounds) {
     this.peer = peer;
     this.self = self;
     this.store = store;
+    this.origins = origins;
     this.host = host;
     this.rounds = rounds;
     line = new Line(peer, self, host, this::retryLater);
@@ -90,13 +93,26 @@ final class Puller {
       return;
     }
     List<Wanted> wanted = new ArrayList<>();
+    long sequence = page.end().sequence() - page.records().size();
     for (LogRecord record : page.records()) {
       store.raiseEpoch(record.build());
-      record.names().forEach(name -> wanted.add(new Wanted(record.build(), name)));
+      sequence++;
+      for (Hash name : record.names()) {
+        wanted.add(new Wanted(record.build(), name, sequence));
+      }
     }
-    // Pullers that each begin at another place seldom fetch the same entry.
-    Collections.rotate(wanted, host.random().nextInt(wanted.size() + 1));
+    stagger(wanted);
     getEntries(new Work(page, greeting, new ArrayDeque<>(wanted)));
+  }
+
+  /**
+   * Pullers that each begin at another place seldom fetch the same entry. It rotates the first
+   * half, the next quarter and so on, so that the latest entries stay last; see {@link Origins}.
+   */
+  private void stagger(List<Wanted> wanted) {
+    for (int from = 0, size; (size = (wanted.size() - from) / 2) > 1; from += size) {
+      Collections.rotate(wanted.subList(from, from + size), host.random().nextInt(size));
+    }
   }
 
   private void getEntries(Work work) {
@@ -109,13 +125,17 @@ final class Puller {
       return;
     }
     BuildId build = wanted.getFirst().build();
-    List<Hash> names = takeLacking(wanted, build);
+    List<Wanted> asked = takeLacking(wanted, build);
     get(
-        new GetEntries(build, names),
+        new GetEntries(build, asked.stream().map(Wanted::name).toList()),
         values -> {
           // What did not fit in the reply is asked for again.
-          names.stream().skip(values.size()).forEach(name -> wanted.add(new Wanted(build, name)));
-          getChunks(work, build, values.stream().map(Entry::decode).toList());
+          while (asked.size() > values.size()) {
+            wanted.addFirst(asked.remove(asked.size() - 1));
+          }
+          long last = asked.stream().mapToLong(Wanted::sequence).max().orElseThrow();
+          Position origin = new Position(work.page().end().run(), last);
+          getChunks(work, build, values.stream().map(Entry::decode).toList(), origin);
         });
   }
 
@@ -124,20 +144,22 @@ final class Puller {
   }
 
   /** Takes the next lacking entries of one build out of the queue. */
-  private List<Hash> takeLacking(Deque<Wanted> wanted, BuildId build) {
-    List<Hash> names = new ArrayList<>();
-    for (int left = wanted.size(); left > 0 && names.size() < entriesPerCall; left--) {
-      Wanted next = wanted.removeFirst();
-      if (!next.build().equals(build)) {
-        wanted.add(next);
-      } else if (lacks(next)) {
-        names.add(next.name());
+  private List<Wanted> takeLacking(Deque<Wanted> wanted, BuildId build) {
+    List<Wanted> taken = new ArrayList<>();
+    for (Iterator<Wanted> all = wanted.iterator();
+        all.hasNext() && taken.size() < entriesPerCall; ) {
+      Wanted next = all.next();
+      if (next.build().equals(build)) {
+        all.remove();
+        if (lacks(next)) {
+          taken.add(next);
+        }
       }
     }
-    return names;
+    return taken;
   }
 
-  private void getChunks(Work work, BuildId build, List<Entry> entries) {
+  private void getChunks(Work work, BuildId build, List<Entry> entries, Position origin) {
     if (!store.isCurrent(build)) {
       getEntries(work);
       return;
@@ -146,6 +168,7 @@ final class Puller {
     if (missing.isEmpty()) {
       if (hasRoom(entries, entries.stream().map(Entry::encoded))) {
         store.putEntries(build, entries);
+        origins.note(build, peer.member, origin);
         store.whenDurable(() -> getEntries(work));
       } else {
         skimAfter(work.page());
@@ -163,7 +186,7 @@ final class Puller {
           if (store.isCurrent(build)) {
             values.forEach(chunk -> store.putChunk(build, Chunk.of(chunk)));
           }
-          store.whenRoom(() -> getChunks(work, build, entries));
+          store.whenRoom(() -> getChunks(work, build, entries, origin));
         });
   }
 

@@ -25,6 +25,7 @@ public final class Replica {
   private final Store store;
   private final Host host;
   private final Self self;
+  private final Origins origins;
   private final Rounds rounds;
   private final CatchUp catchUp;
   private final Barriers barriers;
@@ -41,7 +42,8 @@ public final class Replica {
     this.store = store;
     this.host = host;
     self = new Self(members, store, host);
-    rounds = new Rounds(self, store, host, this::advance);
+    origins = new Origins(store);
+    rounds = new Rounds(self, store, origins, host, this::advance);
     catchUp = new CatchUp(self, rounds, host, acceptLoss);
     barriers = new Barriers(self, rounds, host);
     pulse = new Pulse(barriers, host);
@@ -121,6 +123,7 @@ public final class Replica {
     } else if (retirements.holds(publish.fingerprint())) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
+      origins.close();
       intake.publish(publish, this::receipt, whileServing(reply));
     }
   }
@@ -200,7 +203,7 @@ public final class Replica {
           Identity identity = self.identity();
           pulled.set(
               self.members().self(), new Position(identity.runs().current(), store.logEnd()));
-          onView.accept(new View(identity, new Bookmark(pulled), store.logEnd(), isComplete));
+          onView.accept(new View(identity, origins, new Bookmark(pulled), store.logEnd(), isComplete));
         });
   }
 

@@ -13,14 +13,14 @@ final class Rounds {
   private final Register register;
   private long lastTicket;
 
-  Rounds(Self self, Store store, Host host, Runnable onRoundEnd) {
+  Rounds(Self self, Store store, Origins origins, Host host, Runnable onRoundEnd) {
     this.onRoundEnd = onRoundEnd;
     register = self.register();
     for (int member = 0; member < self.members().count(); member++) {
       if (member != self.members().self()) {
         Peer peer = new Peer(member, store);
         peers.add(peer);
-        pullers.add(new Puller(peer, self, store, host, this));
+        pullers.add(new Puller(peer, self, store, origins, host, this));
       }
     }
   }

@@ -1,8 +1,9 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer;
 
-/** The durable part of this node's log at one instant. Immutable, so any thread may use it. */
+/** The durable part of this node's log at one instant. Any thread may use it. */
 public final class View {
   /** What a poll gets from a view that is not complete. */
   public static final Answer.Refused UNSURE =
@@ -10,12 +11,14 @@ public final class View {
           Answer.Reason.NOT_READY, "the nodes that are up cannot rule out an old disk");
 
   private final Identity identity;
+  private final Origins origins;
   private final byte[] position;
   private final long end;
   private final boolean isComplete;
 
-  View(Identity identity, Bookmark bookmark, long end, boolean isComplete) {
+  View(Identity identity, Origins origins, Bookmark bookmark, long end, boolean isComplete) {
     this.identity = identity;
+    this.origins = origins;
     this.position = bookmark.encode();
     this.end = end;
     this.isComplete = isComplete;
@@ -48,8 +51,9 @@ public final class View {
     return position;
   }
 
-  /** The last record of this node's log that the holder of a bookmark has no need of. */
-  public long reachedBy(Bookmark bookmark) {
-    return identity.runs().translate(bookmark.at(identity.members().self()));
+  /** The last record up to which a follower of the build has no need of this node's log. */
+  public long reachedBy(Bookmark bookmark, BuildId build) {
+    long own = identity.runs().translate(bookmark.at(identity.members().self()));
+    return Math.max(own, Math.min(end, origins.extend(own, build, bookmark)));
   }
 }

@@ -65,7 +65,7 @@ final class Turn {
   }
 
   private boolean feed(Poll poll, long needed) {
-    long reached = view.reachedBy(poll.bookmark());
+    long reached = view.reachedBy(poll.bookmark(), build.id());
     boolean isDue = shop.nowMs() >= poll.deadlineMs();
     Edition edition = editions.continuing(poll.chain(), reached);
     if (edition == null && reached >= build.lastSequence()) {

@@ -54,7 +54,7 @@ final class Readers {
 
   private void follow(Shelf shelf, View view, Bookmark bookmark) {
     BuildId build = shelf.build(followed).id();
-    for (Hash name : shelf.namesBetween(build, view.reachedBy(bookmark), view.end())) {
+    for (Hash name : shelf.namesBetween(build, view.reachedBy(bookmark, build), view.end())) {
       sent.add(new Promises.Item(build, name));
     }
     position = view.position();
