@@ -11,9 +11,11 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -102,6 +105,21 @@ class BadRequestTest {
   void publish_partThatIsNone_isInvalid() throws IOException {
     Entry entry = Entry.of(LABEL, CODE.hash(), List.of(CODE.hash()));
     assertInvalid(new Request.Publish(BUILD, 0, List.of(entry), List.of(CODE)));
+  }
+
+  @Test
+  void publish_storedPartsPastTheLimit_isInvalid() throws IOException {
+    List<Hash> parts = new ArrayList<>();
+    for (int i = 0; i < 17; i++) {
+      Chunk part = Chunk.of(PartChunk.encode(Collections.nCopies(1_000, new byte[2_000 + i])));
+      parts.add(part.hash());
+      Entry entry = Entry.of(LABEL, CODE.hash(), Collections.nCopies(17, part.hash()));
+      Request publish = new Request.Publish(BUILD, 0, List.of(entry), List.of(CODE, part));
+      assertThat(((Answer.Published) Wire.ask(node, cluster.key, publish)).missing()).isEmpty();
+    }
+
+    Entry all = Entry.of(LABEL, CODE.hash(), parts);
+    assertInvalid(new Request.Publish(BUILD, 0, List.of(all), List.of()));
   }
 
   @Test

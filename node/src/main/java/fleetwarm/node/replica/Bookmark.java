@@ -1,10 +1,10 @@
 package fleetwarm.node.replica;
 
-import java.util.stream.IntStream;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How much a follower has been sent, as a position in the log of every member. So the follower can

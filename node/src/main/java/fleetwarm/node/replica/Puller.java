@@ -1,6 +1,5 @@
 package fleetwarm.node.replica;
 
-import java.util.Iterator;
 import fleetwarm.node.replica.PeerMessage.Body;
 import fleetwarm.node.replica.PeerMessage.GetChunks;
 import fleetwarm.node.replica.PeerMessage.GetEntries;
@@ -18,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

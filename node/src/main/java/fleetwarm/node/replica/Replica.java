@@ -203,7 +203,8 @@ public final class Replica {
           Identity identity = self.identity();
           pulled.set(
               self.members().self(), new Position(identity.runs().current(), store.logEnd()));
-          onView.accept(new View(identity, origins, new Bookmark(pulled), store.logEnd(), isComplete));
+          onView.accept(
+              new View(identity, origins, new Bookmark(pulled), store.logEnd(), isComplete));
         });
   }
 
