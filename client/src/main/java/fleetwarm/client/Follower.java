@@ -11,6 +11,7 @@ import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that reads the boot pack and then the feed, staying with a node while it serves well.
@@ -34,6 +35,11 @@ final class Follower implements Runnable {
   /** By then a race has asked more than a minority, so it was not only a few nodes that lagged. */
   private static final long BUSY_ANSWER_NS = 500_000_000;
 
+  /** A pack that is larger, and takes longer, gets a {@link SideFeed}. */
+  private static final long LARGE_PACK_BYTES = 4 << 20;
+
+  private static final int LARGE_PACK_MS = 500;
+
   private static final int FAILURES_UNTIL_PROBING = 3;
   private static final int FULL_HEAP_MS = 100;
 
@@ -48,6 +54,8 @@ final class Follower implements Runnable {
   private final Backoff backoff = new Backoff();
   private final Patience patience = new Patience(ANSWER_MS);
   private final Pace pace;
+  private final long sinceNs = System.nanoTime();
+  private @Nullable SideFeed sideFeed;
   private byte[] position = Cursor.START.position();
   private int node;
   private int failures;
@@ -85,6 +93,7 @@ final class Follower implements Runnable {
         Threads.sleep(FULL_HEAP_MS);
       }
     }
+    endSideFeed();
   }
 
   private int stepSafely() {
@@ -129,6 +138,9 @@ final class Follower implements Runnable {
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
     justBooted = position.length == 0;
+    if (!justBooted) {
+      endSideFeed();
+    }
     position = answer.position();
     emptyAnswers = answer.nonces().isEmpty() ? emptyAnswers + 1 : 0;
     reports.oneIn = Math.max(1, answer.reportOneIn());
@@ -208,6 +220,28 @@ final class Follower implements Runnable {
     inbox.leave(reader.takeLeft());
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
     inbox.deliver(entries);
+    if (sideFeed == null
+        && meters.bootNs == 0
+        && meters.packBytes.get() > LARGE_PACK_BYTES
+        && Clock.msSince(sinceNs) > LARGE_PACK_MS) {
+      startSideFeed();
+    }
+  }
+
+  private void startSideFeed() {
+    sideFeed = new SideFeed(config, network, desk, sinceNs);
+    try {
+      Threads.start("side-feed", sideFeed);
+    } catch (OutOfMemoryError noThread) {
+      network.meters.failures.incrementAndGet(); // New entries come after the pack.
+    }
+  }
+
+  private void endSideFeed() {
+    if (sideFeed != null) {
+      sideFeed.close();
+      sideFeed = null;
+    }
   }
 
   private int failOver() {

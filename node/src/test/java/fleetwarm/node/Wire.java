@@ -8,10 +8,12 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
+import fleetwarm.protocol.Segment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /** Talks to a test's node on a bare socket, with no retries to hide what it says. */
 public final class Wire {
@@ -48,12 +50,28 @@ public final class Wire {
   }
 
   public static Answer ask(Address node, FleetKey key, Request request) throws IOException {
+    return ask(node, key, request, segment -> {});
+  }
+
+  public static Answer ask(Address node, FleetKey key, Request request, Consumer<Segment> segments)
+      throws IOException {
     Outgoing outgoing = new Outgoing(new Sealer(key), 0, request);
     String response = post(node, Request.PATH, outgoing.body());
     if (!response.startsWith("HTTP/1.1 200")) {
       throw new IOException("the node said '" + response + "'");
     }
     byte[] body = response.substring(response.indexOf("\r\n\r\n") + 4).getBytes(ISO_8859_1);
-    return outgoing.openAnswer(Arrays.copyOf(body, Sealer.frameLength(body)));
+    ByteBuffer frames = ByteBuffer.wrap(body);
+    Answer answer = outgoing.openAnswer(next(frames));
+    if (answer instanceof Answer.Segments head) {
+      head.nonces().forEach(nonce -> segments.accept(outgoing.openSegment(nonce, next(frames))));
+    }
+    return answer;
+  }
+
+  private static byte[] next(ByteBuffer frames) {
+    byte[] frame = new byte[frames.getInt(frames.position())];
+    frames.get(frame);
+    return frame;
   }
 }

@@ -144,7 +144,9 @@ final class Channel {
   }
 
   private void countConnection(Poll poll) {
-    poll.reply().countIn(poll.reply().isReader() ? connectedReaders : connectedPublishers);
+    if (!poll.isBesideAPack()) {
+      poll.reply().countIn(poll.reply().isReader() ? connectedReaders : connectedPublishers);
+    }
   }
 
   /**

@@ -1,8 +1,10 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes polls to their channels, and bounds the memory and files of all channels together. All
@@ -37,6 +40,7 @@ final class Channels {
   private final Workshop shop;
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
+  private final History history = new History();
   private long beats;
 
   Channels(Workshop shop) {
@@ -54,6 +58,13 @@ final class Channels {
 
   private Channel of(Poll poll) {
     return of(poll.follow().fingerprint(), poll.follow().cohort());
+  }
+
+  /** Null if the node has only just started. */
+  @Nullable Bookmark bookmarkOf(Cursor cursor) {
+    return cursor.looksBack()
+        ? history.at(shop.nowMs() - cursor.lookBackMs())
+        : Bookmark.decode(cursor.position());
   }
 
   /** A pack may be stale, so a boot waits for no peer. */
@@ -97,6 +108,7 @@ final class Channels {
   }
 
   private void deliver(View view, List<Poll> polls, boolean heartbeat) {
+    history.note(view, shop.nowMs());
     Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
     channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
     polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));

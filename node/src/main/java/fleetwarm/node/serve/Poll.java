@@ -20,6 +20,11 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
     return follow.cursor().position().length == 0;
   }
 
+  /** Whether it is the second request of a follower that is reading a pack. */
+  boolean isBesideAPack() {
+    return follow.cursor().looksBack();
+  }
+
   long chain() {
     return follow.cursor().chain();
   }

@@ -102,12 +102,7 @@ public final class Service {
     if (request instanceof Request.Publish publish) {
       publish(publish, reply);
     } else if (request instanceof Request.Follow follow) {
-      Bookmark bookmark = Bookmark.decode(follow.cursor().position());
-      // Polls are looked at once a beat, and must be answered within their wait.
-      long deadlineMs = shop.nowMs() + follow.waitMs() - BEAT_MS;
-      usage.touch(follow.fingerprint(), follow.cohort());
-      attendance.note(follow, reply);
-      channels.follow(new Poll(follow, bookmark, deadlineMs, reply));
+      follow(follow, reply);
     } else if (request instanceof Request.FetchName fetch) {
       fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
@@ -118,6 +113,21 @@ public final class Service {
     } else if (request instanceof Request.Nearest nearest) {
       findNearest(nearest, reply);
     }
+  }
+
+  private void follow(Request.Follow follow, Reply reply) {
+    Bookmark bookmark = channels.bookmarkOf(follow.cursor());
+    if (bookmark == null) {
+      reply.answer(new Refused(Reason.NOT_READY, "the node has only just started"));
+      return;
+    }
+    // Polls are looked at once a beat, and must be answered within their wait.
+    Poll poll = new Poll(follow, bookmark, shop.nowMs() + follow.waitMs() - BEAT_MS, reply);
+    usage.touch(follow.fingerprint(), follow.cohort());
+    if (!poll.isBesideAPack()) {
+      attendance.note(follow, reply);
+    }
+    channels.follow(poll);
   }
 
   private void publish(Request.Publish publish, Reply reply) {

@@ -78,7 +78,7 @@ final class Turn {
     }
     if (edition == null) {
       Edition pack = editions.current();
-      boolean startsOver = poll.chain() == 0 || reached == 0;
+      boolean startsOver = (poll.chain() == 0 || reached == 0) && !poll.isBesideAPack();
       boolean packWillDo = startsOver && pack != null && pack.hasAllAfter(reached);
       edition = packWillDo ? pack : editions.startingBy(reached);
     }

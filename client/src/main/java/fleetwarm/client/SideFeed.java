@@ -1,0 +1,93 @@
+package fleetwarm.client;
+
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.SealException;
+import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.SegmentReader;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The thread that brings what is saved while the {@link Follower} reads a large pack. It only makes
+ * entries come sooner: the follower's own feed goes on from the pack, and leaves out none.
+ */
+final class SideFeed implements Runnable {
+  private static final int INTERVAL_MS = 250;
+  private static final int ANSWER_MS = 3_000;
+
+  private final CacheClient.Config config;
+  private final Meters meters;
+  private final Inbox inbox;
+  private final long sinceNs;
+  private final List<Link> links;
+  private final SegmentReader reader;
+  private final Pace pace;
+  private int node;
+  private volatile boolean closed;
+
+  /** It asks for what the nodes have got since {@code sinceNs}. */
+  SideFeed(CacheClient.Config config, Network network, Desk desk, long sinceNs) {
+    this.config = config;
+    this.meters = network.meters;
+    this.inbox = desk.inbox;
+    this.sinceNs = sinceNs;
+    this.links = network.newShuffledLinks();
+    this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
+    this.pace = new Pace(links.size());
+  }
+
+  void close() {
+    closed = true;
+    for (Link link : links) {
+      link.close();
+    }
+  }
+
+  @Override
+  public void run() {
+    while (!closed) {
+      try {
+        poll();
+      } catch (Throwable anyFailure) {
+        // The follower brings the entries later, and tells of a cache or a heap that is in trouble.
+        node = (node + 1) % links.size();
+      }
+      Threads.sleep(INTERVAL_MS);
+    }
+  }
+
+  private void poll() throws IOException, InterruptedException {
+    Cursor cursor = Cursor.lookingBack(reader.chain(), Clock.msSince(sinceNs));
+    Request request = new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0);
+    Race race = new Race(links, node, links.size(), Clock.after(ANSWER_MS));
+    Call call;
+    try {
+      call = race.run(request, Answer.Segments.class);
+    } finally {
+      meters.requests.addAndGet(race.asked());
+    }
+    node = call.link.index;
+    try {
+      read(Download.ofAnyLength(call, pace));
+      call.release();
+      pace.end();
+    } catch (IOException | MalformedException | SealException e) {
+      call.fail(e);
+      throw e;
+    } finally {
+      call.abort(); // Closes the connection, unless the whole answer was read.
+    }
+  }
+
+  private void read(Download download) throws IOException {
+    for (byte[] nonce : download.answer(Answer.Segments.class).nonces()) {
+      Segment segment = download.segment(nonce);
+      meters.feedBytes.addAndGet(segment.bytes());
+      inbox.deliver(reader.read(segment));
+      inbox.leave(reader.takeLeft());
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package fleetwarm.node;
+
+import static fleetwarm.node.TestInstance.BUILD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.client.CacheClient;
+import fleetwarm.client.Publication;
+import fleetwarm.client.Receiver;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.SegmentReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A new entry must not wait behind the rest of its build. */
+class LateFollowersTest {
+  private static final int LARGE_ENTRIES = 80;
+
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new LocalCluster(folder, 3).startAll();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void poll_atANodeThatWasReplacedSince_bringsWhatIsNewAndLittleElse() throws Exception {
+    cluster.stop(1);
+    TestInstance.seed(cluster, "r", 4_000);
+    LocalCluster.await("both logs at their ends", () -> hasAll(0) && hasAll(2) && hasAll(0));
+    Cursor cursor = poll(0, new Cursor(0, new byte[] {0}), new ArrayList<>());
+    TestInstance.seed(cluster, "missed", 1);
+
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.awaitReady(1);
+    List<String> routines = new ArrayList<>();
+    poll(1, cursor, routines);
+
+    assertThat(routines).contains("missed0").hasSizeLessThan(2_000);
+  }
+
+  @Test
+  void follow_whileALargePackIsBeingRead_bringsANewEntryBeforeItsEnd() throws Exception {
+    saveLargeEntries();
+    List<String> routines = new CopyOnWriteArrayList<>();
+    Receiver slow =
+        entries -> {
+          entries.forEach(entry -> routines.add(entry.routine()));
+          LockSupport.parkNanos(routines.contains("late0") ? 0 : 300_000_000);
+        };
+    CacheClient.Config config = new CacheClient.Config(cluster.addresses(), cluster.key, BUILD, "");
+
+    try (CacheClient unused = CacheClient.start(config, slow);
+        TestInstance publisher =
+            new TestInstance(cluster.addresses(), cluster.key, BUILD, "another cohort")) {
+      LocalCluster.await("the start of the pack", () -> !routines.isEmpty());
+      publisher.save("late", 1);
+      LocalCluster.await("every entry", () -> routines.size() > LARGE_ENTRIES);
+    }
+
+    assertThat(routines).doesNotHaveDuplicates().hasSize(LARGE_ENTRIES + 1);
+    assertThat(routines.indexOf("late0")).isBetween(0, LARGE_ENTRIES - 1);
+  }
+
+  private void saveLargeEntries() throws InterruptedException {
+    Random random = new Random(1);
+    try (CacheClient seeder =
+        CacheClient.startWithoutReceiving(
+            new CacheClient.Config(cluster.addresses(), cluster.key, BUILD, ""))) {
+      for (int i = 0; i < LARGE_ENTRIES; i++) {
+        byte[] code = new byte[400_000];
+        random.nextBytes(code);
+        assertThat(seeder.publish("r" + i, 1, code, List.of()).await(30_000))
+            .isEqualTo(Publication.State.SAVED);
+      }
+    }
+  }
+
+  /** A fetch has the node read its peer's log to the end. */
+  private boolean hasAll(int member) throws IOException {
+    Request fetch = new Request.FetchName(BUILD, BUILD);
+    return Wire.ask(cluster.address(member), cluster.key, fetch) instanceof Answer.Found;
+  }
+
+  /** Asks until the node answers, and returns a cursor whose chain no node knows. */
+  private Cursor poll(int member, Cursor cursor, List<String> routines) throws Exception {
+    Request poll = new Request.Follow(BUILD, "", cursor, 0);
+    SegmentReader reader = new SegmentReader(BUILD);
+    List<Received> entries = new ArrayList<>();
+    Answer[] answer = new Answer[1];
+    LocalCluster.await(
+        "an answer",
+        () -> {
+          answer[0] =
+              Wire.ask(
+                  cluster.address(member),
+                  cluster.key,
+                  poll,
+                  segment -> entries.addAll(reader.read(segment)));
+          return answer[0] instanceof Answer.Segments;
+        });
+    entries.forEach(entry -> routines.add(entry.routine()));
+    return new Cursor(1, ((Answer.Segments) answer[0]).position());
+  }
+}
