@@ -14,8 +14,12 @@ final class Ballast {
   private static final int STEP_BYTES = 1 << 20;
   private static final int STEPS_PER_CALL = 16;
 
+  /** What a retire frees on a full disk is for publishes, so this much of it is left to them. */
+  private static final long SPARED_BYTES = 256 << 20;
+
   private final Path path;
   private long lentBytes;
+  private boolean hasMetAFullDisk;
 
   Ballast(Path path) {
     this.path = path;
@@ -57,7 +61,9 @@ final class Ballast {
       }
       return false;
     }
-    if (freeBytes() - STEP_BYTES < (lentBytes > 0 ? keptBytes : Quotas.RESERVE_BYTES)) {
+    long reserveBytes = Quotas.RESERVE_BYTES + (hasMetAFullDisk ? SPARED_BYTES : 0);
+    if (freeBytes() - STEP_BYTES < (lentBytes > 0 ? keptBytes : reserveBytes)) {
+      hasMetAFullDisk = true;
       return false;
     }
     byte[] noise = new byte[STEP_BYTES]; // A file system may compress anything else.
