@@ -77,8 +77,8 @@ final class Headroom {
 
   /** Call a few times a second. With compactions off, no number of tables holds up a write. */
   void adjust() throws RocksDBException, IOException {
-    long wantedBytes = Math.min(tableBytes() + unflushedBytes() + MARGIN_BYTES, MAX_BALLAST_BYTES);
-    ballast.approach(wantedBytes, neededToWrite(0));
+    long wantedBytes = NativeLibrary.BYTES + tableBytes() + unflushedBytes() + MARGIN_BYTES;
+    ballast.approach(Math.min(wantedBytes, MAX_BALLAST_BYTES), neededToWrite(0));
     long freeBytes = ballast.freeBytes();
     // Listing the tables is work, and level 0 is never larger than all of them.
     boolean fits = freeBytes >= tableBytes() + COMPACTION_BYTES || freeBytes >= neededToCompact(0);

@@ -13,6 +13,9 @@ import org.rocksdb.RocksDB;
  * every killed process would leave a copy. Here it is deleted as soon as it is loaded.
  */
 final class NativeLibrary {
+  /** More than it takes in the temp folder, where it keeps its room until the process ends. */
+  static final long BYTES = 20 << 20;
+
   private NativeLibrary() {}
 
   static synchronized void load() throws IOException {

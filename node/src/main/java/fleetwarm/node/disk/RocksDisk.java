@@ -78,10 +78,11 @@ public final class RocksDisk implements Disk, AutoCloseable {
     this.replicaThread = replicaThread;
     folder = new DataFolder(path);
     try {
+      Ballast ballast = new Ballast(folder.store().resolveSibling("ballast"));
+      ballast.lend(NativeLibrary.BYTES); // The temp folder may be on the same disk.
       NativeLibrary.load();
       tuning = new Tuning();
       synced = new WriteOptions().setSync(true);
-      Ballast ballast = new Ballast(folder.store().resolveSibling("ballast"));
       Headroom.prepareOpening(folder.store(), tuning.options, ballast);
       Opened opened = openOrReplace(folder, tuning.options, scrubMs, log);
       db = opened.db();
