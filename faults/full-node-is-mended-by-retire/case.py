@@ -14,7 +14,10 @@ def main():
     c = Clients(r, "256m")
     assert c("fill", "old", 400, 200_000) == ["400"]
     deadline, ballast = time.time() + 60, r.data(0) / "ballast"
-    while time.time() < deadline and not (ballast.exists() and ballast.stat().st_size >= 80_000_000):
+    # A node that lags pulls the chunks first, so its ballast can be there before any entry is.
+    while time.time() < deadline and not (
+        ballast.exists() and ballast.stat().st_size >= 80_000_000 and r.metric(0, "entries") == 400
+    ):
         time.sleep(0.2)
     assert r.metric(0, "entries") == 400
     r.send(signal.SIGSTOP, 0)  # So that it takes no more between the look and the remount.
