@@ -32,11 +32,25 @@ class OperatorIT {
 
   @Test
   @Execution(CONCURRENT)
-  void heapsOnEitherSideOf2Gb_withOneBaseAddress_shareCode() throws Exception {
+  void heapsOnEitherSideOf2Gb_withNoBaseAddress_shareCodeOnTheirSide() throws Exception {
+    try (Stage own = new Stage()) {
+      Guest guest = own.guest("-cp", shop.stage.box.path(SeededShop.JAR).toString(), "shop.Driver");
+      guest.withFlags("-Xmx2g").seed(ORDER);
+      guest.withFlags("-Xmx3g").seed(ORDER);
+
+      guest.withFlags("-Xmx2560m").assertWarmAndRight(ORDER);
+      guest.withFlags("-Xmx256m").assertWarmAndRight(ORDER);
+    }
+  }
+
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @ValueSource(strings = {"256m", "4g"})
+  void heapsOnEitherSideOf2Gb_withOneBaseAddress_shareCode(String base) throws Exception {
     try (Stage own = new Stage()) {
       Guest guest =
           own.guest("-cp", shop.stage.box.path(SeededShop.JAR).toString(), "shop.Driver")
-              .withFlags("-XX:HeapBaseMinAddress=4g");
+              .withFlags("-XX:HeapBaseMinAddress=" + base);
       guest.withFlags("-Xmx2g").seed(ORDER);
 
       guest.withFlags("-Xmx2560m").assertWarmAndRight(ORDER);
