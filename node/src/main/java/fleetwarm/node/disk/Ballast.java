@@ -56,6 +56,7 @@ final class Ballast {
   private synchronized boolean step(long wantedBytes, long keptBytes) throws IOException {
     if (bytes() >= wantedBytes) {
       lentBytes = 0;
+      hasMetAFullDisk = false;
       if (bytes() > 2 * wantedBytes + STEP_BYTES) {
         resize(wantedBytes);
       }
