@@ -62,6 +62,7 @@ final class Follower implements Runnable {
   private int emptyAnswers;
   private boolean connected;
   private boolean justBooted;
+  private boolean hasCaughtUp;
   private boolean movedForSpeed;
   private volatile boolean closed;
 
@@ -138,7 +139,9 @@ final class Follower implements Runnable {
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
     justBooted = position.length == 0;
+    // Not before the first poll is over: it brings all that a stale pack lacked.
     if (!justBooted) {
+      hasCaughtUp = true;
       endSideFeed();
     }
     position = answer.position();
@@ -219,10 +222,13 @@ final class Follower implements Runnable {
     List<Received> entries = reader.read(segment, lends);
     inbox.leave(reader.takeLeft());
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
+    if (sideFeed != null) {
+      sideFeed.deliverInTurn(entries);
+      return;
+    }
     inbox.deliver(entries);
-    if (sideFeed == null
-        && meters.bootNs == 0
-        && meters.packBytes.get() > LARGE_PACK_BYTES
+    if (!hasCaughtUp
+        && meters.packBytes.get() + meters.feedBytes.get() > LARGE_PACK_BYTES
         && Clock.msSince(sinceNs) > LARGE_PACK_MS) {
       startSideFeed();
     }

@@ -3,12 +3,15 @@ package fleetwarm.client;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The thread that brings what is saved while the {@link Follower} reads a large pack. It only makes
@@ -25,6 +28,7 @@ final class SideFeed implements Runnable {
   private final List<Link> links;
   private final SegmentReader reader;
   private final Pace pace;
+  private final Lock turn = new ReentrantLock(/* fair= */ true);
   private int node;
   private volatile boolean closed;
 
@@ -43,6 +47,16 @@ final class SideFeed implements Runnable {
     closed = true;
     for (Link link : links) {
       link.close();
+    }
+  }
+
+  /** For the follower too, which could else keep the receiver to itself for the whole pack. */
+  void deliverInTurn(List<Received> entries) {
+    turn.lock();
+    try {
+      inbox.deliver(entries);
+    } finally {
+      turn.unlock();
     }
   }
 
@@ -86,8 +100,11 @@ final class SideFeed implements Runnable {
     for (byte[] nonce : download.answer(Answer.Segments.class).nonces()) {
       Segment segment = download.segment(nonce);
       meters.feedBytes.addAndGet(segment.bytes());
-      inbox.deliver(reader.read(segment));
-      inbox.leave(reader.takeLeft());
+      deliverInTurn(reader.read(segment));
+    }
+    List<String> left = reader.takeLeft();
+    if (!left.isEmpty()) {
+      inbox.leave(left);
     }
   }
 }

@@ -53,7 +53,8 @@ class LateFollowersTest {
     List<String> routines = new ArrayList<>();
     poll(1, cursor, routines);
 
-    assertThat(routines).contains("missed0").hasSizeLessThan(2_000);
+    assertThat(routines.size()).isLessThan(2_000);
+    assertThat(routines).contains("missed0");
   }
 
   @Test
@@ -68,10 +69,9 @@ class LateFollowersTest {
     CacheClient.Config config = new CacheClient.Config(cluster.addresses(), cluster.key, BUILD, "");
 
     try (CacheClient unused = CacheClient.start(config, slow);
-        TestInstance publisher =
-            new TestInstance(cluster.addresses(), cluster.key, BUILD, "another cohort")) {
+        CacheClient publisher = CacheClient.startWithoutReceiving(config)) {
       LocalCluster.await("the start of the pack", () -> !routines.isEmpty());
-      publisher.save("late", 1);
+      save(publisher, "late0", new byte[1]);
       LocalCluster.await("every entry", () -> routines.size() > LARGE_ENTRIES);
     }
 
@@ -87,10 +87,15 @@ class LateFollowersTest {
       for (int i = 0; i < LARGE_ENTRIES; i++) {
         byte[] code = new byte[400_000];
         random.nextBytes(code);
-        assertThat(seeder.publish("r" + i, 1, code, List.of()).await(30_000))
-            .isEqualTo(Publication.State.SAVED);
+        save(seeder, "r" + i, code);
       }
     }
+  }
+
+  private static void save(CacheClient client, String routine, byte[] code)
+      throws InterruptedException {
+    assertThat(client.publish(routine, 1, code, List.of()).await(30_000))
+        .isEqualTo(Publication.State.SAVED);
   }
 
   /** A fetch has the node read its peer's log to the end. */
