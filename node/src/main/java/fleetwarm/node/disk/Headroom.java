@@ -23,6 +23,11 @@ final class Headroom {
 
   private static final long MAX_BALLAST_BYTES = 192 << 20;
 
+  /** A store so small, on a disk so roomy, does not yet hold room for its next start. */
+  private static final long SMALL_STORE_BYTES = 4 << 20;
+
+  private static final long ROOMY_BYTES = 4L << 30;
+
   /** RocksDB may flush a write buffer somewhat before it is full. */
   private static final long FLUSH_DUE_BYTES = Tuning.WRITE_BUFFER_BYTES / 4 * 3;
 
@@ -77,7 +82,9 @@ final class Headroom {
 
   /** Call a few times a second. With compactions off, no number of tables holds up a write. */
   void adjust() throws RocksDBException, IOException {
-    long wantedBytes = NativeLibrary.BYTES + tableBytes() + unflushedBytes() + MARGIN_BYTES;
+    long storeBytes = tableBytes() + unflushedBytes();
+    boolean isAtRisk = storeBytes > SMALL_STORE_BYTES || ballast.freeBytes() < ROOMY_BYTES;
+    long wantedBytes = storeBytes + MARGIN_BYTES + (isAtRisk ? NativeLibrary.BYTES : 0);
     ballast.approach(Math.min(wantedBytes, MAX_BALLAST_BYTES), neededToWrite(0));
     long freeBytes = ballast.freeBytes();
     // Listing the tables is work, and level 0 is never larger than all of them.
