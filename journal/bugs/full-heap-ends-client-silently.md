@@ -12,7 +12,6 @@ failure. That is said once, when there is heap to say it, and the metrics show i
 
 **Cost.** The pack is fetched again, and some native tables are not freed. Each wait is twice as long as the last, which bounds both.
 
-**Left.** In 2 of 10 loaded runs the service's `main` ended with an `OutOfMemoryError`, as it did in none of 64 under plain `java`. Closing the client at once, and pausing without
-heap, left 1 of 25. We suspect that our failed allocations use up G1's limit on collection time, but did not confirm that.
+**Left.** The service's `main` still got an `OutOfMemoryError` now and then, which was [another bug](agent-uses-up-the-overhead-limit.md).
 
-**Test.** `faults/full-heap-ends-client-silently`.
+**Test.** `faults/full-heap-ends-client-silently`, and for a seeder `faults/seeder-runs-out-of-room`.

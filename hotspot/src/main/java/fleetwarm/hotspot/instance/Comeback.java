@@ -18,12 +18,14 @@ final class Comeback {
 
   private final Instance instance;
   private final Monitor monitor;
+  private final OverheadLimit limit;
   private final NativeMemory memory = new NativeMemory();
   private @Nullable Transport started;
 
   Comeback(Instance instance, Monitor monitor) {
     this.instance = instance;
     this.monitor = monitor;
+    limit = instance.room.limit();
   }
 
   /** Until the exit. A seeder's hooks cannot be set twice, so it has one try. */
@@ -33,6 +35,7 @@ final class Comeback {
         work(options, build);
         return;
       } catch (OutOfMemoryError e) {
+        limit.lift();
         if (options.seed) {
           throw e;
         }
@@ -48,7 +51,7 @@ final class Comeback {
     Transport transport = monitor.connect(options, build, instance.log);
     Work work = new Work(instance, options, build, transport, memory);
     started = transport;
-    work.run(monitor);
+    work.run(monitor, limit);
   }
 
   private boolean clearAway() {

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.util.concurrent.locks.LockSupport;
 import jdk.internal.misc.VM;
+import org.jspecify.annotations.Nullable;
 
 /** The memory that the agent needs beside the service's. */
 final class Room {
@@ -12,12 +13,16 @@ final class Room {
   private static final int HEAP_BYTES = 2 << 20;
   private static final long LOOK_NS = 100_000_000;
 
+  /** For our other threads to meet the full heap too, and end. */
+  private static final long SETTLE_NS = 1_000_000_000;
+
   /** Resolved now: that takes heap, which is gone when they are needed. */
   @SuppressWarnings("UnusedVariable")
   private static final Class<?>[] NEEDED = {LockSupport.class, System.class, Thread.class};
 
   private final Runtime runtime = Runtime.getRuntime();
   private final Instance instance;
+  private @Nullable OverheadLimit limit;
 
   Room(Instance instance) {
     this.instance = instance;
@@ -32,6 +37,14 @@ final class Room {
     }
   }
 
+  /** For the gate's thread to lift when it meets a full heap. {@link #await} restores it. */
+  OverheadLimit limit() {
+    if (limit == null) {
+      limit = new OverheadLimit();
+    }
+    return limit;
+  }
+
   /**
    * Waits so long at least, and until the heap has room. Returns false if the JVM exits first.
    *
@@ -41,26 +54,39 @@ final class Room {
    */
   boolean await(long leastNs) {
     long tryNs = leastNs;
-    for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
-      var unused = Thread.interrupted();
-      long waitedNs = System.nanoTime() - startNs;
-      if (waitedNs >= leastNs && hasHeap()) {
-        return true;
-      } else if (tryNs > 0 && waitedNs >= tryNs) {
-        tryNs *= 2;
-        if (canAllocate()) {
+    try {
+      for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
+        var unused = Thread.interrupted();
+        long waitedNs = System.nanoTime() - startNs;
+        if (waitedNs >= leastNs && hasHeap()) {
           return true;
+        } else if (tryNs > 0 && waitedNs >= tryNs) {
+          tryNs *= 2;
+          if (canAllocate()) {
+            return true;
+          }
+        } else if (waitedNs >= SETTLE_NS && limit != null && limit.isLifted()) {
+          // If it takes a collection, that resets the count.
+          var unusedRoom = canAllocate();
         }
       }
+      return false;
+    } finally {
+      if (limit != null) {
+        limit.restore();
+      }
     }
-    return false;
   }
 
-  private static boolean canAllocate() {
+  private boolean canAllocate() {
+    OverheadLimit overhead = limit();
+    overhead.lift();
     try {
       return new byte[HEAP_BYTES].length > 0;
     } catch (OutOfMemoryError stillFull) {
       return false;
+    } finally {
+      overhead.restore();
     }
   }
 

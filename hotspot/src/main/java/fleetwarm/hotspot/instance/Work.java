@@ -33,7 +33,7 @@ final class Work implements Monitor.Source {
         wiring);
   }
 
-  void run(Monitor monitor) throws InterruptedException {
+  void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     try {
       while (!instance.exiting) {
@@ -47,6 +47,9 @@ final class Work implements Monitor.Source {
         }
       }
       role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
+    } catch (OutOfMemoryError e) {
+      limit.lift(); // Closing fails several times more.
+      throw e;
     } finally {
       role.close();
       try {
