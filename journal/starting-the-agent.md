@@ -46,8 +46,7 @@ Opening a `ZipFile` hashes every name, and that was most of the cost. A nested j
 Since the files are now read only once a node has answered, a jar may have been replaced by then. One that is newer than the process makes a build of its own.
 
 No fingerprint can know all code that a service will load. So `await` no longer trusts it: a seeded share is saved with the name that it was
-measured under. A seeder that cannot seed tells the cache from a process of its own, since the cause may be that our sockets do not work in its JVM. Starting that
-process makes the JDK read `jdk.lang.Process.launchMechanism`, which is the one setting that such a seeder can lose.
+measured under. A seeder that cannot seed tells the cache from a process of its own, since the cause may be that our sockets do not work in its JVM.
 
 ## Heap sizes
 

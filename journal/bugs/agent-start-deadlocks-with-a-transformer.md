@@ -12,7 +12,7 @@ need are loaded before `main` (`JdkClasses`), where an agent finds them and can 
 
 **Cost.** That work is no longer done beside `main`.
 
-**Left.** A JDK class that is not on that list still runs the transformer on our thread: those for `explain`, a reader's key, or a seeder's analysis of a larger service.
+**Left.** The classes for `explain` and a reader's key, [mended later](late-jdk-class-deadlocks-with-a-transformer.md).
 
 **What failed.** Hiding our threads altogether, which [left JDK classes unwoven](weaver-misses-jdk-class-of-the-agents.md).
 

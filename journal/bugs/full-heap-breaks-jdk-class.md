@@ -6,6 +6,6 @@
 
 **Cause.** The gate's thread was the first to start `AESCrypt`, and a class whose initializer has failed stays broken. About 30 others had the same risk.
 
-**Fix.** `JdkClasses` starts them before `main`. What only some instances need, such as X25519 for a reader's key, is not begun until the heap has room.
+**Fix.** `JdkClasses` starts them before `main`. What only some instances need was [mended later](late-jdk-class-deadlocks-with-a-transformer.md).
 
 **Test.** `faults/full-heap-breaks-jdk-class`.

@@ -1,7 +1,6 @@
 package fleetwarm.sharing;
 
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -38,8 +37,13 @@ final class Counts {
     statistics.put("early_replaced", replaced);
     statistics.put("rejected", rejected);
     for (Map.Entry<String, Long> refusal : refusals.entrySet()) {
-      String words = refusal.getKey().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
-      statistics.put("rejected" + words, refusal.getValue());
+      // A regular expression would start classes of the JDK on a thread that is not the service's.
+      StringBuilder key = new StringBuilder("rejected");
+      for (int i = 0; i < refusal.getKey().length(); i++) {
+        char letter = refusal.getKey().charAt(i);
+        key.append(Character.isUpperCase(letter) ? "_" : "").append(Character.toLowerCase(letter));
+      }
+      statistics.put(key.toString(), refusal.getValue());
     }
   }
 }

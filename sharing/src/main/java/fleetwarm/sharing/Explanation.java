@@ -2,7 +2,6 @@ package fleetwarm.sharing;
 
 import fleetwarm.claims.Claim;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Answers "why is this routine cold?" in plain words. The machine's thread only. */
+/**
+ * Answers "why is this routine cold?" in plain words. The machine's thread only. It runs inside a
+ * service, where a lambda or a stream would start classes of the JDK on that thread.
+ */
 public final class Explanation<W> {
   private static final int MAX_ROUTINES = 40;
   private static final int MAX_BLOCKERS = 10;
@@ -58,7 +60,12 @@ public final class Explanation<W> {
     }
   }
 
-  private record Listed(long heat, String name, int number) {}
+  private record Listed(long heat, String name, int number) implements Comparable<Listed> {
+    @Override
+    public int compareTo(Listed other) {
+      return heat != other.heat ? Long.compare(other.heat, heat) : name.compareTo(other.name);
+    }
+  }
 
   private final Sharing<W> sharing;
   private final W world;
@@ -82,9 +89,7 @@ public final class Explanation<W> {
 
   /** It holds only the names that it lists, since all of them together may not fit the heap. */
   private String write(String filter) {
-    TreeSet<Listed> hottest =
-        new TreeSet<>(
-            Comparator.comparingLong(Listed::heat).reversed().thenComparing(Listed::name));
+    TreeSet<Listed> hottest = new TreeSet<>();
     int known = 0;
     int chosen = 0;
     int resting = 0;
@@ -110,7 +115,9 @@ public final class Explanation<W> {
     if (filter.isEmpty()) {
       sumUp(resting);
     }
-    hottest.forEach(this::describe);
+    for (Listed routine : hottest) {
+      describe(routine);
+    }
     if (chosen == 0) {
       line(heat.describeNone(filter, known));
     } else if (chosen > MAX_ROUTINES) {
@@ -121,8 +128,12 @@ public final class Explanation<W> {
   }
 
   private void sumUp(int resting) {
-    long optimized = slots.stream().filter(slot -> slot.installed() != null).count();
-    long cached = slots.stream().filter(Explanation::runsCachedCode).count();
+    long optimized = 0;
+    long cached = 0;
+    for (Slot<W> slot : slots) {
+      optimized += slot.installed() != null ? 1 : 0;
+      cached += runsCachedCode(slot) ? 1 : 0;
+    }
     line(heat.sumUp((long) slots.size() + resting, cached + resting, optimized - cached) + "\n");
   }
 
@@ -153,7 +164,9 @@ public final class Explanation<W> {
       line("  runs code " + origin + ", under " + installed.ticket().claimCount() + " claims");
     } else {
       line("  " + heat.describe(slot));
-      slot.gate.candidates().forEach(candidate -> describeWait(slot, candidate));
+      for (Gate.Trial<W> candidate : slot.gate.candidates()) {
+        describeWait(slot, candidate);
+      }
       if (!slot.isWaiting() && sharing.hasEntries(slot.number())) {
         line("  an entry was dropped for room, and has not come again");
       } else if (!slot.isWaiting() && failure == null) {
@@ -187,28 +200,27 @@ public final class Explanation<W> {
     for (Slot<W> slot : slots) {
       Claim<W> claim = runsCachedCode(slot) ? null : blockerOf(slot);
       if (claim != null) {
-        blocked.merge(claim, 1, Integer::sum);
+        blocked.put(claim, blocked.getOrDefault(claim, 0) + 1);
       }
     }
     if (!blocked.isEmpty()) {
       line("\nClaims that keep the most routines from cached code:");
     }
     // Sorting would read java.util.Arrays.useLegacyMergeSort, which a service may yet set.
-    Map<Long, Map.Entry<Claim<W>, Integer>> mostFirst = new TreeMap<>();
+    TreeMap<Long, Map.Entry<Claim<W>, Integer>> mostFirst = new TreeMap<>();
     for (Map.Entry<Claim<W>, Integer> entry : blocked.entrySet()) {
       mostFirst.put((long) -entry.getValue() << Integer.SIZE | mostFirst.size(), entry);
     }
-    mostFirst.values().stream()
-        .limit(MAX_BLOCKERS)
-        .forEach(
-            entry ->
-                line(
-                    "  "
-                        + entry.getValue()
-                        + (entry.getValue() == 1 ? " expects that " : " expect that ")
-                        + entry.getKey().describe()
-                        + "; here, "
-                        + entry.getKey().observed(world)));
+    for (int listed = 0; listed < MAX_BLOCKERS && !mostFirst.isEmpty(); listed++) {
+      Map.Entry<Claim<W>, Integer> entry = mostFirst.pollFirstEntry().getValue();
+      line(
+          "  "
+              + entry.getValue()
+              + (entry.getValue() == 1 ? " expects that " : " expect that ")
+              + entry.getKey().describe()
+              + "; here, "
+              + entry.getKey().observed(world));
+    }
   }
 
   private @Nullable Claim<W> blockerOf(Slot<W> slot) {

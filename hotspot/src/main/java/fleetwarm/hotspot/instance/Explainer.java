@@ -11,6 +11,7 @@ import fleetwarm.sharing.cli.ExplainSocket;
 import java.io.File;
 import java.io.IOException;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -103,7 +104,14 @@ final class Explainer implements Runnable {
   private void answer(Socket client) {
     try {
       String filter = readFilter(client);
-      FutureTask<String> question = new FutureTask<>(() -> role.explain(filter));
+      FutureTask<String> question =
+          new FutureTask<>(
+              new Callable<>() {
+                @Override
+                public String call() {
+                  return role.explain(filter);
+                }
+              });
       questions.add(question);
       wake.run();
       client.write(question.get().getBytes(UTF_8));

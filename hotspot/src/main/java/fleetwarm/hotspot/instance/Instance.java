@@ -9,6 +9,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.vm.VmSettings;
 import fleetwarm.hotspot.vm.VmThread;
+import fleetwarm.hotspot.wire.Child;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
@@ -83,23 +84,33 @@ public final class Instance implements Runnable {
     ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     Instance instance = new Instance(words, engine, instrumentation);
+    if (LaterAgents.areToCome(instrumentation)) {
+      instrumentation.addTransformer(new LaterAgents(instance));
+    } else {
+      instance.begin();
+    }
+  }
+
+  /** On the main thread, before the service's main method. */
+  void begin() {
     try {
       Room.addMetaspace();
       hideOwnClasses();
       Ancestry.mark(words);
       JdkClasses.start();
+      Wire.startEngines(instrumentation);
     } catch (RuntimeException | LinkageError e) {
-      if (instance.runsPlainFor(e)) {
+      if (runsPlainFor(e)) {
         return;
       }
       throw e;
     }
     Runtime.getRuntime()
         .addShutdownHook(
-            instance.isToldToSeed()
-                ? ExitHook.create(instance.threads, instance, instrumentation)
-                : instance.threads.newThread("exit", instance));
-    instance.gate.start();
+            isToldToSeed()
+                ? ExitHook.create(threads, this, instrumentation)
+                : threads.newThread("exit", this));
+    gate.start();
   }
 
   @SuppressWarnings("unchecked")
@@ -186,7 +197,7 @@ public final class Instance implements Runnable {
     return unsupported != null;
   }
 
-  private void runPlain(String why) {
+  void runPlain(String why) {
     log.println("fleetwarm: running as plain java: " + why);
     tellAwait(why);
   }
@@ -198,7 +209,19 @@ public final class Instance implements Runnable {
 
   private void tellAwait(String why) {
     if (isToldToSeed() && words.contains("--name") && Ancestry.jvmWithOptions(words) == 0) {
-      CannotSeed.start(properties.getProperty("java.home"), engine, why, words);
+      try {
+        startTeller(CannotSeed.command(properties.getProperty("java.home"), engine, why, words));
+      } catch (IOException e) {
+        // The seeder's log has the reason, and await says that nothing is seeded.
+      }
+    }
+  }
+
+  private void startTeller(List<String> teller) throws IOException {
+    try {
+      threads.newThread("teller", new Child(teller, CannotSeed.VARIABLES)).start();
+    } catch (UnsupportedJvm | LinkageError cannotCallC) {
+      CannotSeed.start(teller);
     }
   }
 

@@ -1,15 +1,13 @@
 package fleetwarm.hotspot.instance;
 
-import jdk.internal.misc.VM;
-
 /**
  * The JDK's classes that our threads need and that a JVM may not have started by itself. They start
  * before main, for two reasons. One whose initializer meets a full heap is broken for good, for the
  * service too. And one that our thread loads runs other agents' transformers there, which may then
  * deadlock with main, or meet a class that they need themselves, which the VM fails for good.
  *
- * <p>To find them, run an instance and a seeder with {@code -Xlog:class+init}, which names threads.
- * None may read a setting: see {@code LateSettingsIT}.
+ * <p>{@code faults/agent-threads-start-jdk-classes} names those that are missing. None may read a
+ * setting: see {@code LateSettingsIT}.
  */
 final class JdkClasses {
   private static final String[] NAMES = {
@@ -28,7 +26,14 @@ final class JdkClasses {
     "java.lang.StringUTF16",
     "java.lang.reflect.Modifier",
     "java.nio.ByteBufferAsLongBufferL",
+    "java.nio.CharBuffer",
+    "java.nio.HeapCharBuffer",
+    "java.nio.charset.CharsetDecoder",
+    "java.nio.charset.CoderResult",
+    "java.util.BitSet",
+    "java.util.HashMap$TreeNode",
     "java.util.LinkedHashSet",
+    "java.util.Locale",
     "java.util.Random",
     "java.util.TreeMap",
     "java.util.TreeSet",
@@ -36,21 +41,24 @@ final class JdkClasses {
     "java.util.concurrent.CountDownLatch",
     "java.util.concurrent.FutureTask",
     "java.util.concurrent.LinkedBlockingQueue",
+    "java.util.concurrent.TimeUnit",
     "java.util.concurrent.atomic.AtomicBoolean",
     "java.util.concurrent.locks.AbstractQueuedSynchronizer$Node",
     "java.util.concurrent.locks.LockSupport",
+    "java.util.zip.CRC32",
+    "java.util.zip.Checksum$1",
     "java.util.zip.Inflater",
     "java.util.zip.Inflater$InflaterZStreamRef",
     "jdk.internal.math.DoubleToDecimal",
     "jdk.internal.math.MathUtils",
     "jdk.internal.util.ByteArray",
     "jdk.internal.util.HexDigits",
-    "jdk.internal.util.random.RandomSupport"
+    "jdk.internal.util.random.RandomSupport",
+    "sun.nio.cs.ISO_8859_1$Decoder",
+    "sun.nio.cs.StreamDecoder"
   };
 
-  /**
-   * These need only be loaded, and only beside another agent. {@code -Xlog:class+load} has them.
-   */
+  /** These need only be loaded, also with no other agent in sight: one may be attached later. */
   private static final String LOADED =
       """
       java.io.BufferedReader
@@ -59,6 +67,7 @@ final class JdkClasses {
       java.io.FileOutputStream$1
       java.io.InputStreamReader
       java.io.InterruptedIOException
+      java.io.PrintWriter
       java.io.RandomAccessFile$1
       java.io.Reader
       java.io.StringWriter
@@ -73,32 +82,36 @@ final class JdkClasses {
       java.lang.Readable
       java.lang.ScopedValue
       java.lang.UnsupportedOperationException
+      java.lang.foreign.MemorySegment
+      java.lang.invoke.MethodHandle$1
       java.lang.invoke.VarHandle$AccessDescriptor
       java.lang.reflect.Proxy
       java.net.ConnectException
       java.net.SocketException
       java.net.SocketTimeoutException
       java.net.UnknownHostException
-      java.nio.CharBuffer
-      java.nio.HeapCharBuffer
-      java.nio.charset.CharsetDecoder
-      java.nio.charset.CoderResult
       java.nio.file.FileAlreadyExistsException
       java.nio.file.FileSystemException
       java.security.GeneralSecurityException
       java.security.InvalidKeyException
       java.security.KeyException
+      java.util.AbstractMap$SimpleImmutableEntry
       java.util.ArrayList$SubList
       java.util.ArrayList$SubList$1
       java.util.Arrays$ArrayItr
       java.util.Arrays$ArrayList
+      java.util.Collections$UnmodifiableCollection$1
+      java.util.Collections$UnmodifiableRandomAccessList
       java.util.DualPivotQuicksort
+      java.util.DualPivotQuicksort$PartitionOperation
       java.util.DualPivotQuicksort$SortOperation
       java.util.HashMap$ValueIterator
       java.util.HashMap$Values
       java.util.LinkedHashMap$LinkedEntryIterator
       java.util.LinkedHashMap$LinkedEntrySet
       java.util.LinkedHashMap$LinkedHashIterator
+      java.util.LinkedHashMap$LinkedKeyIterator
+      java.util.LinkedHashMap$LinkedKeySet
       java.util.LinkedHashMap$LinkedValueIterator
       java.util.LinkedHashMap$LinkedValues
       java.util.NoSuchElementException
@@ -108,6 +121,8 @@ final class JdkClasses {
       java.util.TreeMap$Entry
       java.util.TreeMap$EntryIterator
       java.util.TreeMap$EntrySet
+      java.util.TreeMap$KeyIterator
+      java.util.TreeMap$KeySet
       java.util.TreeMap$PrivateEntryIterator
       java.util.concurrent.ConcurrentHashMap$CounterCell
       java.util.concurrent.ConcurrentHashMap$KeyIterator
@@ -129,8 +144,6 @@ final class JdkClasses {
       jdk.internal.event.Event
       jdk.internal.event.ThreadSleepEvent
       jdk.internal.ref.Cleaner
-      sun.nio.cs.ISO_8859_1$Decoder
-      sun.nio.cs.StreamDecoder
       """;
 
   private JdkClasses() {}
@@ -139,14 +152,8 @@ final class JdkClasses {
     for (String name : NAMES) {
       load(name, true);
     }
-    int agents = 0;
-    for (String option : VM.getRuntimeArguments()) {
-      agents += option.startsWith("-javaagent:") || option.startsWith("-agent") ? 1 : 0;
-    }
-    if (agents > 1) {
-      for (String name : LOADED.split("\n", 0)) {
-        load(name, false);
-      }
+    for (String name : LOADED.split("\n", 0)) {
+      load(name, false);
     }
   }
 

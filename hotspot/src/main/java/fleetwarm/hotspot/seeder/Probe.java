@@ -1,7 +1,9 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.claims.Claim;
+import fleetwarm.claims.Fact;
 import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Refusal;
 import fleetwarm.hotspot.claims.ConstantValue;
@@ -130,7 +132,12 @@ final class Probe {
   }
 
   private static void requireHolds(Claim<World> claim, World world) {
-    boolean holds = claim.check(world, fact -> {}) == Verdict.HOLDS;
+    Watch none =
+        new Watch() {
+          @Override
+          public void on(Fact fact) {}
+        };
+    boolean holds = claim.check(world, none) == Verdict.HOLDS;
     if (!holds && world.vm.isStale()) {
       throw new Redefined();
     }

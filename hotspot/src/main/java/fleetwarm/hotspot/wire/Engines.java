@@ -52,6 +52,18 @@ final class Engines implements Crypto.Aes {
     return new Engines(key);
   }
 
+  /** Does each thing once, so that the JDK's classes for it are started on the calling thread. */
+  static void rehearse() {
+    byte[] digest = sha256(new byte[0], new byte[0], 0, 0);
+    Engines engines = new Engines(digest);
+    byte[] nonce = new byte[Crypto.NONCE_BYTES];
+    byte[] frame = new byte[digest.length + Crypto.TAG_BYTES];
+    engines.seal(nonce, digest, engines.encryptBlocks(digest), frame, 0);
+    engines.open(nonce, digest, frame, 0);
+    engines.decryptUnchecked(nonce, frame, 0, digest.length);
+    engines.open(nonce, digest, frame, 0); // The tag is wrong now.
+  }
+
   static byte[] sha256(byte[] prefix, byte[] bytes, int at, int length) {
     Object sha = make(SHA);
     call(sha, DIGEST_UPDATE, prefix, 0, prefix.length);

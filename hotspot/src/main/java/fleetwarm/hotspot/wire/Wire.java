@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.wire;
 
 import fleetwarm.client.Sockets;
+import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.protocol.Crypto;
 import java.lang.instrument.Instrumentation;
 import java.util.HashMap;
@@ -25,14 +26,27 @@ public final class Wire {
 
   /** Call it after that and before the first hash or seal, and only in a JVM that has C2. */
   public static void useCrypto(Instrumentation instrumentation) {
+    openCrypto(instrumentation);
+    Crypto.use(StubCrypto.create());
+  }
+
+  /** Before main. Where the VM will make no stubs, it starts the JDK's classes that stand in. */
+  public static void startEngines(Instrumentation instrumentation) {
+    if (!VmFlags.isOn("UseAESCTRIntrinsics")
+        || !VmFlags.isOn("UseGHASHIntrinsics")
+        || !VmFlags.isOn("UseSHA256Intrinsics")) {
+      openCrypto(instrumentation);
+      Engines.rehearse();
+    }
+  }
+
+  private static void openCrypto(Instrumentation instrumentation) {
     open(
         instrumentation,
         "java.security",
         "javax.crypto",
         "com.sun.crypto.provider",
-        "sun.security.provider",
-        "sun.security.ec");
-    Crypto.use(StubCrypto.create());
+        "sun.security.provider");
   }
 
   /** Opens packages of {@code java.base} to our classes, and only to those. */

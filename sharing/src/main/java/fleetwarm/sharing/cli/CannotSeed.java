@@ -14,6 +14,10 @@ import java.util.List;
  * a process of its own: the seeder's JVM may be one in which nothing of ours works.
  */
 public final class CannotSeed {
+  /** The process must lack these, which may name the agent. */
+  public static final List<String> VARIABLES =
+      List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+
   private CannotSeed() {}
 
   /** Takes the reason, and the options of {@code fleetwarm java} with semicolons between them. */
@@ -38,21 +42,21 @@ public final class CannotSeed {
     }
   }
 
-  /** Starts that process, as conf/java.sh does, from a jar that has this class. */
-  public static void start(String javaHome, File jar, String why, String options) {
-    String java = javaHome + "/bin/java";
+  /** That process's command, as conf/java.sh has it, from a jar that has this class. */
+  public static List<String> command(String javaHome, File jar, String why, String options) {
     String main = CannotSeed.class.getName();
+    return List.of(javaHome + "/bin/java", "-Xmx32m", "-cp", jar.getPath(), main, why, options);
+  }
+
+  /** For a JVM that cannot call C. It starts many classes of the JDK, and some read settings. */
+  public static void start(List<String> command) throws IOException {
     ProcessBuilder teller =
-        new ProcessBuilder(java, "-Xmx32m", "-cp", jar.getPath(), main, why, options)
+        new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-    for (String variable : List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")) {
+    for (String variable : VARIABLES) {
       teller.environment().remove(variable);
     }
-    try {
-      teller.start();
-    } catch (IOException e) {
-      // The seeder's log has the reason, and await says that nothing is seeded.
-    }
+    teller.start();
   }
 }

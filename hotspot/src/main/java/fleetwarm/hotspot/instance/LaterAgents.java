@@ -1,0 +1,58 @@
+package fleetwarm.hotspot.instance;
+
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.security.ProtectionDomain;
+import jdk.internal.misc.VM;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts our start off until the agents that are named after ours have had their {@code premain}, as
+ * their transformers would never see the JDK's classes that we load. The sign is the first class
+ * that the {@code java} command asks for, on the main thread, once the JVM is up.
+ */
+final class LaterAgents implements ClassFileTransformer {
+  private static final String SIGN = "sun/launcher/LauncherHelper";
+
+  private final Instance instance;
+
+  LaterAgents(Instance instance) {
+    this.instance = instance;
+  }
+
+  /** Tells whether there may be such agents, and the sign is sure to come. */
+  static boolean areToCome(Instrumentation instrumentation) {
+    int agents = 0;
+    for (String option : VM.getRuntimeArguments()) {
+      agents += option.startsWith("-javaagent:") || option.startsWith("-agent") ? 1 : 0;
+    }
+    if (agents < 2 || !"SUN_STANDARD".equals(System.getProperty("sun.java.launcher"))) {
+      return false;
+    }
+    String sign = SIGN.replace('/', '.');
+    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+      if (type.getName().equals(sign)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public byte @Nullable [] transform(
+      @Nullable Module module,
+      @Nullable ClassLoader loader,
+      @Nullable String name,
+      @Nullable Class<?> redefined,
+      @Nullable ProtectionDomain domain,
+      byte[] file) {
+    if (loader == null && SIGN.equals(name) && instance.instrumentation.removeTransformer(this)) {
+      try {
+        instance.begin();
+      } catch (RuntimeException | LinkageError e) {
+        instance.runPlain(e.getClass().getName());
+      }
+    }
+    return null;
+  }
+}

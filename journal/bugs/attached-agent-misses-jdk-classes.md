@@ -1,0 +1,16 @@
+# An attached agent misses classes of the JDK (open)
+
+**Found by** a model, in a review of the code.
+
+**Shows as.** A transformer that is added once `main` has begun, and that does not retransform, never sees `FutureTask`. Under plain `java` it does, if the service uses that class later.
+The same holds for a later agent's `premain` in a JVM that the `java` command did not start.
+
+**Cause.** Our code runs on about 130 classes of the JDK that a small program may not have loaded, and a class is loaded once.
+
+**What failed.** [Starting after the other agents](later-agent-misses-jdk-classes.md) mends those on the command line, but nothing tells whether one will be attached.
+Loading the classes only when they are needed was how it used to be: they were still loaded within the first second, and on our threads, which [deadlocked](late-jdk-class-deadlocks-with-a-transformer.md).
+
+**Why no fix is possible.** Showing such a class to the new transformer takes a redefinition, which may add no field or method, so a weaver that does would fail. The rest is to load no class that the
+service has not, and the JVM itself loads some to start any Java agent.
+
+**Test.** `faults/attached-agent-misses-jdk-classes`, which is expected to fail.
