@@ -6,6 +6,7 @@ import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,13 +63,13 @@ final class InstanceOptions {
   }
 
   /** What the host's own java would print in, with the guest's settings. JDK 17 has no such key. */
-  private Charset encoding(String key) throws UsageException {
+  private Charset encoding(String key) {
     String name =
         properties.getOrDefault(key, System.getProperty(key, Charset.defaultCharset().name()));
     try {
       return Charset.forName(name);
-    } catch (IllegalArgumentException e) {
-      throw new UsageException(key + " names no encoding that Java knows: " + name);
+    } catch (IllegalArgumentException unknown) {
+      return StandardCharsets.UTF_8;
     }
   }
 

@@ -20,7 +20,7 @@ import java.util.zip.ZipException;
  *
  * <p>{@code ZipFile} would do, but it sets up a stream, a buffer and a cleaner for each entry, and
  * on a cold JVM that costs over half as much again as inflating does. Every class is checked
- * against its CRC, so a jar that is being overwritten is refused.
+ * against its CRC, so what is being overwritten is refused.
  */
 final class ClassJar implements Closeable {
   // Signatures, and the sizes of the records' fixed parts, from PKWARE's APPNOTE.TXT.
@@ -40,6 +40,9 @@ final class ClassJar implements Closeable {
   private static final int WINDOW_BYTES = 128 << 10;
   private static final int MAX_DIRECTORY_BYTES = 256 << 20;
 
+  /** Stands for a class that cannot be unpacked. Only its identity tells it from an empty file. */
+  static final byte[] DAMAGED = {};
+
   private final RandomAccessFile file;
   private final long fileLength;
   private final Inflater inflater = new Inflater(/* nowrap= */ true);
@@ -54,6 +57,7 @@ final class ClassJar implements Closeable {
   private long archiveStart;
 
   private byte[] manifest = {};
+  private boolean marksDamage;
 
   private ClassJar(File jar, byte[] buffer) throws IOException {
     this.window = buffer;
@@ -63,7 +67,17 @@ final class ClassJar implements Closeable {
 
   /** Returns the classes of {@code jar} as its manifest presents them. */
   static Place.Contents read(File jar) throws IOException {
+    return read(jar, false);
+  }
+
+  /** Does the same, but a class may be {@link #DAMAGED} without harm to the others. */
+  static Place.Contents readEach(File jar) throws IOException {
+    return read(jar, true);
+  }
+
+  private static Place.Contents read(File jar, boolean marksDamage) throws IOException {
     try (ClassJar reader = new ClassJar(jar, newBuffer())) {
+      reader.marksDamage = marksDamage;
       Map<String, byte[]> classes = reader.readClasses();
       return JarManifest.apply(reader.manifest, jar, classes);
     } catch (IndexOutOfBoundsException e) {
@@ -184,11 +198,19 @@ final class ClassJar implements Closeable {
     if (isClass || name.equalsIgnoreCase(JarFile.MANIFEST_NAME)) {
       long[] place = {u32(directory, at + 24), u32(directory, at + 20), u32(directory, at + 42)};
       widen(place, directory, extra, extraEnd);
-      byte[] bytes = unpack(name, u16(directory, at + 10), place[0], place[1], place[2]);
-      checksum.reset();
-      checksum.update(bytes, 0, bytes.length);
-      if (checksum.getValue() != u32(directory, at + 16)) {
-        throw damaged(name);
+      byte[] bytes;
+      try {
+        bytes = unpack(name, u16(directory, at + 10), place[0], place[1], place[2]);
+        checksum.reset();
+        checksum.update(bytes, 0, bytes.length);
+        if (checksum.getValue() != u32(directory, at + 16)) {
+          throw damaged(name);
+        }
+      } catch (ZipException e) {
+        if (!isClass || !marksDamage) {
+          throw e;
+        }
+        bytes = DAMAGED;
       }
       if (isClass) {
         classes.put(ClassFolder.withoutSuffix(name), bytes);

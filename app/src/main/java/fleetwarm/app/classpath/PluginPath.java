@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds plugins at the moment that the guest asks for them, so one may be put in place while the
  * instance runs. A jar is read whole when it is first searched. What cannot be read is passed over,
- * as under java, and tried again at the next search: it may be half copied.
+ * as under java, and tried again at the next search: it may be half copied. A damaged class is
+ * missing, and hides those of its name in later places.
  */
 public final class PluginPath {
   private final List<File> entries;
@@ -48,7 +49,9 @@ public final class PluginPath {
       }
       Place place = new Place(entries.get(i), Place.Origin.COMMAND_LINE);
       byte[] bytes = search(place, internalName, searched);
-      if (bytes != null) {
+      if (bytes == ClassJar.DAMAGED) {
+        return null;
+      } else if (bytes != null) {
         return bytes;
       }
     }
@@ -60,8 +63,8 @@ public final class PluginPath {
     try {
       if (jar == null && place.isJar()) {
         boolean isWhole = ClassJar.isWhole(place.file());
-        jar = ClassJar.read(place.file());
-        if (isWhole) {
+        jar = ClassJar.readEach(place.file());
+        if (isWhole && !jar.classes().containsValue(ClassJar.DAMAGED)) {
           jars.put(place.file(), jar);
         }
       }
@@ -77,6 +80,9 @@ public final class PluginPath {
       return null; // Manifests may name each other.
     }
     byte[] bytes = jar.classes().get(internalName);
+    if (bytes == ClassJar.DAMAGED && unreadable.add(new File(place.file(), internalName))) {
+      log.println("fleetwarm: the class " + internalName + " is damaged in " + place.file());
+    }
     for (int i = 0; bytes == null && i < jar.next().size(); i++) {
       bytes = search(jar.next().get(i), internalName, searched);
     }

@@ -59,20 +59,37 @@ final class Site {
    */
   List<GuestModule> resolve() {
     List<GuestModule> named = new ArrayList<>();
+    // In the stock JVM's order, since other sites may share the argument that fails.
+    resolveTypes(Type.getType(descriptor), named);
     for (int i = 0; i < argumentCount(); i++) {
-      Object argument = argument(i);
-      if (argument instanceof Handle handle && handle.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
-        int method = reader.readUnsignedShort(follow(entry + 4 + 2 * i) + 1);
-        Routine target = (Routine) pool.get(method);
-        named.add((GuestModule) pool.get(pool.ownerIndex(method)));
-        resolveTypes(Type.getType(handle.getDesc()), named);
-        checkUse(handle.getTag(), target);
-      } else if (argument instanceof Type type) {
-        resolveTypes(type, named);
+      int constant = reader.readUnsignedShort(entry + 4 + 2 * i);
+      pool.repeatFailure(constant);
+      try {
+        resolveArgument(constant, named);
+      } catch (LinkException e) {
+        throw pool.keepFailure(constant, className(), e);
       }
     }
-    resolveTypes(Type.getType(descriptor), named);
+    // This depends on the site, and so is no failure of the argument.
+    for (int i = 0; i < argumentCount(); i++) {
+      if (argument(i) instanceof Handle handle && handle.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
+        int method = reader.readUnsignedShort(follow(entry + 4 + 2 * i) + 1);
+        checkUse(handle.getTag(), (Routine) pool.get(method));
+      }
+    }
     return named;
+  }
+
+  private void resolveArgument(int constant, List<GuestModule> named) {
+    Object argument = pool.constant(constant);
+    if (argument instanceof Handle handle && handle.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
+      int method = reader.readUnsignedShort(reader.getItem(constant) + 1);
+      var unused = pool.get(method);
+      named.add((GuestModule) pool.get(pool.ownerIndex(method)));
+      resolveTypes(Type.getType(handle.getDesc()), named);
+    } else if (argument instanceof Type type) {
+      resolveTypes(type, named);
+    }
   }
 
   /** A reference to another package's protected method works only on the host's own instances. */

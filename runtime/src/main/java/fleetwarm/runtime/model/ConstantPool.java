@@ -45,8 +45,11 @@ public final class ConstantPool {
   private final GuestModule module;
   private final @Nullable Object[] resolved;
 
-  /** What the indexes past the pool's end mean, and why a class's entry failed. */
+  /** What the indexes past the pool's end mean. */
   private final Map<Integer, Object> links = new ConcurrentHashMap<>();
+
+  /** Why a class, a site or a site's argument could not be resolved. Under the modules' lock. */
+  private final Map<Integer, LinkException> failures = new HashMap<>();
 
   private final Map<String, Set<String>> classLists = new HashMap<>();
 
@@ -262,19 +265,29 @@ public final class ConstantPool {
     };
   }
 
-  /** A reference that has failed fails again, whatever has been put on the plugin path since. */
   private GuestModule type(int index, String name) {
-    if (!links.isEmpty() && links.get(index) instanceof LinkException earlier) {
-      throw earlier;
-    }
+    repeatFailure(index);
     try {
       return Resolver.type(module, name);
     } catch (LinkException e) {
-      if (module.modules.noteFailure(name, e)) {
-        links.put(index, e);
-      }
-      throw e;
+      throw keepFailure(index, name, e);
     }
+  }
+
+  /** A reference that has failed fails again, whatever has been put on the plugin path since. */
+  public void repeatFailure(int index) {
+    LinkException earlier = failures.isEmpty() ? null : failures.get(index);
+    if (earlier != null) {
+      throw earlier;
+    }
+  }
+
+  /** Returns the failure, which is final unless it was a peek that asked for the named module. */
+  public LinkException keepFailure(int index, String name, LinkException failure) {
+    if (module.modules.noteFailure(name, failure)) {
+      failures.put(index, failure);
+    }
+    return failure;
   }
 
   private Object member(int index) {

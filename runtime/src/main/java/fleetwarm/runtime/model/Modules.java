@@ -244,7 +244,13 @@ public final class Modules {
     if (host.isArray() || !host.pool().isSite(index)) {
       return null;
     }
-    List<GuestModule> named = library.resolveSite(host, index);
+    host.pool().repeatFailure(index);
+    List<GuestModule> named;
+    try {
+      named = library.resolveSite(host, index);
+    } catch (LinkException e) {
+      throw host.pool().keepFailure(index, name, e);
+    }
     GuestModule site =
         ModuleReader.read(this, name, Origin.BUILD, library.siteClassFile(host, index));
     site.siteHost = host;

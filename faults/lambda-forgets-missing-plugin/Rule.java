@@ -1,0 +1,3 @@
+public interface Rule {
+  int fee(int cents);
+}
