@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Cost.** None. A step that does work, exits with 0 and has the server's fingerprint still looks like a batch program.
+**Cost.** None. A step that exits with 0 has [a file of its own](await-passes-after-a-build-step.md).
 
 **Test.** `faults/await-passes-for-seeder-that-never-served`.

@@ -10,6 +10,7 @@ final class Warmth {
   private volatile String told = "";
   private volatile String byShare = "";
   private volatile String whileUnseeded = "the build has no entries";
+  private volatile boolean hasMatured;
 
   Warmth(Meters meters) {
     this.meters = meters;
@@ -21,8 +22,11 @@ final class Warmth {
   }
 
   void seeded(double share) {
-    byShare =
-        100 * share >= Note.SEEDED_PERCENT ? Census.WARM : "some work runs outside saved code";
+    boolean isEnough = 100 * share >= Note.SEEDED_PERCENT;
+    byShare = isEnough ? Census.WARM : "some work runs outside saved code";
+    if (isEnough) {
+      hasMatured = true;
+    }
   }
 
   /** Takes a better reason than that the build has no entries. */
@@ -37,7 +41,9 @@ final class Warmth {
   }
 
   String state() {
-    if (meters.bootNs == 0) {
+    if (!hasMatured && told.equals(Census.SEEDING)) {
+      return Census.IMMATURE;
+    } else if (meters.bootNs == 0) {
       return "downloading the pack";
     }
     return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);

@@ -13,6 +13,12 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** Any other state is the reason why an instance is not warm. */
   public static final String WARM = "warm";
 
+  /** A seeder on the stock JVM that has matured, or is of an earlier release. */
+  public static final String SEEDING = "seeding";
+
+  /** One whose own share has never been {@link Note#SEEDED_PERCENT}. */
+  public static final String IMMATURE = "seeding, not yet mature";
+
   static final int KIND = 9;
 
   /** The state is empty for instances that name none. */

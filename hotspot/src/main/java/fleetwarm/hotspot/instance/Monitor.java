@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Traits;
 import fleetwarm.sharing.ClientTransport;
 import java.io.IOException;
@@ -64,7 +65,7 @@ final class Monitor {
     Map<String, Number> statistics = new LinkedHashMap<>();
     source.addStatistics(statistics);
     statistics.put(INSTALLS, installsIn(statistics) + earlierInstalls);
-    String cold = seeding ? "seeding" : whyCold(statistics);
+    String cold = seeding ? Census.SEEDING : whyCold(statistics);
     statistics.put("warm", cold.isEmpty() ? 1 : 0);
     latest = statistics;
     stopped = false;

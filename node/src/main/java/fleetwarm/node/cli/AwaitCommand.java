@@ -1,12 +1,14 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -85,6 +87,8 @@ final class AwaitCommand implements Callable<Integer> {
         Optional<Note> refusal = refusal(survey, build);
         Optional<Build> seeded =
             build.filter(each -> survey.isServing() && refusal.isEmpty() && isSeeded(each));
+        boolean isOvertaken = seeded.isPresent() && isOvertaken(seeded.get(), admin, survey);
+        seeded = isOvertaken ? Optional.empty() : seeded;
         Finding answer = new Finding(seeded.map(Build::fingerprint), refusal.isPresent());
         if (!answer.equals(standing)) {
           standing = answer;
@@ -98,6 +102,10 @@ final class AwaitCommand implements Callable<Integer> {
         } else if (stands
             && refusal.filter(note -> note.number() >= startS - FRESH_S).isPresent()) {
           throw new IOException(words(refusal.get()));
+        } else if (isLate && isOvertaken) {
+          throw new IOException(
+              progress(build.get(), "has a running seeder that is not yet mature")
+                  + ", from an earlier run");
         } else if (isLate) {
           throw new IOException(
               reason(survey, build) + refusal.map(note -> "; " + words(note)).orElse(""));
@@ -109,6 +117,24 @@ final class AwaitCommand implements Callable<Integer> {
 
   private boolean isSeeded(Build build) {
     return build.entries() > 0 && build.notes().seededPercent(name) >= percent;
+  }
+
+  /**
+   * A program that ends well reports 100%, and may have been only a step before the service. So
+   * that share does not count while seeders of the build run, and none of them is mature.
+   */
+  private boolean isOvertaken(Build build, CacheAdmin admin, Survey survey)
+      throws InterruptedException {
+    if (build.notes().seededPercent(name) < 100) {
+      return false;
+    }
+    List<String> states =
+        admin.census(survey.answering()).stream()
+            .flatMap(census -> census.groups().stream())
+            .filter(group -> group.fingerprint().equals(build.fingerprint()))
+            .map(Census.Group::state)
+            .toList();
+    return states.contains(Census.IMMATURE) && !states.contains(Census.SEEDING);
   }
 
   /** The word of a seeder that cannot seed, unless another has named a build since. */

@@ -1,0 +1,16 @@
+# `await` passed after a build step that succeeded (open, if no server follows)
+
+**Found by** a model developer, as the limit of [an earlier fix](await-passes-for-seeder-that-never-served.md).
+
+**Showed as.** A start script's first JVM did work and exited with 0. `await` passed, while the server after it had had no request.
+
+**Cause.** The step has the server's fingerprint, and reports 100% as any batch program does. A build keeps its highest share.
+
+**Fix.** A seeder's polls say whether its own share has reached 95%. A share of 100% does not count while seeders of the build run and none has.
+
+**Cost.** A build that stands at 100% makes `await` wait for a seeder that is started again, under any name. The state takes up to 20 s to arrive, and a reader could fake it.
+
+**What stays.** `await` still passes if the server has failed, or is not heard within 10 s. Until the server starts, the cache has seen exactly what a batch program shows, so no rule can tell them
+apart. For a server that has failed, a stored note would have to say that the 100% came from an exit, and which run's. That is a new kind of note, which was not tried.
+
+**Tests.** `faults/await-passes-after-a-build-step`, and `faults/await-passes-for-a-lone-build-step`, which is expected to fail.
