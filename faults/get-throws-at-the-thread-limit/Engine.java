@@ -1,8 +1,5 @@
 import fleetwarm.sharing.KeyedCache;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Semaphore;
 
 /** Meets cached bytes that it cannot load, for which the client asks for other variants. */
 public class Engine {
@@ -20,7 +17,7 @@ public class Engine {
     }
     Thread.sleep(2_000); // Until the client's passing threads have ended.
     if (args[0].equals("full")) {
-      useUpThreads();
+      ThreadLimit.impose();
     }
     String got = outcome(() -> cache.get(args[0], "7"::getBytes));
     String fresh = outcome(() -> Keyed.open(Engine::parse).get("new", "7"::getBytes));
@@ -37,27 +34,5 @@ public class Engine {
     } catch (OutOfMemoryError e) {
       return e.toString();
     }
-  }
-
-  /** Leaves the JVM room for its own needs, but not for one more stack of 512 MiB. */
-  static void useUpThreads() throws Exception {
-    long pages = Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ")[0]);
-    String limit = "--as=" + (4_096 * pages + (300 << 20));
-    String pid = "--pid=" + ProcessHandle.current().pid();
-    if (new ProcessBuilder("prlimit", pid, limit).start().waitFor() != 0) {
-      throw new IllegalStateException("prlimit failed");
-    }
-    for (int tries = 0; !outcome(Engine::startThread).contains("native thread"); tries++) {
-      if (tries == 10) {
-        throw new IllegalStateException("threads can still be started");
-      }
-    }
-  }
-
-  static Integer startThread() {
-    Thread thread = new Thread(new Semaphore(0)::acquireUninterruptibly);
-    thread.setDaemon(true);
-    thread.start();
-    return 0;
   }
 }

@@ -2,7 +2,7 @@
 # KeyedCache throws an OutOfMemoryError at its caller if the process can start no more threads.
 . "$(dirname "$0")/../common.sh"
 . "$here/../lib-clients/embed.sh"
-compile classes -cp "$api" "$here/../lib-clients/Keyed.java" "$here/Engine.java"
+compile classes -cp "$api" "$here/../lib-clients/Keyed.java" "$here/../lib-clients/ThreadLimit.java" "$here/Engine.java"
 engine() {
   MALLOC_ARENA_MAX=1 "$bin/java" -XX:+UseSerialGC -Xmx128m -Xss512m -Xlog:disable \
     -XX:-UseDynamicNumberOfCompilerThreads -cp "$api:classes" Engine "$@" 2>err

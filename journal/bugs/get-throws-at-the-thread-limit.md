@@ -6,8 +6,8 @@
 
 **Cause.** Both start a thread of the client on the caller's.
 
-**Fix.** A request for variants waits for the next one to start the thread. A client that gets no threads at its start says once that it runs without the cache.
+**Fix.** A request for variants waits for the next one to start the thread. A client that gets no threads at its start says so once, and [tries again later](client-without-threads-stays-cold.md).
 
-**Cost.** Such a client stays without the cache.
+**Cost.** None.
 
 **Test.** `faults/get-throws-at-the-thread-limit`.

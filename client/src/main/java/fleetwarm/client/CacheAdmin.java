@@ -25,6 +25,9 @@ public final class CacheAdmin implements AutoCloseable {
   /** What one address said: its status, or else the problem. */
   public record NodeAnswer(Address address, @Nullable NodeStatus status, String problem) {}
 
+  /** If a name leads to a host that hangs, its next one gets a timeout of its own. */
+  private static final int MOST_HUNG_HOSTS = 4;
+
   private final List<Address> addresses;
   private final FleetKey key;
   private final Network network;
@@ -55,21 +58,34 @@ public final class CacheAdmin implements AutoCloseable {
         new Request.FetchRoutine(fingerprint, routine, cohort, Limits.MESSAGE_ENTRIES));
   }
 
-  /** Asks every address once. The answers are in their order. */
+  /** Asks every address, and returns the answers in their order. */
   public List<NodeAnswer> status() throws InterruptedException {
-    Broadcast broadcast = new Broadcast(links, new Request.Status(), Clock.after(timeoutMs));
+    NodeAnswer[] answers = new NodeAnswer[links.size()];
+    List<Link> left = links;
+    for (int round = 0; round < MOST_HUNG_HOSTS && !left.isEmpty(); round++) {
+      askForStatus(left, answers);
+      left =
+          left.stream()
+              .filter(link -> answers[link.index].status() == null)
+              .filter(Link::hasOtherHost)
+              .toList();
+    }
+    return List.of(answers);
+  }
+
+  private void askForStatus(List<Link> asked, NodeAnswer[] answers) throws InterruptedException {
+    Broadcast broadcast = new Broadcast(asked, new Request.Status(), Clock.after(timeoutMs));
     @Nullable NodeStatus[] statuses = new NodeStatus[links.size()];
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof NodeStatus told) {
         statuses[event.call().link.index] = told;
       }
     }
-    List<NodeAnswer> answers = new ArrayList<>();
     for (Call call : broadcast.calls()) {
       NodeStatus status = statuses[call.link.index];
-      answers.add(new NodeAnswer(call.link.address, status, status == null ? call.problem() : ""));
+      answers[call.link.index] =
+          new NodeAnswer(call.link.address, status, status == null ? call.problem() : "");
     }
-    return answers;
   }
 
   /** Asks these addresses who follows there. Those that do not answer are left out. */
@@ -170,6 +186,7 @@ public final class CacheAdmin implements AutoCloseable {
       throws IOException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     String problem = "";
+    int round = 1;
     for (Backoff backoff = new Backoff(); ; ) {
       try {
         Answer.Found found = fetcher.fetch(request, Answer.Found.class, deadlineNs);
@@ -185,7 +202,13 @@ public final class CacheAdmin implements AutoCloseable {
         problem = wasCutShort && !problem.equals(latest) ? problem + "; then " + latest : latest;
         int pauseMs = Math.min(backoff.nextMs(), 200);
         if (pauseMs >= Clock.msUntil(deadlineNs)) {
-          throw new IOException("no node could answer (" + problem + ")", e);
+          boolean hangs = network.unansweredMs() > 0;
+          if (!hangs
+              || round++ == MOST_HUNG_HOSTS
+              || links.stream().noneMatch(Link::hasOtherHost)) {
+            throw new IOException("no node could answer (" + problem + ")", e);
+          }
+          deadlineNs = Clock.after(timeoutMs);
         }
         Thread.sleep(pauseMs);
       }

@@ -75,11 +75,17 @@ public final class CacheClient implements AutoCloseable {
 
   private static final int SAVE_CHECK_MS = 10;
 
+  /** The JVM logs each thread that it fails to start, so tries are few. */
+  private static final int THREAD_RETRY_MS = 1_000;
+
   private final Desk desk;
   private final Resolver resolver;
   private final CountDownLatch configured = new CountDownLatch(1);
   private volatile @Nullable Session session;
   private volatile boolean saveFailed;
+  private volatile boolean lacksThreads;
+  private @Nullable Runnable unstartedFollower;
+  private long threadRetryNs;
   private boolean closed;
 
   CacheClient(Receiver receiver, Resolver resolver, long budgetBytes) {
@@ -98,7 +104,7 @@ public final class CacheClient implements AutoCloseable {
    */
   public static CacheClient start(Callable<Config> config, Receiver receiver) {
     CacheClient client = new CacheClient(receiver, new Resolver(), Desk.standardBudget());
-    client.startThread(client.new Starter(config));
+    client.startFollower(client.new Starter(config));
     return client;
   }
 
@@ -111,18 +117,49 @@ public final class CacheClient implements AutoCloseable {
 
   CacheClient follow(Config config) {
     try {
-      startThread(open(config).follower);
-    } catch (OutOfMemoryError noThread) {
-      giveUp(noThread);
+      startFollower(open(config).follower);
+    } catch (OutOfMemoryError fullHeap) {
+      giveUp(fullHeap);
     }
     return this;
   }
 
-  private void startThread(Runnable follower) {
+  private void startFollower(Runnable follower) {
+    synchronized (this) {
+      unstartedFollower = follower;
+      startThreads();
+    }
+    if (lacksThreads) {
+      desk.inbox.warn("no thread for the cache, so code is compiled here for now");
+    }
+  }
+
+  private synchronized void startThreads() {
+    Session open = session;
     try {
-      Threads.start("follower", follower);
+      if (!closed && open != null && open.publisher.getState() == Thread.State.NEW) {
+        open.publisher.start();
+      }
+      if (!closed && unstartedFollower != null) {
+        Threads.start("follower", unstartedFollower);
+        unstartedFollower = null;
+      }
+      lacksThreads = false;
     } catch (OutOfMemoryError noThread) {
-      giveUp(noThread);
+      threadRetryNs = Clock.after(THREAD_RETRY_MS);
+      desk.meters.problem = String.valueOf(noThread.getMessage());
+      lacksThreads = true;
+    }
+  }
+
+  /** A client without threads can try again only on its caller's. */
+  private void retryThreads() {
+    if (lacksThreads) {
+      synchronized (this) {
+        if (Clock.msUntil(threadRetryNs) == 0) {
+          startThreads();
+        }
+      }
     }
   }
 
@@ -151,6 +188,7 @@ public final class CacheClient implements AutoCloseable {
    * @param parts lists of claims; equal lists are stored and sent once, whatever entry has them
    */
   public Publication publish(String routine, long hotness, byte[] code, List<List<byte[]>> parts) {
+    retryThreads();
     Publication publication =
         new Publication(desk.outbox, routine, hotness, new Given(code, parts), System.nanoTime());
     Session open = session;
@@ -171,6 +209,7 @@ public final class CacheClient implements AutoCloseable {
    */
   public Publication publish(
       String routine, long hotness, Publication.Content content, long notBeforeNs) {
+    retryThreads();
     Publication publication = new Publication(desk.outbox, routine, hotness, content, notBeforeNs);
     desk.outbox.add(publication);
     return publication;
@@ -218,6 +257,7 @@ public final class CacheClient implements AutoCloseable {
    * a name, the cache keeps the highest share of any instance for {@code await}.
    */
   public void reportSeeded(double share) {
+    retryThreads();
     desk.announcer.seeded(share);
     desk.warmth.seeded(share);
     desk.outbox.wake();
@@ -233,6 +273,7 @@ public final class CacheClient implements AutoCloseable {
    * and instances are grouped by it, so it should be one of a few short phrases.
    */
   public void reportCold(String reason) {
+    retryThreads();
     desk.warmth.tell(reason);
   }
 
@@ -249,8 +290,11 @@ public final class CacheClient implements AutoCloseable {
   public String save(long timeoutMs) throws InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     desk.outbox.release();
-    if (!configured.await(timeoutMs, TimeUnit.MILLISECONDS)) {
-      return "the build is still being hashed";
+    for (retryThreads(); lacksThreads && Clock.msUntil(deadlineNs) > 0; retryThreads()) {
+      Thread.sleep(SAVE_CHECK_MS);
+    }
+    if (!configured.await(Clock.msUntil(deadlineNs), TimeUnit.MILLISECONDS)) {
+      return lacksThreads ? counters().problem() : "the build is still being hashed";
     } else if (session == null) {
       return counters().problem();
     } else if (!mayPublish()) {
@@ -272,6 +316,7 @@ public final class CacheClient implements AutoCloseable {
       String lacking = lacking(true);
       while (!lacking.isEmpty() && Clock.msUntil(deadlineNs) > 0 && !desk.outbox.isShut()) {
         Thread.sleep(SAVE_CHECK_MS);
+        retryThreads();
         desk.outbox.release();
         lacking = lacking(true);
       }
@@ -295,7 +340,7 @@ public final class CacheClient implements AutoCloseable {
     desk.inbox.close();
     desk.outbox.release();
     try {
-      if (desk.outbox.size() > 0) {
+      if (desk.outbox.size() > 0 && !lacksThreads) {
         var unused = configured.await(CONFIG_MS, TimeUnit.MILLISECONDS);
       }
       Session open = session;
@@ -339,7 +384,7 @@ public final class CacheClient implements AutoCloseable {
     if (closed) {
       shut();
     } else {
-      opened.publisher.start();
+      startThreads();
     }
     configured.countDown();
     return opened;

@@ -67,6 +67,11 @@ final class Link implements Runnable {
     }
   }
 
+  /** Whether the name has a host besides the last one that is not known to fail. */
+  boolean hasOtherHost() {
+    return route.hasOtherThan(target);
+  }
+
   /** Notes how long after its request an answer began. */
   synchronized void answered(long ns) {
     network.meters.addAnswer(ns);

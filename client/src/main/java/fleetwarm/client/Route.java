@@ -19,6 +19,9 @@ final class Route {
   /** The addresses whose last use failed, the latest last. */
   private final List<String> suspects = new ArrayList<>();
 
+  /** What the last lookup gave. */
+  private volatile List<String> known = List.of();
+
   Route(Resolver resolver, String host) {
     this.resolver = resolver;
     this.host = host;
@@ -28,13 +31,25 @@ final class Route {
   @Nullable String next(List<String> tried) throws IOException {
     List<String> failed = suspects();
     String best = null;
-    for (String literal : resolver.resolve(host, failed)) {
+    List<String> literals = resolver.resolve(host, failed);
+    known = literals;
+    for (String literal : literals) {
       if (!tried.contains(literal)
           && (best == null || failed.indexOf(literal) < failed.indexOf(best))) {
         best = literal;
       }
     }
     return best;
+  }
+
+  /** Whether the host has an address besides this one that is not known to fail. */
+  synchronized boolean hasOtherThan(String literal) {
+    for (String other : known) {
+      if (!other.equals(literal) && !suspects.contains(other)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Why a host was not reached, in words for the user. */
