@@ -60,6 +60,7 @@ abstract class PinCommand implements Callable<Integer> {
       if (pinned) {
         admin.pin(build);
       } else {
+        Survey.checkMeansAll(wanted, build, "unpin");
         admin.unpin(build, survey.cluster());
       }
       String done = pinned ? "pinned " : "unpinned ";

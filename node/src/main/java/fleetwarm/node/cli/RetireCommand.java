@@ -93,16 +93,11 @@ final class RetireCommand implements Callable<Integer> {
   }
 
   private Build checked(Build build) {
-    List<String> names = build.notes().names();
     if (build.notes().pinned()) {
       throw new IllegalArgumentException(
           Survey.title(build) + " is pinned; see 'fleetwarm unpin --help'");
-    } else if (names.size() > 1 && names.contains(wanted)) {
-      // Even the latest name is not the one that runs after a rollback.
-      throw new IllegalArgumentException(
-          "releases with the same code share their entries, and '%s' is one of several: %s; to retire them all, give the fingerprint"
-              .formatted(wanted, Survey.title(build)));
     }
+    Survey.checkMeansAll(Objects.requireNonNull(wanted), build, "retire");
     return build;
   }
 

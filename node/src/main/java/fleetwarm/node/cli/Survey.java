@@ -59,6 +59,16 @@ record Survey(List<NodeAnswer> answers) {
     return build.fingerprint() + (names.isEmpty() ? "" : " (" + String.join(", ", names) + ")");
   }
 
+  /** Refuses one of a build's several names: even the latest does not run after a rollback. */
+  static void checkMeansAll(String wanted, Build build, String verb) {
+    List<String> names = build.notes().names();
+    if (names.size() > 1 && names.contains(wanted)) {
+      throw new IllegalArgumentException(
+          "releases with the same code share their entries, and '%s' is one of several: %s; to %s them all, give the fingerprint"
+              .formatted(wanted, title(build), verb));
+    }
+  }
+
   List<NodeStatus> statuses() {
     return answers.stream().map(NodeAnswer::status).filter(Objects::nonNull).toList();
   }
