@@ -67,6 +67,8 @@ final class Routes {
     Standing standing = service.standing();
     if (standing.isReady() && !service.isWarm()) {
       responder.text(SERVICE_UNAVAILABLE, "building packs\n");
+    } else if (standing.isReady() && service.turnsFollowersAway()) {
+      responder.text(SERVICE_UNAVAILABLE, "no room for packs\n");
     } else {
       responder.text(standing.isReady() ? OK : SERVICE_UNAVAILABLE, standing.words() + "\n");
     }

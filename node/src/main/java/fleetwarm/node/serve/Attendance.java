@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
 import java.util.List;
 import java.util.Map;
@@ -19,17 +20,24 @@ final class Attendance {
   /** Past so many groups an answer leaves out the smallest. */
   private static final int MAX_GROUPS = 1_024;
 
+  /** A follower that has not asked for so long is frozen, or its machine is gone. */
+  private static final long SILENT_MS = Heartbeat.LONGEST_WAIT_MS + 1_000;
+
   private record Follower(Hash fingerprint, String state) {}
 
-  private final Map<Object, Follower> byConnection = new ConcurrentHashMap<>();
+  private record Sighting(Follower follower, long atMs) {}
 
-  void note(Request.Follow follow, Reply reply) {
-    reply.listIn(byConnection, new Follower(follow.fingerprint(), follow.state()));
+  private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
+
+  void note(Request.Follow follow, Reply reply, long nowMs) {
+    reply.listIn(
+        byConnection, new Sighting(new Follower(follow.fingerprint(), follow.state()), nowMs));
   }
 
-  List<Census.Group> groups() {
+  List<Census.Group> groups(long nowMs) {
     return byConnection.values().stream()
-        .collect(groupingBy(follower -> follower, counting()))
+        .filter(sighting -> nowMs - sighting.atMs() < SILENT_MS)
+        .collect(groupingBy(Sighting::follower, counting()))
         .entrySet()
         .stream()
         .sorted(Map.Entry.<Follower, Long>comparingByValue().reversed())

@@ -84,7 +84,7 @@ public final class Service {
       if (request instanceof Request.Status) {
         status(reply::answer);
       } else if (request instanceof Request.TakeCensus) {
-        List<Census.Group> groups = attendance.groups();
+        List<Census.Group> groups = attendance.groups(shop.nowMs());
         shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
       } else if (request instanceof Request.Retire retire) {
         shop.replica().withReplica(replica -> replica.retire(retire, this::status, reply::answer));
@@ -125,7 +125,7 @@ public final class Service {
     Poll poll = new Poll(follow, bookmark, shop.nowMs() + follow.waitMs() - BEAT_MS, reply);
     usage.touch(follow.fingerprint(), follow.cohort());
     if (!poll.isBesideAPack()) {
-      attendance.note(follow, reply);
+      attendance.note(follow, reply, shop.nowMs());
     }
     channels.follow(poll);
   }
@@ -206,6 +206,11 @@ public final class Service {
 
   public Standing standing() {
     return standing.get();
+  }
+
+  /** Whether it has lately refused a follower for want of room. */
+  public boolean turnsFollowersAway() {
+    return shop.room().spool.hasTurnedAway();
   }
 
   /** Whether the packs that were in use before this start are at hand again. */

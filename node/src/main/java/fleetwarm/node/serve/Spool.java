@@ -40,6 +40,7 @@ public final class Spool implements AutoCloseable {
   private long bytes;
   private long pausedUntilMs;
   private long starvedUntilMs;
+  private long turnedAwayUntilMs;
 
   public Spool(
       Path folder, Quotas quotas, int maxFiles, LongSupplier freeBytes, LongSupplier clockMs) {
@@ -51,6 +52,7 @@ public final class Spool implements AutoCloseable {
     limitBytes = Math.max(LEAST_LIMIT_BYTES, BUILDS_OF_ROOM * largestBuild);
     pausedUntilMs = clockMs.getAsLong();
     starvedUntilMs = pausedUntilMs;
+    turnedAwayUntilMs = pausedUntilMs;
   }
 
   /** Whether another slice may be written. Packs stop first, so that they cannot starve feeds. */
@@ -78,6 +80,15 @@ public final class Spool implements AutoCloseable {
   /** Whether a slice has lately been refused. */
   synchronized boolean isStarved() {
     return clockMs.getAsLong() < starvedUntilMs;
+  }
+
+  /** Call when a follower is refused for want of room. It asks again sooner than this lasts. */
+  synchronized void noteTurnedAway() {
+    turnedAwayUntilMs = clockMs.getAsLong() + PAUSE_AFTER_FAILURE_MS;
+  }
+
+  synchronized boolean hasTurnedAway() {
+    return clockMs.getAsLong() < turnedAwayUntilMs;
   }
 
   /** Whether packs that nobody wants should go: soon others, or publishes, would be refused. */

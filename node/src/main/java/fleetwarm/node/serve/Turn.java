@@ -111,8 +111,9 @@ final class Turn {
     return editions.current();
   }
 
-  private static boolean refuseIfStuck(Poll poll, Progress progress) {
+  private boolean refuseIfStuck(Poll poll, Progress progress) {
     if (progress == Progress.STUCK) {
+      shop.room().spool.noteTurnedAway();
       poll.reply().answer(NO_ROOM);
     }
     return progress == Progress.STUCK;
