@@ -30,7 +30,7 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
    */
   List<String> options() {
     if (isPublic) {
-      return List.of("--public", Jolts.GUESTS + "*");
+      return List.of("--public", Jolts.GUESTS + "*", "--public", "*." + Host.FIRST_CLASS);
     }
     List<String> options = new ArrayList<>(List.of("--code", Inputs.BUILDS));
     for (Inputs.Past past : Inputs.Past.values()) {
