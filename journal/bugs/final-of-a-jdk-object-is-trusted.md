@@ -7,8 +7,8 @@ the entry holds the number. The finals of an object that `--public` names keep t
 
 **Cause.** C2 folds the finals of the JDK's objects, of records and of lambdas. Plain `java` does so too, but only in hot code.
 
-**What was fixed.** [A service's records and lambdas, and the JDK's statics](guarded-final-is-published.md). Hooks see a static being located. They miss one only if its offset is guessed,
-or was asked for before they were laid: by an instance that writes later, or by a seeder whose lists of that class's fields have since been collected and begun anew.
+**What was fixed.** [A service's records and lambdas, and the JDK's statics](guarded-final-is-published.md). Hooks see a static being located. They miss one whose offset is guessed or
+comes from the JDK's internals. They also miss one that was asked for before they were laid: by an instance that writes later, or in a seeder by a handle, or before the lists of that class's fields were collected.
 
 **Why hooks cannot do it.** The write is one store instruction of compiled code, and an object's first field is always at 12. The cases ask the VM for nothing.
 

@@ -12,10 +12,13 @@ import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmPool;
 import fleetwarm.hotspot.vm.VmStatics;
 import java.lang.instrument.Instrumentation;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.reflect.Modifier;
 
 /**
  * Hooks for two rare events that break a claim, and that HotSpot does not watch for its own code:
@@ -26,6 +29,15 @@ import java.lang.instrument.Instrumentation;
 public final class Tripwires {
   /** More than a {@code DeoptimizationScope} takes. */
   private static final int SCOPE_BYTES = 64;
+
+  private static final String MEMBER = "_ZN27java_lang_invoke_MemberName";
+
+  /** A member's flags hold its kind of reference above its modifiers. */
+  private static final int KIND_SHIFT = 24;
+
+  private static final int KIND_BITS = 0xF << KIND_SHIFT;
+  private static final int SETS_STATIC_FINAL =
+      MethodHandleInfo.REF_putStatic << KIND_SHIFT | Modifier.FINAL;
 
   private static boolean areLaid;
 
@@ -39,8 +51,7 @@ public final class Tripwires {
   public static synchronized void lay() {
     if (!areLaid) {
       Tripwires wires = new Tripwires();
-      wires.watchUnsafe();
-      wires.watchNativeCode();
+      wires.watchStatics();
       wires.watchResolution();
       areLaid = true;
       if (wasUnsafeAsked()) {
@@ -53,8 +64,7 @@ public final class Tripwires {
   public static synchronized void layForStatics(Instrumentation instrumentation) {
     if (!areLaid) {
       Tripwires wires = new Tripwires();
-      wires.watchUnsafe();
-      wires.watchNativeCode();
+      wires.watchStatics();
       areLaid = true;
       if (wasUnsafeAsked()) {
         for (Class<?> type : instrumentation.getAllLoadedClasses()) {
@@ -76,6 +86,33 @@ public final class Tripwires {
     } finally {
       vm.release();
     }
+  }
+
+  private void watchStatics() {
+    watchUnsafe();
+    watchNativeCode();
+    watchSetters();
+  }
+
+  /**
+   * The JDK's own lookup gives handles that set finals. The member may move once the VM is called.
+   */
+  private void watchSetters() {
+    long original = Libjvm.symbol("_ZL24find_member_field_offsetP7oopDescbP10JavaThread");
+    Procedure p = new Procedure();
+    Label other = p.label();
+    Word member = p.argument(0);
+    p.jumpIfZero(member, other);
+    Word flags = p.call(Libjvm.symbol(MEMBER + "5flagsEP7oopDesc"), member);
+    p.jumpIf(
+        p.and(flags, KIND_BITS | Modifier.FINAL), Test.UNEQUAL, Word.of(SETS_STATIC_FINAL), other);
+    Word holder = p.load(p.call(Libjvm.symbol(MEMBER + "5clazzEP7oopDesc"), member), VmClass.KLASS);
+    Word offset = p.call(original, member, p.argument(1), p.argument(2));
+    p.call(locate, holder);
+    p.give(offset);
+    p.mark(other);
+    p.give(p.call(original, member, p.argument(1), p.argument(2)));
+    detours.redirectIn(original, p.finish(), "MHN_staticFieldOffset");
   }
 
   /** The first argument is room for the result. */
