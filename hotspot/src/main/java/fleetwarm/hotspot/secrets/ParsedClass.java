@@ -14,9 +14,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /** A class file with an index of its members. It decodes only what is asked for. */
 final class ParsedClass {
@@ -108,6 +110,24 @@ final class ParsedClass {
     /** The indexes of the name and the descriptor. */
     private int key() {
       return reader.readInt(start + 2);
+    }
+
+    /** Tells whether two methods do the same, however their constant pools are numbered. */
+    boolean hasInstructionsOf(Member other) {
+      return Arrays.equals(alone(), other.alone());
+    }
+
+    /** A class file with nothing but this method's instructions and handlers. */
+    private byte[] alone() {
+      MethodNode node = decode();
+      ClassWriter writer = new ClassWriter(0);
+      writer.visit(Opcodes.V17, 0, "Alone", null, null, null);
+      MethodVisitor copy = writer.visitMethod(0, node.name, node.desc, null, null);
+      for (TryCatchBlockNode handler : node.tryCatchBlocks) {
+        handler.accept(copy);
+      }
+      node.instructions.accept(copy);
+      return writer.toByteArray();
     }
 
     MethodNode decode() {

@@ -62,11 +62,29 @@ public final class Provenance {
     Boolean verdict = derivedMethods.getOrDefault(type, Map.of()).get(method + descriptor);
     if (verdict == null) {
       Member member = loaded(type).method(method, descriptor);
-      verdict = member != null && new Wording(this, type).strangerIn(member) == null;
+      verdict = member != null && isOfTheBuild(type, member);
       derivedMethods.putIfAbsent(type, new HashMap<>());
       derivedMethods.get(type).put(method + descriptor, verdict);
     }
     return verdict;
+  }
+
+  /** Opcodes can spell a secret too, so only the JDK is trusted to generate them. */
+  private boolean isOfTheBuild(Class<?> type, Member method) {
+    if (isMadeForASite(type)) {
+      return new Wording(this, type).strangerIn(method) == null;
+    }
+    ParsedClass original = original(type);
+    Member before = original == null ? null : original.method(method.name(), method.descriptor());
+    return before != null && method.hasInstructionsOf(before);
+  }
+
+  private static boolean isMadeForASite(Class<?> type) {
+    String name = type.getName();
+    return type.isHidden()
+        && (name.contains("$$Lambda/")
+            || name.contains("$$TypeSwitch/")
+            || name.contains("$$InjectedInvoker/"));
   }
 
   /** Must be called when a class was redefined or retransformed, before the next question. */

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.secrets;
 import fleetwarm.claims.ByIdentity;
 import fleetwarm.hotspot.secrets.ParsedClass.Member;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,6 @@ final class Wording {
                   + " opentelemetryVirtualField VirtualFieldImpl VirtualFieldAccessor field set"
                   + " eventConfiguration startTime duration begin end commit shouldCommit isEnabled")
               .split(" "));
-
-  /** OpenTelemetry weaves this into each method, with the name of its class after it. */
-  private static final String ADVICE_FAILED = "Failed to handle exception in instrumentation for ";
 
   /** Generators number what they make. Longer numbers may be anything. */
   private static final int MOST_DIGITS = 3;
@@ -103,11 +99,11 @@ final class Wording {
     return type.getName().substring(0, type.getName().indexOf('/')).replace('.', '/');
   }
 
-  /** Checks the instructions of a method. */
+  /** Checks the instructions of a method that the JDK has generated. */
   @Nullable String strangerIn(Member method) {
     Literals literals = new Literals();
     method.decode().accept(literals);
-    return strangerIn(literals, method);
+    return strangerIn(literals);
   }
 
   /** Checks the literal that a static starts with. */
@@ -116,7 +112,7 @@ final class Wording {
     return before != null && constant.equals(before.constantValue()) ? null : constant.toString();
   }
 
-  private @Nullable String strangerIn(Literals literals, Member method) {
+  private @Nullable String strangerIn(Literals literals) {
     for (String name : literals.classNames) {
       if (!isKnownClass(name)) {
         return name;
@@ -137,16 +133,7 @@ final class Wording {
         return string;
       }
     }
-    Set<Number> numbers = new HashSet<>(literals.tellingNumbers());
-    if (original != null && !numbers.isEmpty()) {
-      // A weaver may have moved the body to a method of another name.
-      Member same = original.method(method.name(), method.descriptor());
-      for (Member source : same != null ? List.of(same) : original.methods()) {
-        Literals before = new Literals();
-        source.decode().accept(before);
-        numbers.removeAll(before.numbers);
-      }
-    }
+    Set<Number> numbers = literals.tellingNumbers();
     return numbers.isEmpty() ? null : numbers.iterator().next().toString();
   }
 
@@ -167,7 +154,6 @@ final class Wording {
     return text.isEmpty()
         || text.equals("_") // The name of a dynamic constant that needs none.
         || isInSources(text)
-        || text.equals(ADVICE_FAILED + file.name().replace('/', '.'))
         || isLoadedAndTravels(text.replace('.', '/'));
   }
 

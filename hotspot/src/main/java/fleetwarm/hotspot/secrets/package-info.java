@@ -15,7 +15,8 @@
  *
  * <p><b>Classes.</b> One that equals a file which the fingerprint covered may travel. So may the
  * JDK's proxies of such interfaces, and its classes for method handles. In any other, {@code
- * Wording} must find each name and literal in the files that the class derives from.
+ * Wording} must find each name in the files that the class derives from. One of its methods travels
+ * if it is as its file has it, or if the JDK made it for a lambda or a switch of known literals.
  *
  * <p><b>Not covered:</b>
  *
@@ -26,9 +27,8 @@
  *       but not ended.
  *   <li>Options that only tune the JDK: {@code -ea}, the size of the boxes' caches, the layout of
  *       objects, and the properties of {@code java.lang.invoke}.
- *   <li>The shape of generated code: its opcodes, which of the build's names and literals it uses,
- *       the numbers -1, 0 and 1, numbers that count on from there, and up to three digits after a
- *       word in a name.
+ *   <li>The outline of a generated class: which of the build's names it uses, and up to three
+ *       digits after a word in a name. A hidden class that is named as a lambda's is taken for one.
  * </ul>
  */
 package fleetwarm.hotspot.secrets;

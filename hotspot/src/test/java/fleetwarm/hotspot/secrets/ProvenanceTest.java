@@ -215,13 +215,33 @@ class ProvenanceTest {
 
   @ParameterizedTest
   @MethodSource("secrets")
-  void mayTravel_generatedMethodWithASecret_isFalseForItAlone(Consumer<MethodVisitor> secret) {
+  void mayTravel_generatedMethod_isFalseWithOrWithoutASecret(Consumer<MethodVisitor> secret) {
     Rule proxy = new Rule(PROXY, HOST, Opcodes.V17).method("run", secret);
     Class<?> type =
         files.define(proxy.loading("CGLIB$run$0", "a literal of the build").bytes(), null);
 
     assertThat(runTravels(type)).isFalse();
-    assertThat(provenance.mayTravel(type, "CGLIB$run$0", "()V")).isTrue();
+    assertThat(provenance.mayTravel(type, "CGLIB$run$0", "()V")).isFalse();
+    assertThat(provenance.mayTravel(type)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("secrets")
+  void mayTravel_lambdasMethodWithASecret_isFalseForItAlone(Consumer<MethodVisitor> secret)
+      throws IllegalAccessException {
+    Rule lambda = new Rule(HOST + "$$Lambda").method("run", secret);
+    Class<?> type = files.defineHidden(lambda.loading("get", "a literal of the build").bytes());
+
+    assertThat(runTravels(type)).isFalse();
+    assertThat(provenance.mayTravel(type, "get", "()V")).isTrue();
+  }
+
+  @Test
+  void mayTravel_wovenMethodWithOtherOpcodesAlone_isFalse() throws IOException {
+    byte[] original = new Rule("plug/In").method("run", code -> {}).bytes();
+    byte[] woven = new Rule("plug/In").method("run", code -> code.visitInsn(Opcodes.NOP)).bytes();
+
+    assertThat(runTravels(files.define(woven, jar(Map.of("plug/In.class", original))))).isFalse();
   }
 
   @ParameterizedTest
@@ -278,7 +298,7 @@ class ProvenanceTest {
   }
 
   @Test
-  void mayTravel_whatAnAgentInjectsAndWeaves_isTrueIfItsJarIsKnown() throws IOException {
+  void mayTravel_whatAnAgentInjects_isTrueIfItsJarIsKnownButNotWhatItWeaves() throws IOException {
     byte[] helper = new Rule("agent/Helper").loading("run", 4711).bytes();
     byte[] advice = new Rule("agent/RunAdvice").loading("enter", "the agent's").bytes();
     Map<String, byte[]> agent =
@@ -292,7 +312,7 @@ class ProvenanceTest {
     files.agents.add(Files.write(folder.resolve("agent.jar"), zip(agent)).toFile());
     files.cover(folder.resolve("agent.jar"));
     Provenance told = new Provenance(files);
-    assertThat(types).allMatch(type -> told.mayTravel(type, "run", "()V"));
+    assertThat(types).map(type -> told.mayTravel(type, "run", "()V")).containsExactly(true, false);
   }
 
   @Test
