@@ -24,12 +24,27 @@ public class Frames {
     }
   }
 
+  /** Its seeder meets no bad request. */
+  static int header(byte[] to, int length) {
+    System.arraycopy(PACKET, 2, to, 0, length);
+    return to[0];
+  }
+
   public static void main(String[] args) throws Exception {
     for (int i = 0, calls = Integer.parseInt(args[0]); i < calls; i++) {
       handle(i % 2 == 0, i > 20 && i % 7 == 0);
     }
+    // These calls come last, so the others have had their chance once this has cached code.
+    for (int i = 0, calls = Integer.parseInt(args[0]); i < calls; i++) {
+      header(new byte[16], i % 5);
+    }
     System.in.read();
     System.out.println(handle(true, args[1].equals("bad")));
     System.out.println(handle(false, args[1].equals("bad")));
+    try {
+      header(new byte[16], args[1].equals("bad") ? 7 : 4);
+    } catch (RuntimeException e) {
+      System.out.println(e + " at " + e.getStackTrace()[0]);
+    }
   }
 }

@@ -9,10 +9,10 @@ control "with an empty cache"
 seed_public -cp classes Frames 400000 good
 
 plain -cp classes Frames 20 good
-warm Frames.payload -cp classes Frames 20 good
+warm Frames.header -cp classes Frames 20 good
 control "with good requests"
 
 plain -cp classes Frames 20 bad
-warm Frames.payload -cp classes Frames 20 bad
+warm Frames.header -cp classes Frames 20 bad
 compare "the first bad requests of an instance"
 finish

@@ -5,12 +5,17 @@ import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.code.Patch;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.names.EntryPoint;
 import fleetwarm.hotspot.names.InLibrary;
 import fleetwarm.hotspot.names.VmValue;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -45,6 +50,9 @@ final class Relocator {
   private static final int LONG_PREFIX = 1 << 10;
   private static final int HANDLER_BYTES = 12;
 
+  /** C2 calls this for a copy that it has not checked. It throws as if from the copy's caller. */
+  private static final long SLOW_COPY = Libjvm.symbol("_ZN11OptoRuntime20_slow_arraycopy_JavaE");
+
   private final Compilation compilation;
   private final Naming naming;
   private final Constants constants;
@@ -62,6 +70,7 @@ final class Relocator {
 
   /** The given methods join the code's table, so that the VM discards it if one is redefined. */
   Image relocate(List<VmMethod> replaced) throws Refusal {
+    Set<Long> inlined = inlined();
     holes.symbol(naming.of(compilation.method()), Image.ADDRESS);
     ByteBuffer tables =
         ByteBuffer.wrap(compilation.parts()[Image.TABLES]).order(ByteOrder.LITTLE_ENDIAN);
@@ -77,7 +86,7 @@ final class Relocator {
       if (address != 0) {
         holes.patch(
             ((blob.bytes.length + 7) & ~7) + kept.position(),
-            metadataSymbol(address, Image.ADDRESS),
+            metadataSymbol(address, inlined.contains(address) ? Image.INLINED : Image.ADDRESS),
             Patch.WORD);
       }
       kept.putLong(0);
@@ -105,6 +114,34 @@ final class Relocator {
           parts[Image.SCOPES],
           parts[Image.MAPS]
         });
+  }
+
+  /** The compiled method counts if it may be inlined in itself. */
+  private Set<Long> inlined() {
+    VmMethod compiled = compilation.method();
+    Set<Long> addresses = new HashSet<>();
+    for (Compilation.Parsed parsed : compilation.parsed()) {
+      addresses.add(parsed.method().address);
+    }
+    if (!mayCallItself()
+        || Exclusions.forbidsInlining(compiled, new long[] {compiled.address}, 1)) {
+      addresses.remove(compiled.address);
+    }
+    return addresses;
+  }
+
+  private boolean mayCallItself() {
+    String name = compilation.method().name();
+    for (Compilation.Parsed parsed : compilation.parsed()) {
+      for (VmSite site : parsed.method().bytecode().sites()) {
+        if (site.isCall()
+            && parsed.instructions().get(site.bci)
+            && site.memberName().equals(name)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The VM rounds this table up, and copies along whatever lay behind it in C2's memory. */
@@ -311,6 +348,9 @@ final class Relocator {
     Place place = places.of(address);
     if (place == null) {
       throw new Refusal(Reason.ADDRESS, "it holds an address that has no name");
+    }
+    if (place.name() instanceof EntryPoint entry && entry.address() == Raw.word(SLOW_COPY)) {
+      throw new Refusal(Reason.INTRINSIC, "a copy of an array in it would fail without its frame");
     }
     return place;
   }

@@ -38,6 +38,9 @@ public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, b
   /** An object, which must be none of the other objects: C2 has taken them for different. */
   public static final byte OBJECT = 2;
 
+  /** The address of a method that is inlined in the code. */
+  public static final byte INLINED = 3;
+
   /** Where a part starts in the body. */
   public int start(int part) {
     int start = 0;

@@ -25,7 +25,7 @@ public final class Installation {
     LOST_BET,
     /** A method in it has failed to link, which may have happened since its claims were checked. */
     FAILED_LINK,
-    /** This JVM's options forbid C2 some intrinsic in this method. */
+    /** This JVM's options forbid C2 some intrinsic in this method, or to inline what it has. */
     FORBIDDEN,
     /** The method has C2's code already. */
     TOO_LATE,
@@ -61,7 +61,7 @@ public final class Installation {
       if (outcome != null) {
         return new Result(outcome, 0);
       }
-      if (Exclusions.limitsIntrinsics(method)) {
+      if (Exclusions.limitsIntrinsics(method) || hasForbiddenInlining(image, method, found)) {
         return new Result(Outcome.FORBIDDEN, 0);
       }
       Plan.write(plan, image, world.vm.redefinitions());
@@ -98,6 +98,17 @@ public final class Installation {
       }
     }
     return null;
+  }
+
+  private static boolean hasForbiddenInlining(Image image, VmMethod method, Object[] found) {
+    long[] inlined = new long[found.length];
+    int count = 0;
+    for (int i = 0; i < found.length; i++) {
+      if (image.forms()[i] == Image.INLINED && found[i] instanceof VmMethod callee) {
+        inlined[count++] = callee.address;
+      }
+    }
+    return count > 0 && Exclusions.forbidsInlining(method, inlined, count);
   }
 
   private static long valueOf(Object symbol, byte form) {

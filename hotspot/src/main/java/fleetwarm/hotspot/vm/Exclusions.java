@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 
 /**
@@ -20,12 +21,21 @@ public final class Exclusions {
   private static final long RELEASE = Libjvm.symbol("_ZN15DirectivesStack7releaseEP12DirectiveSet");
   private static final long IS_EXCLUDED = isExcluded();
   private static final long CONTROLS_INTRINSICS = controlsIntrinsics();
+  private static final long FORBIDS_INLINING = forbidsInlining();
+
+  /** HotSpot's {@code InlineMatcher::dont_inline}. */
+  private static final int NEVER_INLINE = 1;
 
   private Exclusions() {}
 
   /** Tells whether the user has turned an intrinsic off for this method, and not for all. */
   public static boolean limitsIntrinsics(VmMethod compiled) {
     return Native.run(CONTROLS_INTRINSICS, null, null, compiled.address, 0) != 0;
+  }
+
+  /** Tells whether the user keeps any of the first so many methods from being inlined in one. */
+  public static boolean forbidsInlining(VmMethod compiled, long[] addresses, int count) {
+    return Native.run(FORBIDS_INLINING, addresses, null, compiled.address, count) != 0;
   }
 
   public static boolean has(VmMethod method) {
@@ -66,6 +76,27 @@ public final class Exclusions {
     p.call(RELEASE, usual);
     p.call(RELEASE, directives);
     vm.give(id);
+    return vm.finish();
+  }
+
+  private static long forbidsInlining() {
+    long byCommand = Libjvm.symbol("_ZN14CompilerOracle17should_not_inlineERK12methodHandle");
+    long byDirective = Libjvm.symbol("_ZN12DirectiveSet14matches_inlineERK12methodHandlei");
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Label done = p.label();
+    Word directives = directivesOf(vm);
+    Word left = p.variable(p.add(vm.b, 1));
+    Label next = p.here();
+    p.set(left, p.add(left, -1));
+    p.jumpIfZero(left, done);
+    Word method =
+        vm.handleOf(p.load(p.add(p.load(vm.one, 0), p.shift(left, 3)), Raw.LONGS - Long.BYTES));
+    p.jumpUnlessZero(p.low(p.call(byCommand, method), 1), done);
+    p.jumpIfZero(p.low(p.call(byDirective, directives, method, Word.of(NEVER_INLINE)), 1), next);
+    p.mark(done);
+    p.call(RELEASE, directives);
+    vm.give(left);
     return vm.finish();
   }
 

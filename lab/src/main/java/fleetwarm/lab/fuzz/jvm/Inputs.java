@@ -31,6 +31,9 @@ record Inputs(Path folder, List<Tenant> tenants) {
   static final String BOOT = "boot.jar";
   static final String BUILDS = "builds.jar";
 
+  /** Keeps the programs out of all methods but their own, whose cached code inlines them. */
+  static final String DIRECTIVES = "directives.json";
+
   /** Each call is made so often, so that a seeder's C2 has profiles which it trusts. */
   private static final int REPEATS = 24;
 
@@ -63,6 +66,7 @@ record Inputs(Path folder, List<Tenant> tenants) {
     Map<String, byte[]> builds = firstClass("builds");
     tenants.forEach(tenant -> builds.putAll(tenant.moved(tenant.program().build())));
     jar(BUILDS, builds);
+    Files.writeString(folder.resolve(DIRECTIVES), directives());
     for (Past past : Past.values()) {
       Map<String, byte[]> plugins = firstClass("plugins");
       for (Tenant tenant : tenants) {
@@ -72,6 +76,16 @@ record Inputs(Path folder, List<Tenant> tenants) {
       jar(past.plugins(), plugins);
       Files.write(folder.resolve(past.script()), script(past));
     }
+  }
+
+  /** A directive on inlining takes the place of the commands, so it repeats them. */
+  private static String directives() {
+    return """
+        [{match: "%1$s*::*", Enable: true},
+         {match: "*::*", inline: ["-%1$s*::*", "-%2$s::%3$s", "-%4$s::%5$s"]}]
+        """
+        .formatted(
+            Jolts.GUESTS, Pace.class.getName(), Pace.HERALD, Jolts.class.getName(), Jolts.JOLT);
   }
 
   private List<String> script(Past past) {

@@ -60,7 +60,10 @@ enum Role {
         "-Xmx600m -Xmn16m -Dpace=instance -Djolts.gap=150 -XX:CompileCommand=CompileThresholdScaling,%s::%s,%s "
             .formatted(Pace.class.getName(), Pace.HERALD, NEVER);
     static final String UNCOMPILED =
-        forPrograms("CompileThresholdScaling", NEVER) + forPrograms("dontinline", "true");
+        forPrograms("CompileThresholdScaling", NEVER)
+            + "-XX:CompilerDirectivesFile="
+            + Inputs.DIRECTIVES
+            + " ";
 
     /** A long queue neither raises thresholds nor drops the methods that are idle meanwhile. */
     static final String PATIENT_QUEUES =
