@@ -2,10 +2,13 @@ package fleetwarm.client;
 
 /** Deadlines on the monotonic clock. */
 final class Clock {
+  /** A century. Much more would overflow in nanoseconds. */
+  private static final long LONGEST_MS = 100L * 365 * 24 * 60 * 60 * 1_000;
+
   private Clock() {}
 
   static long after(long ms) {
-    return System.nanoTime() + ms * 1_000_000;
+    return System.nanoTime() + Math.max(-LONGEST_MS, Math.min(ms, LONGEST_MS)) * 1_000_000;
   }
 
   /** The time left, rounded up; 0 once the deadline has passed. */

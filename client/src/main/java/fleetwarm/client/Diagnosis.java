@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the two reasons for which a healthy cache saves nothing, and makes them known: it is full,
- * or the addresses name no majority of it. It belongs to one thread.
+ * Finds the reasons for which a healthy cache saves nothing, and makes them known: it is full, the
+ * addresses name no majority of it, or most of them lead elsewhere. It belongs to one thread.
  */
 final class Diagnosis {
   private final Meters meters;
@@ -52,11 +52,30 @@ final class Diagnosis {
 
   /** Notes that an attempt found no majority, and returns whether a node was full. */
   boolean failed() {
+    tellOfStrayCluster();
     if (!noRoom.isEmpty() && !meters.full) {
       meters.full = true;
       warnings.accept("the cache is full, so publishes wait until there is room: " + noRoom);
     }
     return !noRoom.isEmpty();
+  }
+
+  private void tellOfStrayCluster() {
+    int size = 0;
+    for (Member member : members) {
+      if (member != null) {
+        if (PublishAttempt.isTheCluster(member, members)) {
+          return;
+        }
+        size = member.clusterSize();
+      }
+    }
+    if (size > 0 && meters.minority.isEmpty()) {
+      meters.minority =
+          ("only a cluster of " + size + " answers at the cache's " + members.length)
+              + " addresses, so no publish is saved; check its --peers, and --cache";
+      warnings.accept(meters.minority);
+    }
   }
 
   /** Returns true once each time that the addresses are found to name a minority. */

@@ -4,6 +4,7 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
@@ -38,6 +39,10 @@ public final class PublishAttempt {
   private final Map<Hash, Chunk> chunks;
   private final long named;
   private final boolean[] sentParts;
+
+  /** The member whose receipt came from each address. */
+  private final @Nullable Member[] members;
+
   private final Map<Long, Quorum> quorums = new HashMap<>();
   private int unfinished;
   private int refusals;
@@ -56,6 +61,7 @@ public final class PublishAttempt {
     this.named = epoch;
     this.epoch = epoch;
     this.sentParts = new boolean[addresses];
+    this.members = new Member[addresses];
     this.unfinished = addresses;
   }
 
@@ -73,7 +79,7 @@ public final class PublishAttempt {
   public Request.@Nullable Publish answered(int address, Answer answer) {
     if (answer instanceof Answer.Published published) {
       if (published.missing().isEmpty()) {
-        count(published.receipt());
+        count(address, published.receipt());
       } else if (!sentParts[address]) {
         sentParts[address] = true;
         return requestWith(published.missing());
@@ -87,7 +93,7 @@ public final class PublishAttempt {
   }
 
   /** A majority settles the epoch, even a lower one: the cluster may be a new one. */
-  private void count(Receipt receipt) {
+  private void count(int address, Receipt receipt) {
     if (decided) {
       return;
     }
@@ -96,8 +102,24 @@ public final class PublishAttempt {
       quorum = new Quorum();
       quorums.put(receipt.epoch(), quorum);
     }
-    decided = quorum.add(receipt);
+    members[address] = receipt.member();
+    decided = quorum.add(receipt) && isTheCluster(receipt.member(), members);
     epoch = decided ? receipt.epoch() : Math.max(epoch, receipt.epoch());
+  }
+
+  /**
+   * A node with the wrong peers forms a small cluster of its own, under an address of the real one.
+   * So a cluster counts only if it is large enough to have most of the addresses, or has answered
+   * at most of them.
+   *
+   * @param members who answered at each address
+   */
+  static boolean isTheCluster(Member of, @Nullable Member[] members) {
+    int answered = 0;
+    for (Member other : members) {
+      answered += other != null && Quorum.isSameCluster(other, of) ? 1 : 0;
+    }
+    return 2 * Math.max(of.clusterSize(), answered) > members.length;
   }
 
   /** Notes that one address will give no answer. */

@@ -50,7 +50,7 @@ public final class Quorum {
     return false;
   }
 
-  private static boolean isSameCluster(Member one, Member other) {
+  static boolean isSameCluster(Member one, Member other) {
     return one.cluster() == other.cluster() && one.clusterSize() == other.clusterSize();
   }
 }

@@ -319,13 +319,15 @@ final class Gate<W> {
 
   private void accept(Code code, Outcome outcome) {
     installed = code;
+    if (code.isFromCache()) {
+      relyOn(code); // Before a draft is withdrawn for it, as another thread may be saving.
+    }
     slot.gotCode(code);
     setWaiting(code, false);
     if (code.isFromCache()) {
       sharing.counts.installedFromCache++;
       sharing.counts.claimsCovered += code.ticket().claimCount();
       report(code, true);
-      relyOn(code);
     }
     if (outcome == Outcome.INSTALLED) {
       code.local = null;

@@ -14,6 +14,7 @@ final class Reliances {
   private final Ints variants;
   private final BitSet relied = new BitSet();
   private final BitSet untold = new BitSet();
+  private long additions;
 
   Reliances(Memory memory, Names names) {
     this.names = names;
@@ -26,7 +27,13 @@ final class Reliances {
       variants.set(2 * routine, (int) (variant >>> Integer.SIZE));
       untold.set(routine);
       relied.set(routine);
+      additions++;
     }
+  }
+
+  /** Grows with each entry that is newly relied on. */
+  synchronized long additions() {
+    return additions;
   }
 
   /** Code that was compiled here has taken the entry's place. */

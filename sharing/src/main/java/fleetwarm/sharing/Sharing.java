@@ -343,9 +343,21 @@ public final class Sharing<W> {
    * place of one. Returns why it has not, or "". Any thread.
    */
   public String save(long timeoutMs) throws InterruptedException {
-    reliances.tell(transport);
-    Spool known = spool;
-    return known == null ? transport.save(timeoutMs) : known.save(timeoutMs);
+    long startNs = System.nanoTime();
+    // An entry that arrives during the wait takes a draft out of it, and so needs another round.
+    for (long leftMs = timeoutMs; ; ) {
+      long additions = reliances.additions();
+      reliances.tell(transport);
+      Spool known = spool;
+      String problem = known == null ? transport.save(leftMs) : known.save(leftMs);
+      if (!problem.isEmpty() || reliances.additions() == additions) {
+        return problem;
+      }
+      leftMs = timeoutMs - (System.nanoTime() - startNs) / 1_000_000;
+      if (leftMs <= 0) {
+        return "entries have just come into use that no majority is known to have";
+      }
+    }
   }
 
   /** Sends all drafts, turn or no turn, within the transport's deadlines. Any thread. */

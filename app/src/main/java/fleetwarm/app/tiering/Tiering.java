@@ -45,6 +45,7 @@ public final class Tiering implements Tier {
   private final Workload workload = new Workload();
   private final boolean connected;
   private long shareTakenNs = System.nanoTime();
+  private volatile boolean isOver;
 
   /** Code that is installed now, and the claims that it relies on. */
   public record Installed(
@@ -103,12 +104,16 @@ public final class Tiering implements Tier {
   }
 
   private boolean hasWork() {
-    return sharing.hasWork() || !compiler.done.isEmpty();
+    return sharing.hasWork() || hasCompiles();
+  }
+
+  private boolean hasCompiles() {
+    return !compiler.done.isEmpty() && !isOver;
   }
 
   private boolean slice() {
     long nowNs = System.nanoTime();
-    for (int i = 0; i < RESULTS_PER_SLICE && !compiler.done.isEmpty(); i++) {
+    for (int i = 0; i < RESULTS_PER_SLICE && hasCompiles(); i++) {
       finish(compiler.done.remove(), nowNs);
     }
     sharing.work(nowNs);
@@ -246,12 +251,21 @@ public final class Tiering implements Tier {
     return statistics;
   }
 
-  /** For a seeding run: waits until all its code is saved. Returns why it is not, or "". */
+  /**
+   * For the end of a seeding run: waits until all its code and its share are saved. Returns why
+   * they are not, or "". A compile that ends after this call has begun is not taken in.
+   */
   public String save(long timeoutMs) throws InterruptedException {
-    settle();
+    long startNs = System.nanoTime();
+    boolean settled = settle();
+    isOver = true;
     String problem = sharing.save(timeoutMs);
-    settle();
-    return problem;
+    if (!settled) {
+      return problem;
+    }
+    reportShare(); // It counts only code that is saved, so it has risen.
+    long leftMs = timeoutMs - (System.nanoTime() - startNs) / 1_000_000;
+    return problem.isEmpty() ? sharing.save(leftMs) : problem;
   }
 
   /** Flushes the publishes. Any thread may call this. */
@@ -260,13 +274,18 @@ public final class Tiering implements Tier {
     sharing.close();
   }
 
-  /** Takes in the last compiles. Another thread may do that only once the guest's has ended. */
-  private void settle() {
-    if (connected && (Thread.currentThread().equals(guestThread) || !guestThread.isAlive())) {
-      while (!compiler.done.isEmpty()) {
-        slice();
-      }
-      reportShare();
+  /**
+   * Takes in the last compiles, and tells whether it could. Another thread may do that only once
+   * the guest's has ended.
+   */
+  private boolean settle() {
+    if (!connected || (!Thread.currentThread().equals(guestThread) && guestThread.isAlive())) {
+      return false;
     }
+    while (hasCompiles()) {
+      slice();
+    }
+    reportShare();
+    return true;
   }
 }

@@ -1,0 +1,13 @@
+# A node with only itself in `--peers` passed for a majority
+
+**Found by** a model tester, at e054201.
+
+**Showed as.** A client with three addresses counted that node's receipt as a save. The entry was lost when the operator mended the node.
+
+**Cause.** The size of a majority came from the receipt alone.
+
+**Fix.** A cluster counts only if it has more members than half of the client's addresses, or has answered at most of them. The client says why it saves nothing.
+
+**Cost.** A client whose list is half made of dead addresses, beyond its cluster's size, no longer saves.
+
+**Test.** `faults/lone-replacement-passes-for-a-majority` and `PublishAttemptTest`.
