@@ -68,11 +68,12 @@ class LateFollowersTest {
         };
     CacheClient.Config config = new CacheClient.Config(cluster.addresses(), cluster.key, BUILD, "");
 
-    try (CacheClient unused = CacheClient.start(config, slow);
+    try (CacheClient follower = CacheClient.start(config, slow);
         CacheClient publisher = CacheClient.startWithoutReceiving(config)) {
       LocalCluster.await("the start of the pack", () -> !routines.isEmpty());
       save(publisher, "late0", new byte[1]);
       LocalCluster.await("every entry", () -> routines.size() > LARGE_ENTRIES);
+      assertThat(follower.counters().malformed()).isZero();
     }
 
     assertThat(routines).doesNotHaveDuplicates().hasSize(LARGE_ENTRIES + 1);
