@@ -10,4 +10,4 @@
 
 **Cost.** A page for each hook.
 
-**Test.** None can force the race. Every seeder runs through these hooks, and its probe fails without them.
+**Test.** None can force the race. `DetoursTest` redirects calls in that function of its own JVM, and finds one byte of each changed.

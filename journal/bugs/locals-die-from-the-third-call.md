@@ -17,7 +17,10 @@ first calls and lets it go in all later ones, and one piece of code can do only 
 The second is worse, as it hits programs that the language calls right, so that fix is undone. Programs that need the first are told to use
 `Reference.reachabilityFence`, and fail under plain `java` too once they are warm.
 
-To have both, an instance would have to change code at the call at which plain `java` gets C1's. No call is that one: it depends on the compiler's queue. The nearest is to
-interpret each method 200 times first, which narrows the gap without closing it, and takes shared code from every rarely called method. That was not built.
+We also had an instance wait for a method's 256th call, at which plain `java` first asks C1 for it. A method that was called 21 times then kept its key. But when its caller had been called 1,000 times, the
+caller's shared code went in with the method inlined, and the key was gone again, in 3 of 3 runs. Plain `java` kept it, as C1 inlines only the smallest methods.
+
+**Why no fix is possible.** Code would have to wait until all that it inlines has had those calls. Those are the paths that the seeder found hot and an instance may never take, so that is to warm up again.
+And plain `java` changes at no fixed call: that depends on its compiler's queue.
 
 **Test.** `faults/locals-die-from-the-third-call`, which is expected to fail.
