@@ -12,6 +12,7 @@ import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -144,7 +145,7 @@ final class Reader implements Runnable {
             lastNs = System.nanoTime();
             session = session.renewedIfStale();
             take(tap, session, untraced);
-            if (lastNs - proxiesNs > SWEEP_NS) {
+            if (lastNs - proxiesNs > SWEEP_NS && !Marking.isUnderWay()) {
               sweep.keepProxiesApart(session.vm);
               proxiesNs = lastNs;
             }

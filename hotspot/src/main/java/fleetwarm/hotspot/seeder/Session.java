@@ -9,6 +9,7 @@ import fleetwarm.hotspot.secrets.ClassFiles;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmStatics;
@@ -56,6 +57,13 @@ final class Session implements ClassFiles {
   Session renewedIfStale() {
     if (!vm.isStale()) {
       return this;
+    }
+    if (Marking.isUnderWay()) {
+      // The list of all classes would keep each of them loaded, so all verdicts are dropped.
+      vm.release();
+      Session blank = new Session(setup, vm.loaders, places);
+      blank.lacked.addAll(lacked);
+      return blank;
     }
     Session next = new Session(this);
     for (Class<?> type : setup.instrumentation().getAllLoadedClasses()) {
