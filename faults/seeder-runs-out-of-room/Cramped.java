@@ -33,7 +33,9 @@ public class Cramped {
   static void fillHeap(boolean really) {
     try {
       if (!really) throw new OutOfMemoryError();
-      while (true) held = new Object[] {held};
+      // Each part takes one of G1's regions, so that none is left for small objects either.
+      held = new Object[100];
+      for (int i = 0; ; i++) held[i] = new byte[1_000_000];
     } catch (OutOfMemoryError full) {
       hold(really ? 3000 : 0);
       held = null;

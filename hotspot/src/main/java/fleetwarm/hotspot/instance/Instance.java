@@ -134,7 +134,7 @@ public final class Instance implements Runnable {
       tellAwait("fleetwarm's options are wrong, as its standard error tells");
     } catch (OutOfMemoryError e) {
       monitor.stopped();
-      if (room.await(0)) {
+      if (room.await(Room.SETTLE_NS)) {
         log.println("fleetwarm: sharing no more code: the service's memory was full");
       }
     } catch (RuntimeException | LinkageError e) {

@@ -14,7 +14,7 @@ final class Room {
   private static final long LOOK_NS = 100_000_000;
 
   /** For our other threads to meet the full heap too, and end. */
-  private static final long SETTLE_NS = 1_000_000_000;
+  static final long SETTLE_NS = 1_000_000_000;
 
   /** Resolved now: that takes heap, which is gone when they are needed. */
   @SuppressWarnings("UnusedVariable")
@@ -72,21 +72,24 @@ final class Room {
       }
       return false;
     } finally {
-      if (limit != null) {
-        limit.restore();
-      }
+      restoreLimit();
     }
   }
 
   private boolean canAllocate() {
-    OverheadLimit overhead = limit();
-    overhead.lift();
     try {
+      limit().lift();
       return new byte[HEAP_BYTES].length > 0;
     } catch (OutOfMemoryError stillFull) {
       return false;
     } finally {
-      overhead.restore();
+      restoreLimit();
+    }
+  }
+
+  private void restoreLimit() {
+    if (limit != null) {
+      limit.restore();
     }
   }
 
