@@ -84,6 +84,7 @@ public final class Instance implements Runnable {
     ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     Instance instance = new Instance(words, engine, instrumentation);
+    JdkClasses.loadForHandles();
     if (LaterAgents.areToCome(instrumentation)) {
       instrumentation.addTransformer(new LaterAgents(instance));
     } else {

@@ -83,8 +83,6 @@ final class JdkClasses {
       java.lang.ScopedValue
       java.lang.UnsupportedOperationException
       java.lang.foreign.MemorySegment
-      java.lang.invoke.MethodHandle$1
-      java.lang.invoke.VarHandle$AccessDescriptor
       java.lang.reflect.Proxy
       java.net.ConnectException
       java.net.SocketException
@@ -146,13 +144,42 @@ final class JdkClasses {
       jdk.internal.ref.Cleaner
       """;
 
+  /** What those need of {@code java.lang.invoke}. */
+  private static final String FOR_HANDLES =
+      """
+      java.lang.invoke.MethodHandle$1
+      java.lang.invoke.VarForm
+      java.lang.invoke.VarHandle$AccessDescriptor
+      java.lang.invoke.VarHandleByteArrayAsChars$ArrayHandle
+      java.lang.invoke.VarHandleByteArrayAsDoubles$ArrayHandle
+      java.lang.invoke.VarHandleByteArrayAsFloats$ArrayHandle
+      java.lang.invoke.VarHandleByteArrayAsInts$ArrayHandle
+      java.lang.invoke.VarHandleByteArrayAsLongs$ArrayHandle
+      java.lang.invoke.VarHandleByteArrayAsShorts$ArrayHandle
+      java.lang.invoke.VarHandleGuards
+      java.lang.invoke.VarHandleInts$FieldInstanceReadWrite
+      java.lang.invoke.VarHandleReferences$FieldInstanceReadWrite
+      java.lang.invoke.VarHandles
+      """;
+
   private JdkClasses() {}
+
+  /**
+   * Before later agents start: a transformer that uses a lambda may need the class that it sees.
+   */
+  static void loadForHandles() {
+    loadAll(FOR_HANDLES);
+  }
 
   static void start() {
     for (String name : NAMES) {
       load(name, true);
     }
-    for (String name : LOADED.split("\n", 0)) {
+    loadAll(LOADED);
+  }
+
+  private static void loadAll(String lines) {
+    for (String name : lines.split("\n", 0)) {
       load(name, false);
     }
   }
