@@ -27,10 +27,10 @@ with_entries() {
   "$action" "$@"
 }
 
-# Exports each entry as the value of a numbered variable, and lists those in $references. That is
-# one argument, of at most 128 KiB, so the names are short.
+# Exports each entry as the value of a numbered variable, and lists those in $references. An argument
+# has at most 128 KiB, so a long list goes into variables too, which $lists names.
 number_entries() {
-  count=0 references=''
+  count=0 references='' lists=''
   for entry in "$@" ${real_home:+"JAVA_HOME=$real_home"}; do
     case $entry in
     FLEETWARM_OPTIONS=*) [ -z "$took_options" ] || continue ;;
@@ -41,7 +41,14 @@ number_entries() {
     count=$((count + 1))
     export "_$count=$entry"
     references="$references \${_$count}"
+    [ $((count % 10000)) != 0 ] || export_list
   done
+  [ -z "$lists" ] || [ -z "$references" ] || export_list
+}
+
+export_list() {
+  export "_list$count=$references"
+  lists="$lists \${_list$count}" references=''
 }
 
 # GNU's env expands the references itself, so that no value stands on a command line.
@@ -49,6 +56,7 @@ exec_by_env() {
   # env takes a program with "=" in its path for one more entry.
   case ${1-} in *=*) set -- "$(command -v nice)" -n 0 "$@" ;; esac
   with_entries number_entries
+  [ -z "$lists" ] || exec "$tool" -S "-S\"-i -- $lists\"" "$@"
   exec "$tool" -S "-i -- $references" "$@"
 }
 
@@ -66,7 +74,7 @@ tell_of_dropped() {
   kept=$(env) || return 0
   for entry; do
     case ${entry%%=*} in
-    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: that takes GNU's env, and under 14,000 variables" ;; esac ;;
+    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: that takes GNU's env, and an environment of under half of ARG_MAX" ;; esac ;;
     esac
   done
 }

@@ -16,7 +16,7 @@ given() {
   echo "exit $?"
 }
 
-for count in 7000 7500; do
+for count in 7000 7500 15000; do
   [ "$wrong" = 0 ] || broken "the control failed: $(cat report)"
   given "$bin/java" >expected
   given "$launcher" java -- >got 2>got.err

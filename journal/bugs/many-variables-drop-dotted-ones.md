@@ -6,7 +6,7 @@
 
 **Cause.** `env -S` takes all references in one argument, and Linux limits that to 128 KiB.
 
-**Fix.** Shorter references, which allow over 14,000 variables. Beyond that such names are still dropped, each with a line.
+**Fix.** From 10,000 on, the references go into variables too, which a second `-S` expands. [The size of the environment](dotted-variables-in-a-huge-environment.md) still has a limit.
 
 **Cost.** None.
 

@@ -11,6 +11,9 @@
 - `-XX:+AllowArchivingWithJavaAgent` lets the run go on, but a later JVM without that flag refuses the archive, and stops under `-Xshare:on`.
 - With the agent's jar on the boot class path, the JVM still asks the system class loader to take it, and stops.
 
+No other option bears on either. In OpenJDK's source the first refusal (`check_cds_dump`) asks only for that flag, and the second (`eventHandlerVMInit`) for nothing.
+Taking back the service's own option would change what it does.
+
 An agent in C would be free of the second refusal, and the JVM refuses that too when it writes an archive.
 
 **Test.** `faults/variable-stops-the-start`, which is expected to fail.

@@ -1,0 +1,12 @@
+# OPTIND=x or a very low limit on descriptors stops the launcher (open)
+
+**Found by** a model tester, on the rewritten launcher.
+
+**Showed as.** Status 2, where plain `java` starts. A small program needs `ulimit -n 6` under plain `java`. The launcher failed with up to 14, and started with 16.
+
+**Cause.** dash refuses an `OPTIND` that is no number, and keeps each script on a descriptor of 10 or more.
+
+**Why it stays.** With that variable, or under 12 descriptors, dash ends before the script's first line, so no script can mend it. A first line of `env -S -u OPTIND` would take the variable from the
+service, and BusyBox has no `-S`. `JDK_JAVA_OPTIONS` needs no shell.
+
+**Test.** `faults/shell-stops-the-start`, an expected failure.
