@@ -6,7 +6,7 @@
 
 **Cause.** The list of harmless flags lacked them.
 
-**Fix.** They are listed, with their families. `-Xshare:off` and an absent archive must stay another build: without an archive the JVM decodes classes without a base, so its machine code differs. The manual now says so, and the script expects these two to make one other build.
+**Fix.** They are listed, with their families. `-Xshare:off` and an absent archive must [stay another build](no-archive-makes-another-build.md): without an archive the JVM decodes classes without a base, so its machine code differs. The manual now says so, and the script expects these two to make one other build.
 
 **Cost.** None.
 
