@@ -17,7 +17,7 @@ set -- ${FLEETWARM_OPTIONS-} "$@"
 set +f
 took_options=yes
 
-options='' seeding='' aot='' limits_avx=''
+options='' seeding='' aot='' limits_avx='' boots=''
 while [ "${1---}" != -- ]; do
   case $1 in
   --help | -h) run_instance -cp "$home/lib/instance.jar" fleetwarm.app.Main java ;;
@@ -67,6 +67,9 @@ plan() {
     fi
   fi
   if [ -n "$seeding" ] && may_limit_avx; then echo limits_avx=yes; fi
+  # A search of the class path for the agent starts the JDK's classes for jars, whose settings main
+  # may yet make. With -jar or another agent they start anyway, and an archive fits only its own boot path.
+  if [ -z "$jar$has_agent$has_boot_path$has_archive$aot" ]; then echo boots=yes; fi
   echo "add_module=$add_module"
 }
 
@@ -85,6 +88,11 @@ eval "$planned"
 if [ -n "$aot" ]; then
   # If the JVM finds that the cache is not for it, it says so and does without.
   set -- "-XX:AOTCache=$aot/$aot_cache" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
+fi
+
+if [ -n "$boots" ]; then
+  set -- "-Dfleetwarm.agent=$agent" "$@"
+  agent=${agent%/*}/boot/agent.jar
 fi
 
 # Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That

@@ -110,6 +110,13 @@
                       <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.Agent"/>
                     </manifest>
                   </jar>
+                  <!-- With this one the JVM finds the agent without a search of the class path. -->
+                  <jar destfile="${lib}/boot/agent.jar" compress="false">
+                    <manifest>
+                      <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.Agent"/>
+                      <attribute name="Boot-Class-Path" value="../agent.jar"/>
+                    </manifest>
+                  </jar>
                   <zip destfile="${lib}/hotspot.jar" compress="false">
                     <fileset dir="${project.build.outputDirectory}" excludes="**/agent/**"/>
                     <restrict>

@@ -10,6 +10,6 @@
 
 **Cost.** Opening the JDK's internals to the agent now comes before `main`, and jars are opened twice. Not measured.
 
-**What failed.** `Boot-Class-Path` was not tried: an archive of classes wants the boot class path that it was made with.
+**What failed.** `Boot-Class-Path` serves [only some starts](jar-properties-set-in-main.md): an archive of classes wants the boot class path that it was made with.
 
 **Test.** `faults/agent-opens-all-jars-before-main` and `faults/launcher-starts-another-service`.

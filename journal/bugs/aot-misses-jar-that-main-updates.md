@@ -1,4 +1,4 @@
-# With an AOT cache, a jar that main updates runs stale (open)
+# With an AOT cache, a jar that main updated ran stale
 
 **Found by** a model tester, on the rewritten launcher.
 
@@ -6,6 +6,12 @@
 
 **Cause.** The JVM takes a cached class without opening its jar. The JDK's own `-XX:AOTCache` does the same.
 
-**Why it stays.** The launcher is gone before `main` begins, and cannot know what a service will write. Such a service must do without `--aot`.
+**Fix.** A loader asks a map for a class's lock before it looks in the cache. `AotGuard` stands in for that map until every jar is open, and opens the jars that plain `java` would.
+If a file of the key has changed by then, it adds an empty jar to the boot path, after which the JVM takes only the JDK's classes from the cache.
 
-**Test.** `faults/aot-misses-jar-that-main-updates`, an expected failure.
+**Cost.** With more than one jar, or a module path: a search of the class path for each class until all jars are open, and a `stat` of each jar whenever more were opened. Not timed. The map is a subclass of
+`ConcurrentHashMap`, so such an instance refuses the entries of a seeder without `--aot` that count on there being none. A jar that is only touched turns the cache off too.
+
+**What failed.** Not built: refusing `--aot` for jars that the service can write would take it from every service that runs as root.
+
+**Test.** `faults/aot-misses-jar-that-main-updates`, and `faults/aot-misses-other-changes-by-main` for deleted and new jars, folders and modules.

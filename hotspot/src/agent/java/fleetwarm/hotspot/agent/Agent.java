@@ -2,6 +2,7 @@ package fleetwarm.hotspot.agent;
 
 import java.io.File;
 import java.lang.instrument.Instrumentation;
+import java.net.URISyntaxException;
 
 /**
  * What the JVM starts as an agent, on any JDK from 11 on. It loads the rest apart from the service,
@@ -15,6 +16,7 @@ public final class Agent {
 
   /** The options are those of {@code fleetwarm java}, with semicolons between the words. */
   public static void premain(String options, Instrumentation instrumentation) {
+    String told = System.clearProperty("fleetwarm.agent");
     // Our own tools inherit a variable that names the agent, and are not the service that it means.
     if (System.getProperty("fleetwarm.launcher") != null) {
       return;
@@ -33,10 +35,7 @@ public final class Agent {
         return;
       }
       String words = options == null ? "" : options;
-      File home =
-          new File(Agent.class.getProtectionDomain().getCodeSource().getLocation().toURI())
-              .getParentFile();
-      File jar = new File(home, "hotspot.jar");
+      File jar = new File(homeOf(told), "hotspot.jar");
       // With this method's own parameters, reflection need generate no classes for the call.
       new EngineLoader(jar, ClassLoader.getPlatformClassLoader())
           .loadClass("fleetwarm.hotspot.instance.Instance")
@@ -45,6 +44,15 @@ public final class Agent {
     } catch (Exception | LinkageError e) {
       giveUp(String.valueOf(e.getCause() != null ? e.getCause() : e));
     }
+  }
+
+  /** A class on the boot path does not know its jar, so the launcher tells it. */
+  private static File homeOf(String told) throws URISyntaxException {
+    File jar =
+        told != null
+            ? new File(told)
+            : new File(Agent.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    return jar.getParentFile();
   }
 
   private static void giveUp(String why) {

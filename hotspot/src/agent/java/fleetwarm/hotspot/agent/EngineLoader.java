@@ -2,33 +2,56 @@ package fleetwarm.hotspot.agent;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 
 /**
  * Loads our classes from one jar, and never asks a loader of the service's. A URLClassLoader would
  * ask its parent first, and make a URL, a code source and a package for each class.
+ *
+ * <p>It reads the jar itself, which is not compressed and has no comment. ZipFile would start the
+ * JDK's classes for jars and files, and they read their settings once, before main could make them.
  */
 final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer<IntUnaryOperator> {
-  private final ZipFile jar;
+  private static final int END = 0x06054b50;
+  private static final int END_BYTES = 22;
+  private static final int ENTRY_BYTES = 46;
+  private static final int LOCAL_BYTES = 30;
+
+  private final RandomAccessFile file;
+  private final byte[] index;
+  private final Map<String, Integer> entries = new HashMap<>(2048);
+  private final File path;
   private Optional<IntUnaryOperator> hiding = Optional.empty();
 
-  EngineLoader(File jar, ClassLoader parent) throws IOException {
+  EngineLoader(File path, ClassLoader parent) throws IOException {
     super("fleetwarm", parent);
-    this.jar = new ZipFile(jar);
+    this.path = path;
     // The service's -ea is not meant for us.
     clearAssertionStatus();
+    file = new RandomAccessFile(path, "r");
+    byte[] end = read(file.length() - END_BYTES, END_BYTES);
+    if (int4(end, 0) != END) {
+      throw new IOException(path + " is damaged");
+    }
+    index = read(int4(end, 16), int4(end, 12));
+    for (int at = 0; at < index.length; ) {
+      int nameBytes = int2(index, at + 28);
+      entries.put(new String(index, at + ENTRY_BYTES, nameBytes, StandardCharsets.ISO_8859_1), at);
+      at += ENTRY_BYTES + nameBytes + int2(index, at + 30) + int2(index, at + 32);
+    }
   }
 
   /** The jar. */
   @Override
   public File get() {
-    return new File(jar.getName());
+    return path;
   }
 
   /** Takes what hides a thread from agents with 1, shows it with 0, and gives what it was. */
@@ -56,16 +79,34 @@ final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer
   }
 
   @Override
-  protected Class<?> findClass(String name) throws ClassNotFoundException {
-    ZipEntry entry = jar.getEntry(name.replace('.', '/').concat(".class"));
-    if (entry == null) {
+  protected synchronized Class<?> findClass(String name) throws ClassNotFoundException {
+    Integer at = entries.get(name.replace('.', '/').concat(".class"));
+    if (at == null) {
       throw new ClassNotFoundException(name);
     }
-    try (InputStream in = jar.getInputStream(entry)) {
-      byte[] bytes = new byte[(int) entry.getSize()];
-      return defineClass(name, bytes, 0, in.readNBytes(bytes, 0, bytes.length));
+    try {
+      long start = int4(index, at + 42);
+      byte[] local = read(start, LOCAL_BYTES);
+      byte[] bytes =
+          read(start + LOCAL_BYTES + int2(local, 26) + int2(local, 28), int4(index, at + 24));
+      return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     }
+  }
+
+  private byte[] read(long start, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    file.seek(start);
+    file.readFully(bytes);
+    return bytes;
+  }
+
+  private static int int2(byte[] in, int at) {
+    return (in[at] & 0xFF) | (in[at + 1] & 0xFF) << 8;
+  }
+
+  private static int int4(byte[] in, int at) {
+    return int2(in, at) | int2(in, at + 2) << 16;
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import jdk.internal.loader.BuiltinClassLoader;
 import jdk.internal.loader.URLClassPath;
+import jdk.internal.misc.VM;
 
 /**
  * The JVM puts an agent's jar at the end of the service's class path, and its search for the
@@ -18,19 +19,37 @@ import jdk.internal.loader.URLClassPath;
  * then.
  */
 final class ClassPath {
+  private static final String AOT_OPTION = "-XX:AOTCache=";
+
   private ClassPath() {}
 
-  /** Undoes both. Call it before main, once the agent's own classes are loaded. */
+  /**
+   * Undoes both, and guards an AOT cache. Call it before main, once the agent's own classes are
+   * loaded.
+   */
   static void rewind(Instrumentation instrumentation) {
     Wire.openInternals(instrumentation);
     if (!(ClassLoader.getSystemClassLoader() instanceof BuiltinClassLoader loader)) {
       return;
     }
     URLClassPath path = (URLClassPath) read(loader, BuiltinClassLoader.class, "ucp");
+    takeAgentOff(loader, path);
+    for (String option : VM.getRuntimeArguments()) {
+      if (option.startsWith(AOT_OPTION) && option.endsWith("/fleetwarm.aot")) {
+        File folder = new File(option.substring(AOT_OPTION.length())).getParentFile();
+        AotGuard.start(new File(folder, "fleetwarm.key"), loader, path, instrumentation);
+      }
+    }
+  }
+
+  private static void takeAgentOff(BuiltinClassLoader loader, URLClassPath path) {
     List<URL> urls = field(path, "path");
     // An agent before ours has had the same search, as under plain java.
     if (urls.size() != givenEntries() + 1 || !urls.getLast().getPath().endsWith("/agent.jar")) {
       return;
+    }
+    if (urls.getLast().getPath().endsWith("/boot/agent.jar")) {
+      leaveBootPath(loader);
     }
     // The jars are left to the collector, as a thread of another agent's may be reading one.
     synchronized (path) {
@@ -45,6 +64,17 @@ final class ClassPath {
     }
   }
 
+  /** The VM has its own list for classes. This one would show our jar among the resources. */
+  private static void leaveBootPath(BuiltinClassLoader loader) {
+    Object platform = read(loader, BuiltinClassLoader.class, "parent");
+    Object boot = read(platform, BuiltinClassLoader.class, "parent");
+    if (read(boot, BuiltinClassLoader.class, "ucp") instanceof URLClassPath path
+        && path.getURLs().length == 1) {
+      long field = Raw.UNSAFE.objectFieldOffset(BuiltinClassLoader.class, "ucp");
+      Raw.UNSAFE.putReferenceVolatile(boot, field, null);
+    }
+  }
+
   private static int givenEntries() {
     String given = System.getProperty("java.class.path", "");
     boolean hasNone = given.isEmpty() && System.getProperty("jdk.module.main") != null;
@@ -52,11 +82,11 @@ final class ClassPath {
   }
 
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  private static <T> T field(URLClassPath path, String name) {
+  static <T> T field(URLClassPath path, String name) {
     return (T) read(path, URLClassPath.class, name);
   }
 
-  private static Object read(Object holder, Class<?> type, String field) {
+  static Object read(Object holder, Class<?> type, String field) {
     return Raw.UNSAFE.getReference(holder, Raw.UNSAFE.objectFieldOffset(type, field));
   }
 }

@@ -1,0 +1,60 @@
+package fleetwarm.hotspot.instance;
+
+import fleetwarm.hotspot.fingerprint.Inode;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The files that an AOT cache stands for, as they were before main. conf/aot.sh lists them. */
+final class CachedJars {
+  private final Map<File, @Nullable Inode> files = new HashMap<>();
+  private boolean hasFolders;
+
+  CachedJars(File key) throws IOException {
+    String text;
+    try (InputStream in = new FileInputStream(key)) {
+      text = new String(in.readAllBytes(), Charset.forName(System.getProperty("sun.jnu.encoding")));
+    }
+    for (String line : text.split("\n", 0)) {
+      boolean isFolder = line.startsWith("folder ");
+      boolean isAbsent = line.startsWith("absent ");
+      if (isFolder || isAbsent || line.startsWith("jar ")) {
+        File file = new File(line.substring(line.indexOf(' ') + 1));
+        Inode inode = Inode.of(file);
+        if ((inode == null) != isAbsent) {
+          throw new IOException(file + " has changed");
+        }
+        files.put(file, inode);
+        hasFolders |= isFolder;
+      }
+    }
+  }
+
+  int count() {
+    return files.size();
+  }
+
+  /** A class may appear in one at any time, and hide one of a jar. */
+  boolean hasFolders() {
+    return hasFolders;
+  }
+
+  /** One that may have been written, replaced, made or deleted since, or null. */
+  @Nullable File changed() {
+    for (Map.Entry<File, @Nullable Inode> file : files.entrySet()) {
+      Inode then = file.getValue();
+      Inode now = Inode.of(file.getKey());
+      if (!Objects.equals(then, now)
+          || (then != null && now != null && now.changedNs != then.changedNs)) {
+        return file.getKey();
+      }
+    }
+    return null;
+  }
+}
