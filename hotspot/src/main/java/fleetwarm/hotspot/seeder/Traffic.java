@@ -6,8 +6,9 @@ import java.util.Map;
 
 /**
  * Counts the process's CPU time while the service serves, as opposed to keeping house. A timer's
- * thread sleeps between its tasks. One that waits for input, or works without pause, is awake at
- * every look. So a spell counts if such threads get work to do, or the service is busy outright.
+ * thread sleeps between its tasks. One that waits for input, or works without pause, is awake,
+ * though a pool may pass that job around. So a spell counts if each look finds threads awake that
+ * get work to do, or the service is busy outright.
  */
 final class Traffic {
   /** One of the service's threads at one moment, with all the CPU time that it has had. */
@@ -22,7 +23,10 @@ final class Traffic {
   private static final double LEAST_AWAKE_WORK = 0.001;
 
   private Map<Long, Long> cpuAtStartNs = Map.of();
+
+  /** By thread, with a bit for each look of this spell. */
   private final Map<Long, Integer> awakeLooks = new HashMap<>();
+
   private int looks;
   private long startNs;
   private long processAtStartNs;
@@ -37,7 +41,7 @@ final class Traffic {
   boolean look(List<Reading> threads, long nowNs, long processCpuNs) {
     for (Reading thread : threads) {
       if (thread.isAwake) {
-        awakeLooks.put(thread.threadId, awakeLooks.getOrDefault(thread.threadId, 0) + 1);
+        awakeLooks.put(thread.threadId, awakeLooks.getOrDefault(thread.threadId, 0) | 1 << looks);
       }
     }
     if (++looks < LOOKS_IN_A_SPELL) {
@@ -59,12 +63,19 @@ final class Traffic {
   private boolean endSpell(List<Reading> threads, long lengthNs) {
     Map<Long, Long> cpuAtEndNs = new HashMap<>();
     long workNs = 0;
-    long awakeWorkNs = 0;
+    long[] awakeWorkByLookNs = new long[looks];
     for (Reading thread : threads) {
       long usedNs = thread.cpuNs - cpuAtStartNs.getOrDefault(thread.threadId, 0L);
       workNs += usedNs;
-      awakeWorkNs += awakeLooks.getOrDefault(thread.threadId, 0) == looks ? usedNs : 0;
+      int awake = awakeLooks.getOrDefault(thread.threadId, 0);
+      for (int look = 0; look < looks; look++) {
+        awakeWorkByLookNs[look] += (awake >> look & 1) * usedNs;
+      }
       cpuAtEndNs.put(thread.threadId, thread.cpuNs);
+    }
+    long awakeWorkNs = workNs;
+    for (long atOneLookNs : awakeWorkByLookNs) {
+      awakeWorkNs = Math.min(awakeWorkNs, atOneLookNs);
     }
     cpuAtStartNs = cpuAtEndNs;
     awakeLooks.clear();

@@ -46,6 +46,21 @@ class TrafficTest {
     assertThat(traffic.servedNs()).isEqualTo(2 * SPELL_NS);
   }
 
+  @Test
+  void pool_thatTakesTurnsToWaitForInput_counts() {
+    for (int look = 1; look <= 3 * Traffic.LOOKS_IN_A_SPELL; look++) {
+      long eachNs = look * LOOK_NS / 100;
+      traffic.look(
+          List.of(
+              new Traffic.Reading(1, look % 2 == 0, eachNs),
+              new Traffic.Reading(2, look % 2 == 1, eachNs)),
+          look * LOOK_NS,
+          2 * eachNs);
+    }
+
+    assertThat(traffic.servedNs()).isEqualTo(4 * SPELL_NS / 100);
+  }
+
   /** With these shares of a core. The listener is always awake, and the worker at times. */
   private void run(int spells, double listener, double worker) {
     for (int look = 0; look < spells * Traffic.LOOKS_IN_A_SPELL; look++) {
