@@ -20,6 +20,10 @@ final class Announcer {
   private String name = "";
   private long seedingSinceS;
   private boolean nameStored;
+
+  /** An instance that only differs from a seeded build in a trait must not take its name away. */
+  private boolean nameAwaitsCode;
+
   private Traits traits = Traits.NONE;
   private boolean traitsStored;
   private boolean savedCode;
@@ -33,6 +37,7 @@ final class Announcer {
     name = config.name();
     seedingSinceS = config.seedingSinceS();
     traits = config.traits();
+    nameAwaitsCode = seedingSinceS == 0 && !traits.isEmpty();
     if (seedingSinceS == 0) {
       postpone();
     } else {
@@ -47,6 +52,14 @@ final class Announcer {
 
   synchronized void savedCode() {
     savedCode = true;
+    sawCode();
+  }
+
+  synchronized void sawCode() {
+    if (nameAwaitsCode) {
+      nameAwaitsCode = false;
+      postpone();
+    }
   }
 
   /** Takes a note that the cache has. */
@@ -106,7 +119,7 @@ final class Announcer {
   }
 
   private boolean owesName() {
-    return !name.isEmpty() && !nameStored;
+    return !name.isEmpty() && !nameStored && !nameAwaitsCode;
   }
 
   private boolean owesTraits() {

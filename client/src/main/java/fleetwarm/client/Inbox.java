@@ -48,6 +48,7 @@ final class Inbox {
     }
     if (!fresh.isEmpty() && !closed) {
       meters.received.addAndGet(fresh.size());
+      announcer.sawCode();
       try {
         receiver.received(fresh);
       } catch (Throwable thrown) {

@@ -104,8 +104,8 @@ final class AwaitCommand implements Callable<Integer> {
           throw new IOException(words(refusal.get()));
         } else if (isLate && isOvertaken) {
           throw new IOException(
-              progress(build.get(), "has a running seeder that is not yet mature")
-                  + ", from an earlier run");
+              progress(build.get(), "was seeded before")
+                  + "; a seeder that runs now is not yet mature");
         } else if (isLate) {
           throw new IOException(
               reason(survey, build) + refusal.map(note -> "; " + words(note)).orElse(""));
@@ -120,21 +120,26 @@ final class AwaitCommand implements Callable<Integer> {
   }
 
   /**
-   * A program that ends well reports 100%, and may have been only a step before the service. So
-   * that share does not count while seeders of the build run, and none of them is mature.
+   * Whether a build of this name has running seeders of which none is mature, and they may be the
+   * ones that count. A program that ends well reports 100%, but may have been only a step before
+   * the service. And which build got the name last rests on the seeders' clocks.
    */
-  private boolean isOvertaken(Build build, CacheAdmin admin, Survey survey)
+  private boolean isOvertaken(Build seeded, CacheAdmin admin, Survey survey)
       throws InterruptedException {
-    if (build.notes().seededPercent(name) < 100) {
-      return false;
-    }
-    List<String> states =
-        admin.census(survey.answering()).stream()
-            .flatMap(census -> census.groups().stream())
-            .filter(group -> group.fingerprint().equals(build.fingerprint()))
-            .map(Census.Group::state)
+    List<Hash> rivals =
+        survey.named(name).stream()
+            .map(Build::fingerprint)
+            .filter(
+                each ->
+                    !each.equals(seeded.fingerprint()) || seeded.notes().seededPercent(name) >= 100)
             .toList();
-    return states.contains(Census.IMMATURE) && !states.contains(Census.SEEDING);
+    return !rivals.isEmpty()
+        && Fleet.of(admin.census(survey.answering())).stream()
+            .filter(fleet -> rivals.contains(fleet.fingerprint()))
+            .map(Fleet::byState)
+            .anyMatch(
+                states ->
+                    states.containsKey(Census.IMMATURE) && !states.containsKey(Census.SEEDING));
   }
 
   /** The word of a seeder that cannot seed, unless another has named a build since. */
