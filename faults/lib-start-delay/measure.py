@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import socket
 import statistics
 import subprocess
@@ -57,7 +58,8 @@ def cut_after(limit: int) -> Callable[[socket.socket], None]:
     return serve
 
 
-def first_answer_ms(core: int, command: list[str]) -> float:
+def first_answer_ms(core: int, command: list[str]) -> tuple[float, float]:
+    """By the clock, and in CPU time."""
     environment = {key: value for key, value in os.environ.items() if key != "FLEETWARM_CACHE"}
     pipe, start = subprocess.PIPE, time.monotonic()
     with subprocess.Popen(
@@ -68,9 +70,10 @@ def first_answer_ms(core: int, command: list[str]) -> float:
         process.stdin.flush()
         answer = process.stdout.readline()
         elapsed = time.monotonic() - start
-        process.kill()
+        os.kill(process.pid, signal.SIGKILL)
+        usage = os.wait4(process.pid, 0)[2]
     assert answer == b"fee 87\n", (command, answer)
-    return elapsed * 1000
+    return elapsed * 1000, (usage.ru_utime + usage.ru_stime) * 1000
 
 
 def compare(title: str, plain: list[str], cached: Callable[[str], list[str]], cut_bytes: int) -> None:
@@ -86,7 +89,7 @@ def compare(title: str, plain: list[str], cached: Callable[[str], list[str]], cu
 
         def run(core: int) -> list[dict[str, float]]:
             return [
-                {kind: first_answer_ms(core, kinds[kind]) for kind in random.sample(list(kinds), len(kinds))}
+                {kind: first_answer_ms(core, kinds[kind])[0] for kind in random.sample(list(kinds), len(kinds))}
                 for _ in range(-(-ROUNDS // len(CORES)))
             ]
 
@@ -99,7 +102,8 @@ def compare(title: str, plain: list[str], cached: Callable[[str], list[str]], cu
         print(f"  {kind}: later by {median:.0f} ms in the median, {p99:.0f} at the p99, {late[-1]:.0f} at most")
 
 
-compare("stock JVM", [JAVA, *WEB], lambda cache: [LAUNCHER, "java", "--cache", cache, "--", *WEB], 100_000)
-compare(
-    "small runtime", [LAUNCHER, "replay", *GUEST], lambda cache: [LAUNCHER, "replay", "--cache", cache, *GUEST], 600
-)
+if __name__ == "__main__":
+    compare("stock JVM", [JAVA, *WEB], lambda cache: [LAUNCHER, "java", "--cache", cache, "--", *WEB], 100_000)
+    compare(
+        "small runtime", [LAUNCHER, "replay", *GUEST], lambda cache: [LAUNCHER, "replay", "--cache", cache, *GUEST], 600
+    )

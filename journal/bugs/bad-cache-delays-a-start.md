@@ -18,4 +18,4 @@ and two plain starts differ by too much to settle the other kinds.
 
 **Not tried.** A lower priority for the agent's threads until the first answer. A large guest was not timed again.
 
-**Test.** None, as it is a timing. `faults/lib-start-delay` measures it.
+**Test.** `faults/start-is-late-on-one-core`, which counts CPU time and is expected to fail. `faults/lib-start-delay` measures by the clock.

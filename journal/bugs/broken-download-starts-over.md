@@ -1,0 +1,11 @@
+# A download that breaks may start over (open)
+
+**Found by** a model developer, as the limit of [an earlier fix](slow-download-starts-over-for-ever.md).
+
+**Shows as.** A link broke halfway through 12 MB. It cost nothing by itself, but 18 MB were read if the build had grown and the node had restarted meanwhile. No entry is lost.
+
+**Cause.** A pack is one chain, whose segments number their claims by all that came before. A node can go on only in a chain that it has, and a changed build makes another.
+
+**Why it stays.** The follower would have to tell which entries it has, and the node to build a pack for each such follower, just when a herd has lost a node. That is another protocol, and was not tried.
+
+**Test.** `faults/broken-download-starts-over`, which is expected to fail.
