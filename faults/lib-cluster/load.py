@@ -336,7 +336,9 @@ def instances(t, service):
 
 def watch_readiness(t, slot):
     while not t.done.wait(0.3):
-        began, status = now(), t.get(slot, "/ready")[0]
+        # It is held against fetches, which go wherever the member's name leads.
+        process = TWIN if t.routes[NEAR, slot].target == t.ports[TWIN] else slot
+        began, status = now(), t.get(process, "/ready")[0]
         t.note("ready", began, now(), t.port(slot), status)
 
 
