@@ -28,7 +28,7 @@ def restart_on_full_disk(temporary):
         r.start(0, FLEETWARM_JAVA_OPTS="-Djava.io.tmpdir=" + temporary)
         until(lambda: r.nodes[0].poll() is not None or r.get(0, "/ready")[0] == 200, 30)
         if r.nodes[0].poll() is None:
-            return r.ready(seconds=20)
+            return r.ready(seconds=20) or print([r.get(i, "/ready") for i in range(3)], r.log("node0"))
         print("the node exits with", r.nodes[0].returncode)
     print("\n".join(r.log("node0").splitlines()[-12:]))
     return False
@@ -43,6 +43,7 @@ def retire(name):
 r.up()
 for name, megabytes in ("control", 1), ("old", 60):
     r.fill(name, megabytes) == 50 * megabytes or broken("not all was saved")
+until(lambda: len({node["stored_bytes"] for node in r.status()["nodes"]}) == 1, 20) or broken("a node lags")
 until(lambda: os.path.getsize(r.data(0) + "/ballast") >= 50 << 20, 20) or broken("there is no ballast")
 
 print("== control: the temporary folder is on another disk")

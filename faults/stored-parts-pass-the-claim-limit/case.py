@@ -16,7 +16,7 @@ def main():
     c = Clients(Rig(1), "1g")
     if trial(c, "control", 4) != ("acknowledged", True):
         could_not_run("the control failed")
-    return trial(c, "wordy", 30) != ("INVALID", False)
+    return trial(c, "wordy", 17) != ("INVALID", False)
 
 
 case(main)
