@@ -44,7 +44,6 @@
           <compilerArgs combine.children="append">
             <arg>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
-            <arg>--add-exports=java.base/sun.security.ec=ALL-UNNAMED</arg>
             <!-- For the linter, as in .mvn/jvm.config. -->
             <arg>-J--sun-misc-unsafe-memory-access=allow</arg>
             <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
@@ -79,7 +78,6 @@
           <jvm>${jdk25.home}/bin/java</jvm>
           <argLine>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED
             --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
-            --add-exports=java.base/sun.security.ec=ALL-UNNAMED
             --add-exports=java.base/sun.security.provider=ALL-UNNAMED
             --add-exports=java.base/com.sun.crypto.provider=ALL-UNNAMED
             --add-opens=java.base/java.security=ALL-UNNAMED

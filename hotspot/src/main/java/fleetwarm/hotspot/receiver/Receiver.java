@@ -48,7 +48,7 @@ public final class Receiver implements Role, Observer<World> {
   /** So long after the last install, names are dropped if there are many; and later, entries. */
   private static final long SHED_NS = 3_000_000_000L;
 
-  /** By then a look also waits for the end of {@link Marking}, for which it looks this often. */
+  /** Past the start a look waits for the end of {@link Marking}, for which it looks this often. */
   private static final long MARKING_PAUSE_NS = 20_000_000;
 
   private static final int FEW_NAMES = 2000;
@@ -74,6 +74,7 @@ public final class Receiver implements Role, Observer<World> {
   private long lastInstallNs = nextLookNs;
   private int namesAfterShed;
   private boolean shrunk;
+  private boolean redeployed;
 
   public Receiver(Sharing.Wiring wiring) {
     Tripwires.lay();
@@ -103,7 +104,7 @@ public final class Receiver implements Role, Observer<World> {
         restart();
       }
       drain();
-      if (nowNs - nextLookNs >= 0 && nowNs - lastInstallNs > SHED_NS && Marking.isUnderWay()) {
+      if (nowNs - nextLookNs >= 0 && isPastTheStart(nowNs) && Marking.isUnderWay()) {
         nextLookNs = nowNs + MARKING_PAUSE_NS;
       } else if (nowNs - nextLookNs >= 0) {
         int changes = look(nowNs);
@@ -168,6 +169,11 @@ public final class Receiver implements Role, Observer<World> {
     }
   }
 
+  /** A start's installs come to an end, but a service may replace its loaders for ever. */
+  private boolean isPastTheStart(long nowNs) {
+    return redeployed || nowNs - lastInstallNs > SHED_NS;
+  }
+
   /** A label stands for the newest loader that has it. */
   private void followLoaders() {
     Set<String> replaced = new HashSet<>();
@@ -180,6 +186,7 @@ public final class Receiver implements Role, Observer<World> {
     // Verdicts on the older loader's classes must not serve code of the newer one's.
     for (String label : replaced) {
       if (world.hasUsed(label) || search.knows(label)) {
+        redeployed = true;
         restart();
         searchAgain(replaced);
         return;
