@@ -13,10 +13,10 @@ for method in ofRecord ofLambda ofJdk; do
 done
 published Patched.read Patched.ofRecord Patched.ofLambda Patched.ofJdk
 
-# The write comes once the seeder has published code, and so has laid its hooks.
+# The write comes once the seeder has judged a compile, and so has laid its hooks.
 "$launcher" java --seed --name late --stats seeder.json -- $jvm -XX:+UseCondCardMark "$export" -cp classes Patched late >seeder.out 2>&1 &
 seeder=$!
-until "$launcher" explain --pid $seeder Patched.read 2>&1 | grep -q '^  is published' || ! kill -0 $seeder; do sleep 0.2; done
+until "$launcher" explain --pid $seeder Patched. 2>&1 | grep -q '^  is ' || ! kill -0 $seeder; do sleep 0.2; done
 : >go
 wait $seeder || broken "the seeder failed: $(cat seeder.out)"
 shown Patched.ofJdk 739100
