@@ -2,11 +2,11 @@
 
 **Found by** a model tester, on the rewritten launcher.
 
-**Showed as.** Status 2, where plain `java` starts. A small program needs `ulimit -n 6` under plain `java`. The launcher failed with up to 14, and started with 16.
+**Showed as.** Status 2, where plain `java` starts. A small program needs `ulimit -n 6` under plain `java`. The launcher failed with up to 14, and started with 15.
 
 **Cause.** dash refuses an `OPTIND` that is no number, and keeps each script on a descriptor of 10 or more.
 
 **Why it stays.** With that variable, or under 12 descriptors, dash ends before the script's first line, so no script can mend it. A first line of `env -S -u OPTIND` would take the variable from the
-service, and BusyBox has no `-S`. `JDK_JAVA_OPTIONS` needs no shell.
+service, and BusyBox has no `-S`. `JDK_JAVA_OPTIONS` needs no shell. From 12 to 14 it is the scripts that the launcher sources; joining them was not tried.
 
 **Test.** `faults/shell-stops-the-start`, an expected failure.
