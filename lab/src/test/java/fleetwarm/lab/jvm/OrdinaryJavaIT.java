@@ -16,12 +16,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The language's features and the library's intrinsics, on code that a seeder compiled. */
 class OrdinaryJavaIT {
+  private static final String EXCEPTIONS = "Language.exceptions";
+
   /**
    * The methods that a seeder may refuse, each for just this reason. Their answers still count. A
-   * proxy's own methods cannot be shared, and C2 may inline them.
+   * proxy's own methods cannot be shared, and C2 may inline them. In a method that fails all the
+   * time, C2 may leave a copy of an array unchecked.
    */
   private static final Map<String, String> EXCUSED =
-      Map.of("Language.proxies", "generated at run time");
+      Map.of(
+          "Language.proxies", "generated at run time", EXCEPTIONS, "would fail without its frame");
 
   private static final int CALLS = 1500;
 
@@ -45,19 +49,22 @@ class OrdinaryJavaIT {
   @Execution(CONCURRENT)
   @ValueSource(strings = {"-XX:+UseG1GC", "-XX:+UseSerialGC"})
   void java_seeded_runsCachedCodeAndAnswersAsPlainJava(String collector) throws Exception {
-    String[] shared =
-        methods.stream().filter(method -> !EXCUSED.containsKey(method)).toArray(String[]::new);
+    List<String> shared = new ArrayList<>(methods);
+    shared.removeAll(EXCUSED.keySet());
     Jvm seeder =
         guest
             .withFlags(collector)
-            .withOptions("--public", "Language*", "--public", "Intrinsics*")
+            .withOptions("--public", "Language*.*", "--public", "Intrinsics*.*")
             .seeder();
     for (String method : methods) {
       seeder.call(method, CALLS);
     }
-    seeder.awaitPublished(shared);
+    seeder.awaitPublished(shared.toArray(String[]::new));
     for (String method : EXCUSED.keySet()) {
       seeder.awaitPublishedOrRefused(method, EXCUSED.get(method));
+    }
+    if (seeder.hasPublished(EXCEPTIONS)) {
+      shared.add(EXCEPTIONS);
     }
     guest.assertSameAsPlain(seeder);
 

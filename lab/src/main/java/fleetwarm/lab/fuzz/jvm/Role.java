@@ -19,6 +19,10 @@ enum Role {
   /** Goes on where the seeder stopped. */
   TWIN(Past.PUBLISHER, Flags.INSTANCE + Flags.UNCOMPILED + Flags.VERIFIED),
   CONSUMER(Past.CONSUMER, Flags.INSTANCE + Flags.UNCOMPILED + Flags.VERIFIED),
+  /** Also takes the cached code of the JDK and the host that has inlined a program. */
+  INLINING(
+      Past.CONSUMER,
+      Flags.INSTANCE + Flags.forPrograms("CompileThresholdScaling", Flags.NEVER) + Flags.VERIFIED),
   /** Cached code beside C1's and C2's. Its collections are not verified, and so can be many. */
   MIXED(
       Past.CONSUMER,
