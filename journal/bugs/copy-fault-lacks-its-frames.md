@@ -11,6 +11,10 @@ beforehand has no such call: a bad one goes to the interpreter.
 
 **Cost.** 19 of about 4,000 entries of payments. [The samples](../stricter-claims.md#copies-inlining-and-opcodes) still start warm.
 
+In a method that fails all the time, the refusal can come in one seeding and not in the next, as `OrdinaryJavaIT` showed.
+
+**Left.** [`Array.newInstance`](new-array-fault-lacks-its-frames.md).
+
 **What failed.** Hooks that made C2 call the real method there.
 
 - To ask `arraycopy_restore_alloc_state` beforehand crashed C2, as that function also rewinds the parser.
