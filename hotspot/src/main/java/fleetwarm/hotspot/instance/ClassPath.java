@@ -1,10 +1,14 @@
 package fleetwarm.hotspot.instance;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.wire.Wire;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
 import java.net.URL;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,8 @@ import jdk.internal.misc.VM;
  * then.
  */
 final class ClassPath {
+  private static final String AGENT = "/agent.jar";
+  private static final String BOOT_AGENT = "/boot" + AGENT;
   private static final String AOT_OPTION = "-XX:AOTCache=";
 
   private ClassPath() {}
@@ -44,12 +50,16 @@ final class ClassPath {
 
   private static void takeAgentOff(BuiltinClassLoader loader, URLClassPath path) {
     List<URL> urls = field(path, "path");
-    // An agent before ours has had the same search, as under plain java.
-    if (urls.size() != givenEntries() + 1 || !urls.getLast().getPath().endsWith("/agent.jar")) {
-      return;
-    }
-    if (urls.getLast().getPath().endsWith("/boot/agent.jar")) {
+    if (!urls.isEmpty() && urls.getLast().getPath().endsWith(BOOT_AGENT)) {
       leaveBootPath(loader);
+      renameForChildren();
+    }
+    // An agent before ours has had the same search, as under plain java. The JDK may have dropped
+    // entries.
+    if (urls.isEmpty()
+        || urls.size() > givenEntries() + 1
+        || !urls.getLast().getPath().endsWith(AGENT)) {
+      return;
     }
     // The jars are left to the collector, as a thread of another agent's may be reading one.
     synchronized (path) {
@@ -68,10 +78,42 @@ final class ClassPath {
   private static void leaveBootPath(BuiltinClassLoader loader) {
     Object platform = read(loader, BuiltinClassLoader.class, "parent");
     Object boot = read(platform, BuiltinClassLoader.class, "parent");
-    if (read(boot, BuiltinClassLoader.class, "ucp") instanceof URLClassPath path
-        && path.getURLs().length == 1) {
+    if (read(boot, BuiltinClassLoader.class, "ucp") instanceof URLClassPath path) {
+      List<URL> others = new ArrayList<>();
+      for (URL url : path.getURLs()) {
+        if (!url.getPath().endsWith("/hotspot" + AGENT)) {
+          others.add(url);
+        }
+      }
       long field = Raw.UNSAFE.objectFieldOffset(BuiltinClassLoader.class, "ucp");
-      Raw.UNSAFE.putReferenceVolatile(boot, field, null);
+      Raw.UNSAFE.putReferenceVolatile(
+          boot, field, others.isEmpty() ? null : new URLClassPath(others.toArray(new URL[0])));
+    }
+  }
+
+  /**
+   * A child JVM may copy this one's options and add an archive of classes, which our boot path
+   * would spoil. So the VM's record of them gets the name of the ordinary jar.
+   */
+  private static void renameForChildren() {
+    try {
+      long options = Raw.word(VmTables.offset("Arguments::_jvm_args_array"));
+      int count = Raw.i4(VmTables.offset("Arguments::_num_jvm_args"));
+      for (int i = 0; i < count; i++) {
+        long text = Raw.word(options + (long) i * Long.BYTES);
+        int length = 0;
+        while (Raw.u1(text + length) != 0) {
+          length++;
+        }
+        String option = new String(Raw.bytes(text, length + 1), ISO_8859_1);
+        int at = option.indexOf(BOOT_AGENT + "=");
+        if (at >= 0 && option.startsWith("-agentlib:instrument=")) {
+          String rest = option.substring(at + BOOT_AGENT.length() - AGENT.length());
+          Raw.put(text + at, rest.getBytes(ISO_8859_1));
+        }
+      }
+    } catch (RuntimeException | LinkageError e) {
+      // Such a JVM takes no shared code either, and the instance says so.
     }
   }
 
