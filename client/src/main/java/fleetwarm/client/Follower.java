@@ -173,9 +173,13 @@ final class Follower implements Runnable {
     }
   }
 
+  /** How many nodes a round asks. */
+  static int widthAfter(int failures, List<Link> links) {
+    return failures < FAILURES_UNTIL_PROBING ? links.size() : PROBE_WIDTH;
+  }
+
   private Call ask() throws IOException, InterruptedException {
-    int width = failures < FAILURES_UNTIL_PROBING ? links.size() : PROBE_WIDTH;
-    Race race = new Race(links, node, width, patience.begin());
+    Race race = new Race(links, node, widthAfter(failures, links), patience.begin());
     try {
       if (connected) {
         // A node that is cut off still serves a pack, so the poll after one is not a long poll.

@@ -29,7 +29,9 @@ final class SideFeed implements Runnable {
   private final SegmentReader reader;
   private final Pace pace;
   private final Lock turn = new ReentrantLock(/* fair= */ true);
+  private final Backoff backoff = new Backoff();
   private int node;
+  private int failures;
   private volatile boolean closed;
 
   /** It asks for what the nodes have got since {@code sinceNs}. */
@@ -64,19 +66,25 @@ final class SideFeed implements Runnable {
   public void run() {
     while (!closed) {
       try {
-        poll();
+        // It is for the follower alone to find out when the cache is back.
+        if (!meters.away) {
+          poll();
+          failures = 0;
+          backoff.reset();
+        }
       } catch (Throwable anyFailure) {
         // The follower brings the entries later, and tells of a cache or a heap that is in trouble.
         node = (node + 1) % links.size();
+        failures++;
       }
-      Threads.sleep(INTERVAL_MS);
+      Threads.sleep(Math.max(INTERVAL_MS, failures == 0 ? 0 : backoff.nextMs()));
     }
   }
 
   private void poll() throws IOException, InterruptedException {
     Cursor cursor = Cursor.lookingBack(reader.chain(), Clock.msSince(sinceNs));
     Request request = new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0);
-    Race race = new Race(links, node, links.size(), Clock.after(ANSWER_MS));
+    Race race = new Race(links, node, Follower.widthAfter(failures, links), Clock.after(ANSWER_MS));
     Call call;
     try {
       call = race.run(request, Answer.Segments.class);
