@@ -114,7 +114,7 @@ public final class PublishAttempt {
    *
    * @param members who answered at each address
    */
-  static boolean isTheCluster(Member of, @Nullable Member[] members) {
+  public static boolean isTheCluster(Member of, @Nullable Member[] members) {
     int answered = 0;
     for (Member other : members) {
       answered += other != null && Quorum.isSameCluster(other, of) ? 1 : 0;

@@ -3,6 +3,7 @@ package fleetwarm.node.cli;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
+import fleetwarm.client.PublishAttempt;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the nodes said of themselves, taken together. */
 record Survey(List<NodeAnswer> answers) {
@@ -85,7 +87,7 @@ record Survey(List<NodeAnswer> answers) {
   /** Whether some ready node is in touch with a majority of its cluster, counting itself. */
   boolean isServing() {
     return statuses().stream()
-        .filter(NodeStatus::ready)
+        .filter(node -> node.ready() && isOfTheCluster(node))
         .anyMatch(
             node ->
                 1 + node.peers().stream().filter(NodeStatus.Peer::reachable).count()
@@ -96,7 +98,17 @@ record Survey(List<NodeAnswer> answers) {
   private boolean has(ToIntFunction<Member> needed, Predicate<NodeStatus> counts) {
     List<NodeStatus> cluster = NodeStatus.ofOneCluster(statuses());
     return !cluster.isEmpty()
+        && isOfTheCluster(cluster.get(0))
         && NodeStatus.members(cluster, counts) >= needed.applyAsInt(cluster.get(0).member());
+  }
+
+  private boolean isOfTheCluster(NodeStatus node) {
+    @Nullable Member[] members = new Member[answers.size()];
+    for (int i = 0; i < members.length; i++) {
+      NodeStatus status = answers.get(i).status();
+      members[i] = status == null ? null : status.member();
+    }
+    return PublishAttempt.isTheCluster(node.member(), members);
   }
 
   private List<NodeStatus> foreign() {

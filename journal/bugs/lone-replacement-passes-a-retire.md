@@ -1,0 +1,14 @@
+# A node with the wrong peers let `retire` succeed
+
+**Found by** a model tester.
+
+**Showed as.** A replacement had only itself in `--peers`. With the two real nodes down, `retire` exited with 0, and the real cluster kept the build.
+
+**Cause.** The tools took the size of the cluster from that node's answer.
+
+**Fix.** `Survey` applies the rule that publishes have: a cluster counts only if it is large enough to have most of the addresses, or has answered at most of them.
+A program that calls `CacheAdmin.retire` itself makes no survey, and lacks this check.
+
+**Cost.** None.
+
+**Test.** `faults/lone-replacement-passes-a-retire`.
