@@ -40,7 +40,7 @@ def trial(r, c, prefix, used):
 
 
 def main():
-    r = Rig(1)
+    r = Rig(3)
     c = Clients(r, "128m")
     return could_not_run("the control was kept") if trial(r, c, "control", False) else not trial(r, c, "b", True)
 

@@ -3,8 +3,6 @@ import os
 import shutil
 import subprocess
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 from rig import Rig, broken
 
@@ -25,16 +23,12 @@ def start_with_free(megabytes):
     subprocess.run(["mount", "-o", "remount,size=%d" % size, disk], check=True)
     r.start(0)
     r.ready(seconds=20)
-    instance, ready = ThreadPoolExecutor().submit(r.instance, 1, 4000), r.get(0, "/ready")
-    while ready[0] in (0, 200) and not instance.done():
-        time.sleep(0.2)
-        ready = r.get(0, "/ready")
-    stats = instance.result()
+    stats, ready = r.instance(1, 4000), r.get(0, "/ready")
     print(
         "%d MiB free: /ready says %s, and an instance has warm=%d: %s"
         % (megabytes, ready, stats["warm"], stats["said"])
     )
-    return ready[0] != 503, stats["warm"] == 1
+    return ready[0] == 200, stats["warm"] == 1
 
 
 print("== control")
