@@ -200,7 +200,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
       return true;
     } catch (RocksDBException e) {
       Status status = e.getStatus();
-      if (status == null || status.getSubCode() != Status.SubCode.NoSpace) {
+      // A failure to write the options' file has its cause only in words.
+      boolean saysSo = String.valueOf(e.getMessage()).contains("No space left on device");
+      if (!saysSo && (status == null || status.getSubCode() != Status.SubCode.NoSpace)) {
         throw e;
       }
       return false;
