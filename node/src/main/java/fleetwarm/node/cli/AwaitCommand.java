@@ -105,7 +105,9 @@ final class AwaitCommand implements Callable<Integer> {
         } else if (isLate && isOvertaken) {
           throw new IOException(
               progress(build.get(), "was seeded before")
-                  + "; a seeder that runs now is not yet mature");
+                  + (hearsSeeders(survey)
+                      ? "; a seeder that runs now is not yet mature"
+                      : "; too few nodes are confirmed to hear of a seeder that runs now"));
         } else if (isLate) {
           throw new IOException(
               reason(survey, build) + refusal.map(note -> "; " + words(note)).orElse(""));
@@ -133,6 +135,9 @@ final class AwaitCommand implements Callable<Integer> {
                 each ->
                     !each.equals(seeded.fingerprint()) || seeded.notes().seededPercent(name) >= 100)
             .toList();
+    if (!rivals.isEmpty() && !hearsSeeders(survey)) {
+      return true;
+    }
     return !rivals.isEmpty()
         && Fleet.of(admin.census(survey.answering())).stream()
             .filter(fleet -> rivals.contains(fleet.fingerprint()))
@@ -140,6 +145,12 @@ final class AwaitCommand implements Callable<Integer> {
             .anyMatch(
                 states ->
                     states.containsKey(Census.IMMATURE) && !states.containsKey(Census.SEEDING));
+  }
+
+  /** A node that says "unconfirmed", of itself or its peers, refuses polls and so counts nobody. */
+  private static boolean hearsSeeders(Survey survey) {
+    return survey.statuses().stream()
+        .anyMatch(node -> node.ready() && !node.state().contains("unconfirmed"));
   }
 
   /** The word of a seeder that cannot seed, unless another has named a build since. */
