@@ -11,3 +11,6 @@
 **Cost.** Publishes that are released together go in the order in which they came, and no longer by their turns.
 
 **Test.** `faults/close-is-late-with-many-publishes`, `ScheduleTest` and `FlushTest`.
+
+**What stays.** The case leaves out waits for a core that the process's own threads cannot have caused. On four cores that also ran three builds it still measured 221 to 240 ms, so CI only reports it.
+The flush may use its 160 ms on a publisher that gets no core, and the publishes are abandoned one by one after that. Which of the two costs more was not measured.

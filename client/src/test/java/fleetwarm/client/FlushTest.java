@@ -42,6 +42,21 @@ class FlushTest {
     assertThat(overAfterMs(NEVER, true)).isBetween(150, 170);
   }
 
+  @Test
+  void link_countsTheAnswersThatComeWithinTheAllowance() {
+    Link link = network().newLinks().get(0);
+
+    link.answered(150 * MS);
+    link.answered(170 * MS);
+
+    assertThat(link.promptAnswers()).isEqualTo(1);
+  }
+
+  private Network network() {
+    List<Address> addresses = List.of(new Address("127.0.0.1", 1));
+    return new Network(addresses, FleetKey.generate(), new Resolver(), meters);
+  }
+
   private void hasAnsweredIn(int ms) {
     meters.reachable = true;
     meters.bootNs = 1;
@@ -49,9 +64,7 @@ class FlushTest {
   }
 
   private int overAfterMs(int answerEveryMs, boolean isWorking) {
-    List<Address> addresses = List.of(new Address("127.0.0.1", 1));
-    Network network = new Network(addresses, FleetKey.generate(), new Resolver(), meters);
-    Flush flush = new Flush(network, 0, Flush.ALLOWANCE_NS, 0);
+    Flush flush = new Flush(network(), 0, Flush.ALLOWANCE_NS, 0);
     int ms = 0;
     while (!flush.isOver(isWorking, ms / answerEveryMs, ms * MS)) {
       ms++;

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -324,6 +325,41 @@ class PublishTest extends Fixture {
     client.close(PATIENCE_MS * 1_000_000L);
 
     assertThat(client.counters().saved()).isEqualTo(1_000);
+  }
+
+  @Test
+  void close_publishIsBeingEncoded_waitsForIt() throws Exception {
+    CacheClient client = client(cluster(1));
+    eventually(() -> recorder.booted);
+    for (int i = 0; i < 10; i++) {
+      assertThat(publish(client, "early" + i).await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    }
+    Semaphore gate = new Semaphore(0);
+    Publication.Content slow =
+        new Publication.Content() {
+          @Override
+          public byte[] code() {
+            gate.acquireUninterruptibly();
+            return bytes("code");
+          }
+
+          @Override
+          public List<List<byte[]>> parts() {
+            return PARTS;
+          }
+        };
+    Publication publication = client.publish("last", 1, slow, System.nanoTime());
+    eventually(gate::hasQueuedThreads);
+
+    Thread closer = new Thread(client::close);
+    closer.start();
+    eventually(() -> !closer.isAlive() || closer.getState() == Thread.State.TIMED_WAITING);
+    boolean waits = closer.isAlive();
+    gate.release();
+    closer.join();
+
+    assertThat(waits).isTrue();
+    assertThat(publication.state()).isNotEqualTo(State.QUEUED);
   }
 
   private static void holdFourBatches(CacheClient client) {
