@@ -7,7 +7,7 @@
 **Cause.** Maturity went by the process's CPU time, which timers, the collector and the agent advance too.
 
 **Fix.** `Traffic` counts that time only in spells of 2 s in which the service serves, and from the second in a row on. Its own threads must use half a core; or
-0.5% of one, with 0.1% in threads that never sleep or park, as those that wait for input.
+0.5% of one, with 0.1% in threads that are awake, as those that wait for input are, [at each look](await-fails-for-jetty-under-traffic.md).
 
 **Cost.** A seeder with less traffic than that never matures. A timer that keeps half a core busy counts as work.
 

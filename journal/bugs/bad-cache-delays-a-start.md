@@ -16,6 +16,10 @@ and two plain starts differ by too much to settle the other kinds.
 | Small runtime, e0f0cbc | 14, 15, 18 | 14, 15, 15 | 14, 14, 16 |
 | Small runtime, 9948bc1 | 15, 17, 19 | 15, 19, 19 | 16, 16, 20 |
 
-**Not tried.** A lower priority for the agent's threads until the first answer. A large guest was not timed again.
+**What failed.** A niceness of 19 for the agent's threads. In 40 rounds on one core of a loaded machine, it cut the median delay with a cache that dies in the pack from 193 to 34 ms,
+and the slowest from 537 to 329, where two plain starts differed by up to 355. But with a sound cache a busy service then got no code at all: three runs of 5,000 requests installed
+nothing and took 6.5 to 7.7 s, against over 1,800 methods and 2.8 to 4.2 s. A thread needs a privilege to take its priority back.
+
+**Not tried.** Low priority on threads of their own, for the start alone. A large guest was not timed again.
 
 **Test.** `faults/start-is-late-on-one-core`, which counts CPU time and is expected to fail. `faults/lib-start-delay` measures by the clock.
