@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Compares the entries of two seeders, with a line for each routine that both have: a verdict, a
@@ -18,6 +19,8 @@ public final class Twins {
   private static final int MAX_TEXT = 400;
   private static final int HANDLER_BYTES = 12;
   private static final int STATES_OFFSET = (int) VmTables.offset("nmethod::_scopes_data_offset");
+
+  private static final int MOST_MOVED_BYTES = 8;
 
   private Twins() {}
 
@@ -55,7 +58,12 @@ public final class Twins {
     }
     // Two blocks that are alike may change places, which only swaps items in the tables. An
     // unpatched value or stale memory would bring other bytes.
-    return Arrays.equals(sorted(one.image), sorted(other.image)) ? "other code" : "other tables";
+    byte[] mine = one.image.body();
+    byte[] theirs = other.image.body();
+    long moved = IntStream.range(0, mine.length).filter(i -> mine[i] != theirs[i]).count();
+    return moved <= MOST_MOVED_BYTES && Arrays.equals(sorted(one.image), sorted(other.image))
+        ? "swapped"
+        : "other tables";
   }
 
   private static byte[] sorted(Image image) {

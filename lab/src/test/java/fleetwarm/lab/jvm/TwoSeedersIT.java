@@ -56,6 +56,7 @@ class TwoSeedersIT {
 
       List<String> equal = verdicts.get("equal");
       assertThat(verdicts.get("other tables")).isNull();
+      assertThat(verdicts.getOrDefault("swapped", List.of())).hasSizeLessThanOrEqualTo(2);
       assertThat(equal).hasSizeGreaterThan(500);
       assertThat(String.join("\n", equal))
           .as(() -> "" + verdicts.get("other code"))
