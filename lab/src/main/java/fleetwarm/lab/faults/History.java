@@ -70,7 +70,7 @@ final class History {
   }
 
   /**
-   * Whether it met a fault that struck during a retire of its build, whose votes may wait for it.
+   * Whether it met a fault that left a retire of its build in doubt, whose votes may wait for it.
    */
   boolean mayBeHeld(Event.Publish publish) {
     return all(Event.Fault.class).stream()
@@ -80,7 +80,8 @@ final class History {
                 retiresOf(publish)
                     .anyMatch(
                         retire ->
-                            retire.startUs() <= fault.struckUs()
+                            retire.inDoubt()
+                                && retire.startUs() <= fault.struckUs()
                                 && fault.startUs() <= retire.endUs()));
   }
 
