@@ -85,6 +85,15 @@ public final class Instance implements Runnable {
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     Instance instance = new Instance(words, engine, instrumentation);
     JdkClasses.loadForHandles();
+    try {
+      Room.addMetaspace();
+      hideOwnClasses(); // Before a later agent can see the classes that this takes.
+    } catch (RuntimeException | LinkageError e) {
+      if (instance.runsPlainFor(e)) {
+        return;
+      }
+      throw e;
+    }
     if (LaterAgents.areToCome(instrumentation)) {
       instrumentation.addTransformer(new LaterAgents(instance));
     } else {
@@ -95,8 +104,6 @@ public final class Instance implements Runnable {
   /** On the main thread, before the service's main method. */
   void begin() {
     try {
-      Room.addMetaspace();
-      hideOwnClasses();
       Ancestry.mark(words);
       JdkClasses.start();
       Wire.startEngines(instrumentation);

@@ -136,6 +136,7 @@ final class JdkClasses {
       java.util.concurrent.locks.AbstractQueuedSynchronizer$ExclusiveNode
       java.util.concurrent.locks.AbstractQueuedSynchronizer$SharedNode
       java.util.concurrent.locks.Condition
+      java.util.concurrent.locks.ReentrantLock$FairSync
       java.util.function.LongSupplier
       java.util.zip.DataFormatException
       java.util.zip.ZipException

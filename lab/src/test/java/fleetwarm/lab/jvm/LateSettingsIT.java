@@ -119,6 +119,10 @@ class LateSettingsIT {
     assertThat(beyond).contains("java/lang/String", "com/sun/crypto/provider/AESCrypt");
     beyond.removeAll(initializedIn(plainLog));
     Stage.source(REVIEWED).lines().forEach(line -> beyond.remove(line.split(" ")[0]));
+    if (option.equals("--seed")) {
+      // Only at its exit, and stackwalk.debug is for debugging the JDK.
+      beyond.remove("java/lang/StackStreamFactory");
+    }
     assertThat(thatCanReadASetting(beyond)).isEmpty();
   }
 
