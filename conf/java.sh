@@ -85,18 +85,19 @@ fi
 [ "$planned" != plain ] || become "$java" "$@"
 eval "$planned"
 
+# Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
+# saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
+if [ -n "$boots" ]; then
+  set -- "-Dfleetwarm.agent=$agent" "-agentlib:instrument=${agent%/*}/boot/agent.jar=$options" "$@"
+else
+  set -- "-agentlib:instrument=$agent=$options" "$@"
+fi
+
 if [ -n "$aot" ]; then
   # If the JVM finds that the cache is not for it, it says so and does without.
   set -- "-XX:AOTCache=$aot/$aot_cache" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
 fi
-
-if [ -n "$boots" ]; then
-  set -- "-Dfleetwarm.agent=$agent" "$@"
-  agent=${agent%/*}/boot/agent.jar
-fi
-
-# Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
-# saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
-set -- "-agentlib:instrument=$agent=$options" ${add_module:+"$add_module"} "$@"
 if [ -n "$limits_avx" ]; then set -- "@$home/conf/seeder.options" "$@"; fi
-become "$java" "@$home/conf/java.options" "$@"
+
+# From the first option to the agent, AddedOptions hides ours from a child JVM that copies them.
+become "$java" -Dfleetwarm.added= "@$home/conf/java.options" ${add_module:+"$add_module"} "$@"

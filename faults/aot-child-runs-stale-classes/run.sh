@@ -24,6 +24,7 @@ compile main -cp v1 Main.java
 cp -p fees1.jar fees.jar
 prepare -cp main.jar:fees.jar Main
 start 'control: a restart with no update' -cp main.jar:fees.jar Main restart
+start 'control: no child, which would write over the log of classes' -cp main.jar:fees.jar Main
 end_of_control
 used_cache
 

@@ -6,8 +6,8 @@
 
 **Cause.** The launcher chose `boot/agent.jar` by the parent's options, and the child copied that choice.
 
-**Fix.** Before `main`, the VM's record of its options gets the name of the ordinary jar. Of a longer boot path, only our jar is taken out.
+**Fix.** The launcher's options are [taken out of the VM's record](aot-child-runs-stale-classes.md). Of a longer boot path, only our jar is taken out.
 
-**Cost.** Such a child starts its agent [as the variable does](jar-properties-lost-through-the-variable.md). One that copies `/proc/self/cmdline` still gets the boot path; that was not tested.
+**Cost.** Such a child runs as plain `java`.
 
 **Test.** `faults/child-inherits-the-agents-boot-path`.

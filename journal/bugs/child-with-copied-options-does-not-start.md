@@ -1,11 +1,13 @@
-# A child JVM with its parent's options may not start
+# A child JVM with its parent's options did not always start
 
-**Found by** a model tester. Open.
+**Found by** a model tester.
 
 **Showed as.** It stopped with status 1 if it ran a module, had its own system class loader or wrote an archive.
 
-**Cause.** It inherits the agent, without the launcher's checks.
+**Cause.** It inherited the agent, without the launcher's checks.
 
-**Fix.** Not tried. The agent could be taken out of the VM's record of options.
+**Fix.** The launcher's options are [taken out of the VM's record](aot-child-runs-stale-classes.md).
 
-**Test.** `faults/child-with-copied-options-does-not-start`, an expected failure.
+**Cost.** Such a child runs as plain `java`.
+
+**Test.** `faults/child-with-copied-options-does-not-start`.

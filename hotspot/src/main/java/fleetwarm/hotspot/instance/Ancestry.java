@@ -77,7 +77,8 @@ final class Ancestry {
 
   /** A shell or an init process may pass options on without having run them. */
   private static boolean isJvmWith(String pid, String given) {
-    return (read(pid, "environ").contains(given) || read(pid, "cmdline").contains(given))
+    return (read(pid, "environ").contains(given)
+            || AddedOptions.joined(read(pid, "cmdline")).contains(AddedOptions.joined(given)))
         && read(pid, "maps").contains("/libjvm.so");
   }
 
@@ -93,7 +94,7 @@ final class Ancestry {
         : Integer.parseInt(status.substring(at, status.indexOf('\n', at)).strip());
   }
 
-  private static String read(String pid, String file) {
+  static String read(String pid, String file) {
     try (InputStream in = new FileInputStream("/proc/" + pid + "/" + file)) {
       return new String(in.readAllBytes(), UTF_8);
     } catch (IOException goneOrAnotherUsers) {

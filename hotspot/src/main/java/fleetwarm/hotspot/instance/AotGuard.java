@@ -41,6 +41,7 @@ final class AotGuard {
   private final Instrumentation instrumentation;
   private final CachedJars jars;
   private final Map<String, Object> locks;
+  private final MadeClasses made;
   private final Collection<?> opened;
   private final Collection<?> unopened;
   private final Map<?, ?> packagesOfModules;
@@ -62,6 +63,7 @@ final class AotGuard {
     this.instrumentation = instrumentation;
     this.jars = jars;
     locks = (Map<String, Object>) Raw.UNSAFE.getReference(loader, LOCKS);
+    made = new MadeClasses(loader, locks);
     opened = field(path, "loaders");
     unopened = field(path, "unopenedUrls");
     packagesOfModules =
@@ -93,7 +95,10 @@ final class AotGuard {
     }
   }
 
-  private void beforeLoading(String name) {
+  private void beforeLoading(@Nullable String name) {
+    if (name == null || made.has(name)) {
+      return;
+    }
     String entry = name.replace('.', '/').concat(".class");
     String inPackage = name.substring(0, Math.max(0, name.lastIndexOf('.')));
     ResolvedModule module = waiting.get(inPackage);

@@ -1,9 +1,6 @@
 package fleetwarm.hotspot.instance;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.wire.Wire;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
@@ -52,7 +49,6 @@ final class ClassPath {
     List<URL> urls = field(path, "path");
     if (!urls.isEmpty() && urls.getLast().getPath().endsWith(BOOT_AGENT)) {
       leaveBootPath(loader);
-      renameForChildren();
     }
     // An agent before ours has had the same search, as under plain java. The JDK may have dropped
     // entries.
@@ -88,32 +84,6 @@ final class ClassPath {
       long field = Raw.UNSAFE.objectFieldOffset(BuiltinClassLoader.class, "ucp");
       Raw.UNSAFE.putReferenceVolatile(
           boot, field, others.isEmpty() ? null : new URLClassPath(others.toArray(new URL[0])));
-    }
-  }
-
-  /**
-   * A child JVM may copy this one's options and add an archive of classes, which our boot path
-   * would spoil. So the VM's record of them gets the name of the ordinary jar.
-   */
-  private static void renameForChildren() {
-    try {
-      long options = Raw.word(VmTables.offset("Arguments::_jvm_args_array"));
-      int count = Raw.i4(VmTables.offset("Arguments::_num_jvm_args"));
-      for (int i = 0; i < count; i++) {
-        long text = Raw.word(options + (long) i * Long.BYTES);
-        int length = 0;
-        while (Raw.u1(text + length) != 0) {
-          length++;
-        }
-        String option = new String(Raw.bytes(text, length + 1), ISO_8859_1);
-        int at = option.indexOf(BOOT_AGENT + "=");
-        if (at >= 0 && option.startsWith("-agentlib:instrument=")) {
-          String rest = option.substring(at + BOOT_AGENT.length() - AGENT.length());
-          Raw.put(text + at, rest.getBytes(ISO_8859_1));
-        }
-      }
-    } catch (RuntimeException | LinkageError e) {
-      // Such a JVM takes no shared code either, and the instance says so.
     }
   }
 

@@ -61,6 +61,9 @@ public final class Instance implements Runnable {
   private final String words;
   private final File engine;
 
+  /** The JVM's, with those that the launcher has added. */
+  private final List<String> arguments;
+
   /** As they were before the service could change them. */
   private final Properties properties = (Properties) System.getProperties().clone();
 
@@ -73,7 +76,9 @@ public final class Instance implements Runnable {
   private volatile @Nullable SignOfLife awaited;
   private volatile @Nullable Fingerprint fingerprint;
 
-  private Instance(String words, File engine, Instrumentation instrumentation) {
+  private Instance(
+      String words, File engine, List<String> arguments, Instrumentation instrumentation) {
+    this.arguments = arguments;
     this.words = words;
     this.engine = engine;
     this.instrumentation = instrumentation;
@@ -83,10 +88,12 @@ public final class Instance implements Runnable {
   public static void start(String words, Instrumentation instrumentation) {
     ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
-    Instance instance = new Instance(words, engine, instrumentation);
+    List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
+    AddedOptions.hide(arguments, instrumentation);
+    Instance instance = new Instance(words, engine, arguments, instrumentation);
     JdkClasses.loadForHandles();
     try {
-      Room.addMetaspace();
+      Room.addMetaspace(arguments);
       hideOwnClasses(); // Before a later agent can see the classes that this takes.
     } catch (RuntimeException | LinkageError e) {
       if (instance.runsPlainFor(e)) {
@@ -94,7 +101,7 @@ public final class Instance implements Runnable {
       }
       throw e;
     }
-    if (LaterAgents.areToCome(instrumentation)) {
+    if (AddedOptions.haveOtherAgent(arguments) && LaterAgents.canBeAwaited(instrumentation)) {
       instrumentation.addTransformer(new LaterAgents(instance));
     } else {
       instance.begin();
@@ -234,7 +241,6 @@ public final class Instance implements Runnable {
   }
 
   private Launch launch(Options options) {
-    List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
     return new Launch(properties, new Environment(), arguments, options.code, startedAtMs);
   }
 

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.instance;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
-import jdk.internal.misc.VM;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +19,9 @@ final class LaterAgents implements ClassFileTransformer {
     this.instance = instance;
   }
 
-  /** Tells whether there may be such agents, and the sign is sure to come. */
-  static boolean areToCome(Instrumentation instrumentation) {
-    int agents = 0;
-    for (String option : VM.getRuntimeArguments()) {
-      agents += option.startsWith("-javaagent:") || option.startsWith("-agent") ? 1 : 0;
-    }
-    if (agents < 2 || !"SUN_STANDARD".equals(System.getProperty("sun.java.launcher"))) {
+  /** Beside another agent, tells whether the sign is sure to come. */
+  static boolean canBeAwaited(Instrumentation instrumentation) {
+    if (!"SUN_STANDARD".equals(System.getProperty("sun.java.launcher"))) {
       return false;
     }
     String sign = SIGN.replace('/', '.');

@@ -1,8 +1,8 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.vm.VmFlags;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import jdk.internal.misc.VM;
 import org.jspecify.annotations.Nullable;
 
 /** The memory that the agent needs beside the service's. */
@@ -29,8 +29,8 @@ final class Room {
   }
 
   /** A limit that the user has given is for the service's classes, so ours come on top. */
-  static void addMetaspace() {
-    String given = String.join(" ", VM.getRuntimeArguments());
+  static void addMetaspace(List<String> options) {
+    String given = String.join(" ", options);
     long limit = given.contains("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     if (limit > 0 && limit + METASPACE_BYTES > 0) {
       VmFlags.set("MaxMetaspaceSize", limit + METASPACE_BYTES);

@@ -1,0 +1,108 @@
+package fleetwarm.hotspot.instance;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import java.lang.instrument.Instrumentation;
+import java.util.List;
+
+/**
+ * The options that the launcher has put before the service's: from {@link #FIRST} to the agent. It
+ * has checked them for this start alone, so a child JVM that copies its parent's must not get them.
+ */
+final class AddedOptions {
+  private static final String PROPERTY = "fleetwarm.added";
+  private static final String FIRST = "-D" + PROPERTY + "=";
+  private static final String LAST = "-agentlib:instrument=";
+
+  /** In {@code /proc/self/stat}, the fields from the name's end to the command line's address. */
+  private static final int FIELDS_TO_COMMAND_LINE = 46;
+
+  private AddedOptions() {}
+
+  /** Call it before main, with the VM's record of its options. */
+  static void hide(List<String> options, Instrumentation instrumentation) {
+    int first = options.indexOf(FIRST);
+    if (first < 0) {
+      return;
+    }
+    System.clearProperty(PROPERTY);
+    int end = first + 1;
+    while (end < options.size() && !options.get(end - 1).startsWith(LAST)) {
+      end++;
+    }
+    try {
+      joinOnCommandLine();
+      takeOutOfRecord(first, end);
+      if (haveOtherAgent(options)) {
+        dropCopyOfRecord(instrumentation);
+      }
+    } catch (RuntimeException | LinkageError e) {
+      // Such a JVM takes no shared code either, and the instance says so.
+    }
+  }
+
+  /** Takes the record from before {@link #hide}, in which one agent is ours. */
+  static boolean haveOtherAgent(List<String> options) {
+    int agents = 0;
+    for (String option : options) {
+      agents += option.startsWith("-javaagent:") || option.startsWith("-agent") ? 1 : 0;
+    }
+    return agents > 1;
+  }
+
+  /** Makes one word of many, also for a shell. */
+  static String joined(String words) {
+    return words.replace('\0', ',').replace(' ', ',').replace(';', ',');
+  }
+
+  /** The record is what {@code getInputArguments} gives. */
+  private static void takeOutOfRecord(int first, int end) {
+    long options = Raw.word(VmTables.offset("Arguments::_jvm_args_array"));
+    long countAt = VmTables.offset("Arguments::_num_jvm_args");
+    int count = Raw.i4(countAt);
+    Raw.put(
+        options + (long) first * Long.BYTES,
+        Raw.bytes(options + (long) end * Long.BYTES, (count - end) * Long.BYTES));
+    Raw.UNSAFE.putIntVolatile(null, countAt, count - (end - first));
+  }
+
+  /** The JDK keeps its first answer, which an earlier agent may have asked for. */
+  private static void dropCopyOfRecord(Instrumentation instrumentation) {
+    for (Class<?> type : instrumentation.getInitiatedClasses(null)) {
+      if (type.getName().equals("sun.management.ManagementFactoryHelper")) {
+        Object jvm = ClassPath.read(type, type, "jvm");
+        if (jvm != null) {
+          long copy = Raw.UNSAFE.objectFieldOffset(jvm.getClass(), "vmArgs");
+          Raw.UNSAFE.putReferenceVolatile(jvm, copy, null);
+        }
+      }
+    }
+  }
+
+  /**
+   * The command line, which {@code ProcessHandle} reads, cannot be made shorter. So our words
+   * become the value of the first one's property, which means nothing to a child.
+   */
+  private static void joinOnCommandLine() {
+    String stat = Ancestry.read("self", "stat");
+    int at = stat.lastIndexOf(')');
+    for (int i = 0; i < FIELDS_TO_COMMAND_LINE && at >= 0; i++) {
+      at = stat.indexOf(' ', at + 1);
+    }
+    long address = at < 0 ? 0 : Long.parseLong(stat, at + 1, stat.indexOf(' ', at + 1), 10);
+    if (address == 0) {
+      return;
+    }
+    int next = stat.indexOf(' ', at + 1) + 1;
+    long length = Long.parseLong(stat, next, stat.indexOf(' ', next), 10) - address;
+    String line = new String(Raw.bytes(address, (int) length), ISO_8859_1);
+    int first = line.indexOf("\0".concat(FIRST).concat("\0")) + 1;
+    int last = line.indexOf("\0".concat(LAST), first) + 1;
+    if (first > 0 && last > 0) {
+      String words = line.substring(first, line.indexOf('\0', last));
+      Raw.put(address + first, joined(words).getBytes(ISO_8859_1));
+    }
+  }
+}
