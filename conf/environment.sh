@@ -53,8 +53,6 @@ export_list() {
 
 # GNU's env expands the references itself, so that no value stands on a command line.
 exec_by_env() {
-  # env takes a program with "=" in its path for one more entry.
-  case ${1-} in *=*) set -- "$(command -v nice)" -n 0 "$@" ;; esac
   with_entries number_entries
   [ -z "$lists" ] || exec "$tool" -S "-S\"-i -- $lists\"" "$@"
   exec "$tool" -S "-i -- $references" "$@"
@@ -69,12 +67,26 @@ export_entries() {
   done
 } 2>/dev/null
 
-# Only Debian's shells drop names, and they come with GNU's env unless somebody has taken it away.
+# Debian's shells drop names that are not their kind. This exports such entries as number_entries
+# does, and has $references put them in place of those variables.
+number_dropped() {
+  count=0 references='' removals=''
+  for entry; do
+    case ${entry%%=*} in [0-9]* | *[!A-Za-z0-9_]*)
+      count=$((count + 1))
+      export "_fleetwarm$count=$entry"
+      removals="$removals -u_fleetwarm$count" references="$references \${_fleetwarm$count}"
+      ;;
+    esac
+  done
+  references="$removals -- $references"
+}
+
 tell_of_dropped() {
   kept=$(env) || return 0
   for entry; do
     case ${entry%%=*} in
-    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: that takes GNU's env, and an environment of under half of ARG_MAX" ;; esac ;;
+    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: that takes GNU's env" ;; esac ;;
     esac
   done
 }
@@ -82,10 +94,20 @@ tell_of_dropped() {
 # Becomes the command, in the given environment.
 become() {
   if read_environment; then
+    # env takes a program with "=" in its path for one more entry.
+    by_nice=''
+    case $1 in *=*) by_nice=$(command -v nice) || true ;; esac
+    # Each way is tried first with a command that does nothing, and has as many bytes.
     for tool in /usr/bin/env env; do
-      if (exec_by_env) >/dev/null 2>&1; then exec_by_env "$@"; fi
+      if (exec_by_env /bin/sh -c : "$@") >/dev/null 2>&1; then exec_by_env ${by_nice:+"$by_nice" -n 0} "$@"; fi
     done
-    (with_entries tell_of_dropped) || true
+    # There is no such env, or no room for two copies of the environment.
+    if (with_entries number_dropped && /usr/bin/env -S "$references" /bin/sh -c : "$@") >/dev/null 2>&1; then
+      with_entries number_dropped
+      set -- /usr/bin/env -S "$references" ${by_nice:+"$by_nice" -n 0} "$@"
+    else
+      (with_entries tell_of_dropped) || true
+    fi
     set -- "$took_options" "$hides_home" "$real_home" "$@"
     with_entries export_entries
   else

@@ -1,12 +1,13 @@
-# Dotted variables are dropped in a huge environment, or without GNU's env (open)
+# Dotted variables were dropped in a huge environment
 
-**Found by** a model tester without that `env`, and by a model reviewer for the size.
+**Found by** a model reviewer.
 
-**Showed as.** Under dash, with 1.2 MB of variables, the service lacks `spring.profiles.active`. The launcher says so.
+**Showed as.** Under dash, with 1.2 MB of variables, the service lacked `spring.profiles.active`.
 
 **Cause.** Debian's shells cannot hand such a name on. `env -S` rebuilds the environment from a copy, and the two together must fit into `ARG_MAX`.
 
-**What failed.** [Lists of references](many-variables-drop-dotted-ones.md) lifted the limit on the number of variables, but not this one. Any other `env` takes values only from its command line, where
-other users can read them.
+**Fix.** If they do not, the shell hands on the names that it can, and only the others go through `env -S`. [Without GNU's `env`](dotted-variables-without-gnu-env.md) they are still lost.
 
-**Test.** `faults/dotted-variables-in-a-huge-environment`, an expected failure. No case removes `/usr/bin/env`; the launcher then runs the same lines.
+**Cost.** In such an environment the order of the variables is the shell's. There is room for about 3,000 odd names, and the launcher names what it drops.
+
+**Test.** `faults/dotted-variables-in-a-huge-environment`.
