@@ -27,6 +27,7 @@ start 2
 all_ready
 kill -9 "$n1" "$n2"
 wait "$n1" "$n2" 2>/dev/null
+n1='' n2=''
 for try in 1 2 3 4 5; do
   got=$(engine 3000)
   [ "$got" = 'compiled, not saved' ] || break

@@ -27,6 +27,7 @@ engine() { "$bin/java" $jvm -cp "$api:classes" Engine "$@" 2>err; }
 start_all
 kill -9 "$n1" "$n2"
 wait "$n1" "$n2" 2>/dev/null
+n1='' n2=''
 
 # The first try leaves the value on the one node. The control gets it from there before it saves.
 for try in 1 2 3 4 5; do
@@ -52,6 +53,7 @@ echo "got: $(cat got)"
 
 kill -9 "$n0"
 wait "$n0" 2>/dev/null
+n0=''
 rm -rf node0
 start_all
 echo "expected of a saved value, after one disk of three is lost: fetched, saved"

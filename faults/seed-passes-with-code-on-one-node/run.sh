@@ -30,6 +30,7 @@ start 2
 all_ready
 kill -9 "$n1" "$n2"
 wait "$n1" "$n2" 2>/dev/null
+n1='' n2=''
 sleep 3
 
 guest --seed
@@ -47,6 +48,7 @@ case $second in 'exit 0,'*) ;; *) exit 0 ;; esac
 # One node of three loses its disk, and is replaced.
 kill -9 "$n0"
 wait "$n0" 2>/dev/null
+n0=''
 rm -rf node0
 start 1
 start 2
