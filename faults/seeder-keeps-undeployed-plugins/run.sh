@@ -13,17 +13,24 @@ seeder() {
   echo "exit $?" >>got
 }
 
+is_shown() { [ "$wrong" = 1 ] || [ "$(awk 'END { print $4 }' got.err)" -gt 2500 ]; }
+
 plain -cp classes Host 18000000
 seeder -cp classes Host 1000
 compare "control: a seeder with little live data ($(tail -1 got.err))"
 [ "$wrong" = 0 ] || broken "the control failed: $(cat report)"
 
-seeder -cp classes Host 18000000
-compare "a seeder with much live data ($(tail -1 got.err); plain java: $(tail -1 expected.err))"
-[ "$(awk 'END { print $4 }' got.err)" -gt 2500 ] || echo "note: a cycle takes under 2.5 s here, which may be too short to show it"
+# A quick machine needs more live data.
+for gigabytes in 1 2 4 8; do
+  links=$((gigabytes * 18000000)) heap="-Xmx${gigabytes}g -Xms${gigabytes}g"
+  seeder $heap -cp classes Host $links
+  compare "a seeder with $links live objects ($(tail -1 got.err); plain java with 18000000: $(tail -1 expected.err))"
+  if is_shown; then break; fi
+done
+is_shown || broken "marking is too quick here: $(cat report)"
 
 printf 'Premain-Class: Retransformer\nCan-Retransform-Classes: true\n' >manifest
 "$bin/jar" cfm retransformer.jar manifest
-seeder -javaagent:retransformer.jar -cp classes Host 18000000
+seeder $heap -javaagent:retransformer.jar -cp classes Host $links
 compare "the same beside an agent that retransforms ($(tail -1 got.err))"
 finish
