@@ -38,9 +38,6 @@ final class Hooks {
   /** A compile that nobody has taken after so many waits is lost to the pack. */
   private static final int MAX_WAITS = 500;
 
-  private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x4022;
-  private static final int NOT_NEEDED = 4;
-
   /** {@code mov rax, [rdi + OFFSET]}, but for its last byte. */
   private static final int LOAD_FIELD = 0x478B48;
 
@@ -50,7 +47,8 @@ final class Hooks {
   static final long GET = Native.function("pthread_getspecific");
 
   private final Detours detours = new Detours();
-  private final Word key = Word.of(newKey());
+  private final Traces traces = new Traces();
+  private final Word key = traces.key;
   private final Word pipe;
   private final Word open;
   private final Pause pause;
@@ -117,19 +115,7 @@ final class Hooks {
     Word trace = p.call(GET, key);
     p.jumpUnlessZero(trace, has);
     pause.holdIn(p);
-    Word access = Word.of(Native.READ | Native.WRITE);
-    p.set(
-        trace,
-        p.call(
-            Native.function("mmap"),
-            Word.ZERO,
-            Word.of(Trace.BYTES),
-            access,
-            Word.of(PRIVATE_ANONYMOUS_UNRESERVED),
-            Word.of(-1),
-            Word.ZERO));
-    p.jumpIf(trace, Test.EQUAL, Word.of(-1), go);
-    p.call(Native.function("pthread_setspecific"), key, trace);
+    p.set(trace, traces.take(p, go));
     p.mark(has);
 
     Word environment = p.load(p.load(parser, Unpublished.PARSE_COMPILE), Unpublished.COMPILE_ENV);
@@ -366,20 +352,5 @@ final class Hooks {
       }
     }
     throw new UnsupportedJvm("its compiler's structures have another layout");
-  }
-
-  /**
-   * A trace's pages go back when its thread ends. The mapping stays, as an offer may outlive it.
-   */
-  private static long newKey() {
-    Procedure p = new Procedure();
-    p.give(
-        p.call(
-            Native.function("madvise"), p.argument(0), Word.of(Trace.BYTES), Word.of(NOT_NEEDED)));
-    long key = Raw.allocate(Long.BYTES);
-    if ((int) Native.call(Native.function("pthread_key_create"), key, p.finish(), 0) != 0) {
-      throw new UnsupportedJvm("the process has no room for another thread-local");
-    }
-    return Raw.word(key);
   }
 }

@@ -24,6 +24,9 @@ final class Trace {
   /** Not 0 if the code has a number of the program's that could pass for one of the VM's. */
   static final int HAS_LOOKALIKE = 112;
 
+  /** Once its thread has ended: another such trace, or 0. */
+  static final int NEXT_SPARE = 120;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
   static final int REFERENCES = 128;
 
