@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
+import fleetwarm.hotspot.install.OwnRequests;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.vm.VmSettings;
@@ -86,12 +87,12 @@ public final class Instance implements Runnable {
 
   /** Called by the agent, before the service's main method. It returns at once. */
   public static void start(String words, Instrumentation instrumentation) {
+    JdkClasses.loadForHandles();
     ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
     AddedOptions.hide(arguments, instrumentation);
     Instance instance = new Instance(words, engine, arguments, instrumentation);
-    JdkClasses.loadForHandles();
     try {
       Room.addMetaspace(arguments);
       hideOwnClasses(); // Before a later agent can see the classes that this takes.
@@ -188,6 +189,7 @@ public final class Instance implements Runnable {
       runPlain(obstacle);
       return;
     }
+    OwnRequests.filter(threads);
     Wire.useCrypto(instrumentation);
     Fingerprint build = new Fingerprint(launch, engine, VmSettings.traits(), options.seed);
     fingerprint = build;

@@ -145,9 +145,10 @@ final class JdkClasses {
       jdk.internal.ref.Cleaner
       """;
 
-  /** What those need of {@code java.lang.invoke}. */
+  /** What those need of {@code java.lang.invoke}. No lambda may need the first. */
   private static final String FOR_HANDLES =
       """
+      java.lang.invoke.VarHandleGuards
       java.lang.invoke.MethodHandle$1
       java.lang.invoke.VarForm
       java.lang.invoke.VarHandle$AccessDescriptor
@@ -157,7 +158,6 @@ final class JdkClasses {
       java.lang.invoke.VarHandleByteArrayAsInts$ArrayHandle
       java.lang.invoke.VarHandleByteArrayAsLongs$ArrayHandle
       java.lang.invoke.VarHandleByteArrayAsShorts$ArrayHandle
-      java.lang.invoke.VarHandleGuards
       java.lang.invoke.VarHandleInts$FieldInstanceReadWrite
       java.lang.invoke.VarHandleReferences$FieldInstanceReadWrite
       java.lang.invoke.VarHandles
@@ -167,6 +167,8 @@ final class JdkClasses {
 
   /**
    * Before later agents start: a transformer that uses a lambda may need the class that it sees.
+   * And before the JDK uses a lambda to open a package to us, so that an earlier agent's
+   * transformer starts the classes for lambdas while none of them is being loaded.
    */
   static void loadForHandles() {
     loadAll(FOR_HANDLES);

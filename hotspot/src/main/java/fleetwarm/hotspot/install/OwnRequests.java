@@ -1,0 +1,95 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.VmTables;
+
+/**
+ * The thread that makes a method hot asks C2 for it, and first loads the classes in its descriptor,
+ * which runs other agents' transformers. This drops each request of our threads that would load
+ * one. A thread of the service's that uses the method asks again.
+ */
+public final class OwnRequests {
+  private static final int HANDLE_TAG = 3;
+
+  private OwnRequests() {}
+
+  /** For the threads in this group, and for good. */
+  public static void filter(ThreadGroup own) {
+    long original =
+        Libjvm.symbol(
+            "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread");
+    Procedure p = new Procedure();
+    Label ask = p.label();
+    Word method = p.argument(0);
+    Word level = p.argument(2);
+    Word thread = p.argument(5);
+    p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), ask);
+    Word asker = p.call(Libjvm.symbol("_ZNK10JavaThread9threadObjEv"), thread);
+    p.jumpIfZero(asker, ask);
+    Word group = p.call(Libjvm.symbol("_ZN16java_lang_Thread11threadGroupEP7oopDesc"), asker);
+    p.jumpIf(group, Test.UNEQUAL, p.load(Word.of(placeOf(own)), 0), ask);
+    jumpIfAllAreLoaded(p, p.load(method, 0), thread, ask);
+    p.give(Word.ZERO);
+    p.mark(ask);
+    p.give(p.call(original, method, p.argument(1), level, p.argument(3), p.argument(4), thread));
+    new Detours()
+        .redirectIn(
+            original,
+            p.finish(),
+            "_ZN17CompilationPolicy7compileE",
+            "_ZN17CompilationPolicy19compile_if_required",
+            "_ZN17CompilationPolicy19maybe_compile_early");
+  }
+
+  /** Where the collector keeps the object's address from now on. */
+  private static long placeOf(Object object) {
+    Procedure p = new Procedure();
+    p.give(p.call(Libjvm.symbol("jni_NewGlobalRef"), p.argument(0), p.argument(3)));
+    return Native.run(p.finish(), object, null, 0, 0) & ~HANDLE_TAG;
+  }
+
+  /** Looks each {@code Lname;} of the descriptor up, among what the method's loader has given. */
+  private static void jumpIfAllAreLoaded(Procedure p, Word method, Word thread, Label loaded) {
+    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
+    Word pool = p.load(body, VmTables.offset("ConstMethod::_constants"));
+    Word index = p.load(body, VmTables.offset("ConstMethod::_signature_index"), 2);
+    Word descriptor = p.load(p.add(pool, p.shift(index, 3)), VmTables.sizeOf("ConstantPool"));
+    Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
+    Word data = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
+    Word loader = p.load(data, VmTables.offset("ClassLoaderData::_class_loader"));
+    Word at = p.add(descriptor, VmTables.offset("Symbol::_body"));
+    Word end = p.add(at, p.load(descriptor, VmTables.offset("Symbol::_length"), 2));
+    Word hash = p.buffer(Integer.BYTES);
+    long find = Native.function("memchr");
+    Label lacking = p.label();
+
+    Label next = p.here();
+    Word letter = p.call(find, at, Word.of('L'), p.subtract(end, at));
+    p.jumpIfZero(letter, loaded);
+    Word text = p.add(letter, 1);
+    p.set(at, p.call(find, text, Word.of(';'), p.subtract(end, text)));
+    Word name =
+        p.call(
+            Libjvm.symbol("_ZN11SymbolTable11lookup_onlyEPKciRj"),
+            text,
+            p.subtract(at, text),
+            hash);
+    p.jumpIfZero(name, lacking);
+    Word type =
+        p.call(
+            Libjvm.symbol("_ZN16SystemDictionary19find_instance_klassEP6ThreadP6Symbol6Handle"),
+            thread,
+            name,
+            loader);
+    p.call(Libjvm.symbol("_ZN6Symbol18decrement_refcountEv"), name);
+    p.jumpUnlessZero(type, next);
+    p.mark(lacking);
+  }
+}
