@@ -9,6 +9,7 @@ import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.hotspot.wire.ServiceSockets;
 import fleetwarm.protocol.Note;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
@@ -47,6 +48,8 @@ public final class Seeder implements Role {
   private final Thread thread;
   private final Maturity maturity = new Maturity();
   private final Traffic traffic = new Traffic(System.nanoTime());
+  private final ServiceThreads threads = new ServiceThreads();
+  private final ServiceSockets sockets = new ServiceSockets();
   private final Ending ending = new Ending();
   private final Eagerness eagerness = new Eagerness();
   private final BitSet unsaved = new BitSet();
@@ -102,7 +105,7 @@ public final class Seeder implements Role {
   private void measure(long nowNs) {
     if (thread.isAlive()
         && !Steering.isStopped()
-        && traffic.look(ServiceThreads.read(), nowNs, maturity.cpuNs())) {
+        && traffic.look(threads.read(), sockets.hadInput(), nowNs, maturity.cpuNs())) {
       maturity.compiled(VmCompilers.busyTicks(), traffic.servedNs());
       matureShare = maturity.share(Reader.isC2Busy(), traffic.servedNs());
     }

@@ -5,8 +5,11 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Jdk;
+import fleetwarm.hotspot.wire.ProcFiles;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reads the service's threads. It calls no method that one of them could override. */
 final class ServiceThreads {
@@ -14,19 +17,24 @@ final class ServiceThreads {
   private static final long STATUS =
       Raw.UNSAFE.objectFieldOffset(Jdk.type("java.lang.Thread$FieldHolder"), "threadStatus");
 
+  private static final long TASK =
+      Raw.UNSAFE.objectFieldOffset(Jdk.type("java.lang.Thread$FieldHolder"), "task");
+
   /** JVMTI's bit for a thread that sleeps, waits or is parked. */
   private static final int WAITING = 0x80;
 
   private static final long CPU_TIME = cpuTime();
 
-  private ServiceThreads() {}
+  private final ProcFiles files = new ProcFiles();
+  private Map<Long, KernelThread> known = Map.of();
 
   /** Call it on one of our threads, whose group lies right below the root. */
-  static List<Traffic.Reading> read() {
+  List<Traffic.Reading> read() {
     ThreadGroup own = Thread.currentThread().getThreadGroup();
     ThreadGroup root = own.getParent();
     Thread[] threads = new Thread[2 * root.activeCount()];
     List<Traffic.Reading> readings = new ArrayList<>();
+    Map<Long, KernelThread> living = new HashMap<>();
     for (int i = root.enumerate(threads) - 1; i >= 0; i--) {
       Thread thread = threads[i];
       long cpuNs =
@@ -34,11 +42,52 @@ final class ServiceThreads {
               ? -1
               : Native.run(CPU_TIME, null, null, thread.threadId(), 0);
       if (cpuNs >= 0) {
-        int status = Raw.UNSAFE.getIntVolatile(Raw.UNSAFE.getReference(thread, HOLDER), STATUS);
-        readings.add(new Traffic.Reading(thread.threadId(), (status & WAITING) == 0, cpuNs));
+        KernelThread task = known.get(thread.threadId());
+        task = task == null ? new KernelThread(thread, files) : task;
+        living.put(thread.threadId(), task);
+        readings.add(read(thread, task, cpuNs));
       }
     }
+    known = living;
     return readings;
+  }
+
+  private static Traffic.Reading read(Thread thread, KernelThread task, long cpuNs) {
+    Object holder = Raw.UNSAFE.getReference(thread, HOLDER);
+    boolean hasRead = task.hasRead(cpuNs);
+    Traffic.State state;
+    if ((Raw.UNSAFE.getIntVolatile(holder, STATUS) & WAITING) == 0) {
+      state = task.isRunning() ? Traffic.State.RUNNING : Traffic.State.LISTENING;
+    } else {
+      // A virtual thread waits for its input with no carrier.
+      boolean isCarrier = isOfJdkClass(thread, "jdk.internal.misc.CarrierThread");
+      state = isCarrier && hasRead ? Traffic.State.LISTENING : Traffic.State.ASLEEP;
+    }
+    boolean isTimer = isTimer(thread, Raw.UNSAFE.getReference(holder, TASK));
+    return new Traffic.Reading(thread.threadId(), state, isTimer, hasRead, cpuNs);
+  }
+
+  private static boolean isTimer(Thread thread, Object task) {
+    return isOfJdkClass(thread, "java.util.TimerThread")
+        || (isOfJdkClass(task, "java.util.concurrent.ThreadPoolExecutor$Worker")
+            && isScheduled(
+                Raw.UNSAFE.getReference(
+                    task, Raw.UNSAFE.objectFieldOffset(task.getClass(), "this$0"))));
+  }
+
+  private static boolean isScheduled(Object pool) {
+    Class<?> type = pool.getClass();
+    while (type.getClassLoader() != null) {
+      type = type.getSuperclass();
+    }
+    return type.getName().equals("java.util.concurrent.ScheduledThreadPoolExecutor");
+  }
+
+  /** Goes by the name, so as to load no class. */
+  private static boolean isOfJdkClass(Object object, String name) {
+    return object != null
+        && object.getClass().getClassLoader() == null
+        && object.getClass().getName().equals(name);
   }
 
   /** What {@code ThreadMXBean} calls, without its module. It gives -1 once a thread has ended. */

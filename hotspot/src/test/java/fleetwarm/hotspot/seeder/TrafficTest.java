@@ -2,6 +2,8 @@ package fleetwarm.hotspot.seeder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.hotspot.seeder.Traffic.Reading;
+import fleetwarm.hotspot.seeder.Traffic.State;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,14 +53,61 @@ class TrafficTest {
     for (int look = 1; look <= 3 * Traffic.LOOKS_IN_A_SPELL; look++) {
       long eachNs = look * LOOK_NS / 100;
       traffic.look(
-          List.of(
-              new Traffic.Reading(1, look % 2 == 0, eachNs),
-              new Traffic.Reading(2, look % 2 == 1, eachNs)),
+          List.of(worker(1, look % 2 == 0, eachNs), worker(2, look % 2 == 1, eachNs)),
+          true,
           look * LOOK_NS,
           2 * eachNs);
     }
 
     assertThat(traffic.servedNs()).isEqualTo(4 * SPELL_NS / 100);
+  }
+
+  @Test
+  void eventLoop_withATimerAndAHealthCheckEachSecond_neverCounts() {
+    runAlone(State.LISTENING, false, 4);
+
+    assertThat(traffic.servedNs()).isZero();
+  }
+
+  @Test
+  void eventLoop_thatKeepsReading_counts() {
+    runAlone(State.LISTENING, false, 1);
+
+    assertThat(traffic.servedNs()).isPositive();
+  }
+
+  @Test
+  void timer_thatNeverPausesAndReadsNothing_neverCounts() {
+    runAlone(State.RUNNING, true, Integer.MAX_VALUE);
+
+    assertThat(traffic.servedNs()).isZero();
+  }
+
+  @Test
+  void timer_thatNeverPausesAndReads_counts() {
+    runAlone(State.RUNNING, true, 1);
+
+    assertThat(traffic.servedNs()).isPositive();
+  }
+
+  @Test
+  void computation_withNoInputAndLittleOfACore_counts() {
+    runAlone(State.RUNNING, false, Integer.MAX_VALUE);
+
+    assertThat(traffic.servedNs()).isPositive();
+  }
+
+  /** One thread with a tenth of a core, which reads once in so many looks. */
+  private void runAlone(State state, boolean isTimer, int looksToARead) {
+    for (int look = 1; look <= 5 * Traffic.LOOKS_IN_A_SPELL; look++) {
+      long cpuNs = look * LOOK_NS / 10;
+      Reading thread = new Reading(1, state, isTimer, look % looksToARead == 0, cpuNs);
+      traffic.look(List.of(thread), false, look * LOOK_NS, cpuNs);
+    }
+  }
+
+  private static Reading worker(long id, boolean isAwake, long cpuNs) {
+    return new Reading(id, isAwake ? State.LISTENING : State.ASLEEP, false, false, cpuNs);
   }
 
   /** With these shares of a core. The listener is always awake, and the worker at times. */
@@ -68,9 +117,8 @@ class TrafficTest {
       listenerNs += Math.round(listener * LOOK_NS);
       workerNs += Math.round(worker * LOOK_NS);
       traffic.look(
-          List.of(
-              new Traffic.Reading(1, true, listenerNs),
-              new Traffic.Reading(2, look % 2 == 0, workerNs)),
+          List.of(worker(1, true, listenerNs), worker(2, look % 2 == 0, workerNs)),
+          true,
           nowNs,
           listenerNs + workerNs);
     }

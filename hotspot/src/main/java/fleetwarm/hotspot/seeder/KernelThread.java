@@ -1,0 +1,48 @@
+package fleetwarm.hotspot.seeder;
+
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.wire.ProcFiles;
+
+/** One of the service's threads as the kernel knows it. */
+final class KernelThread {
+  private static final long RECORD = Raw.UNSAFE.objectFieldOffset(Thread.class, "eetop");
+  private static final long OS_THREAD = VmTables.offset("Thread::_osthread");
+  private static final long ID = VmTables.offset("OSThread::_thread_id");
+
+  /** What a read of an event or a timer gives, by which an event loop is woken. */
+  private static final int WAKE_BYTES = 8;
+
+  private final ProcFiles files;
+  private final String folder;
+  private long cpuNs;
+  private long bytesRead;
+  private long reads;
+
+  /** The thread may end meanwhile, and the VM free its record. */
+  KernelThread(Thread thread, ProcFiles files) {
+    this.files = files;
+    long record = Raw.UNSAFE.getLongVolatile(thread, RECORD);
+    folder = "task/" + (int) files.word(files.word(record + OS_THREAD) + ID) + "/";
+  }
+
+  /** Whether it has, or waits for, a core or a disk. If the kernel does not say, it has. */
+  boolean isRunning() {
+    String stat = files.text(folder + "stat");
+    return !stat.startsWith(") S", stat.lastIndexOf(')'));
+  }
+
+  /** Whether it has read data since the last call. If the kernel does not say, it has if it ran. */
+  boolean hasRead(long cpuNowNs) {
+    if (cpuNowNs == cpuNs) {
+      return false;
+    }
+    cpuNs = cpuNowNs;
+    String io = files.text(folder + "io");
+    long moreBytes = ProcFiles.number(io, "rchar:") - bytesRead;
+    long moreReads = ProcFiles.number(io, "syscr:") - reads;
+    bytesRead += moreBytes;
+    reads += moreReads;
+    return io.isEmpty() || (moreBytes > 0 && moreBytes != WAKE_BYTES * moreReads);
+  }
+}
