@@ -7,6 +7,7 @@ import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,11 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * may call it.
  */
 final class Attendance {
-  /** Past so many groups an answer leaves out the smallest. */
+  /** Past so many groups an answer leaves out the smallest, and seeders last. */
   private static final int MAX_GROUPS = 1_024;
 
   /** A follower that has not asked for so long is frozen, or its machine is gone. */
   private static final long SILENT_MS = Heartbeat.LONGEST_WAIT_MS + 1_000;
+
+  private static final String READING_SEEDER = "a seeder with a reader's key";
 
   private record Follower(Hash fingerprint, String state) {}
 
@@ -30,8 +33,13 @@ final class Attendance {
   private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
 
   void note(Request.Follow follow, Reply reply, long nowMs) {
-    reply.listIn(
-        byConnection, new Sighting(new Follower(follow.fingerprint(), follow.state()), nowMs));
+    String state = reply.isReader() && isSeeders(follow.state()) ? READING_SEEDER : follow.state();
+    reply.listIn(byConnection, new Sighting(new Follower(follow.fingerprint(), state), nowMs));
+  }
+
+  /** These states open or close the gate of {@code await}, so they take the fleet key. */
+  private static boolean isSeeders(String state) {
+    return state.equals(Census.SEEDING) || state.equals(Census.IMMATURE);
   }
 
   List<Census.Group> groups(long nowMs) {
@@ -40,7 +48,11 @@ final class Attendance {
         .collect(groupingBy(Sighting::follower, counting()))
         .entrySet()
         .stream()
-        .sorted(Map.Entry.<Follower, Long>comparingByValue().reversed())
+        .sorted(
+            Comparator.comparing(
+                    (Map.Entry<Follower, Long> group) -> isSeeders(group.getKey().state()))
+                .thenComparing(Map.Entry.comparingByValue())
+                .reversed())
         .limit(MAX_GROUPS)
         .map(
             group ->
