@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * Decides which notes an instance still owes the cache: its name and its seeded share if it has a
  * name, and its traits once it has saved code. What the pack or the feed shows is not sent again,
- * so a crowd says each thing about once. Only a seeder gives the name anew. Any thread may call it.
+ * so a crowd says each thing about once. Only a seeder gives the name anew, and opens a new round
+ * of shares. Any thread may call it.
  */
 final class Announcer {
   /** Notes wait for up to twice this, for the feed to bring somebody else's. */
@@ -20,6 +21,7 @@ final class Announcer {
   private String name = "";
   private long seedingSinceS;
   private boolean nameStored;
+  private boolean lacksTurn;
 
   /** An instance that only differs from a seeded build in a trait must not take its name away. */
   private boolean nameAwaitsCode;
@@ -28,7 +30,11 @@ final class Announcer {
   private boolean traitsStored;
   private boolean savedCode;
   private int percent;
+  private long round;
+
+  /** In that round; unknown while a seeder has yet to open it. */
   private long storedPercent;
+
   private long firstEpoch = UNKNOWN;
   private long epoch = UNKNOWN;
   private long dueNs;
@@ -36,6 +42,7 @@ final class Announcer {
   synchronized void start(CacheClient.Config config) {
     name = config.name();
     seedingSinceS = config.seedingSinceS();
+    lacksTurn = seedingSinceS != 0 && !name.isEmpty();
     traits = config.traits();
     nameAwaitsCode = seedingSinceS == 0 && !traits.isEmpty();
     if (seedingSinceS == 0) {
@@ -67,7 +74,10 @@ final class Announcer {
     if (note.kind() == Note.Kind.NAME) {
       nameStored |= note.text().equals(name) && note.number() >= seedingSinceS;
     } else if (note.kind() == Note.Kind.SEEDED && note.subject().equals(name)) {
-      storedPercent = Math.max(storedPercent, note.number());
+      if (note.round() > round || (note.round() == round && note.number() > storedPercent)) {
+        round = note.round();
+        storedPercent = note.number();
+      }
     } else if (note.kind() == Note.Kind.TRAITS) {
       traitsStored = true;
     }
@@ -88,8 +98,21 @@ final class Announcer {
     return firstEpoch == UNKNOWN;
   }
 
+  /** Whether this is a seeder that has yet to learn what came before it. */
+  synchronized boolean lacksTurn() {
+    return lacksTurn;
+  }
+
+  synchronized void takeTurnAfter(Forerunners others) {
+    seedingSinceS = others.turnOf(seedingSinceS, System.currentTimeMillis() / 1_000);
+    nameStored = false;
+    round = Math.max(round, others.round()) + 1;
+    storedPercent = UNKNOWN;
+    lacksTurn = false;
+  }
+
   synchronized boolean hasNews() {
-    return owesName() || owesShare() || owesTraits();
+    return lacksTurn || storedPercent == UNKNOWN || owesName() || owesShare() || owesTraits();
   }
 
   /** The epoch is asked for early even with nothing to say: a later one may not be the pack's. */
@@ -110,7 +133,9 @@ final class Announcer {
       notes.add(new Note(Note.Kind.NAME, name, atS));
     }
     if (withShare && owesShare()) {
-      notes.add(Note.seeded(name, percent));
+      notes.add(Note.seeded(name, percent, round));
+    } else if (storedPercent == UNKNOWN) {
+      notes.add(Note.seeded(name, 0, round));
     }
     if (owesTraits()) {
       notes.add(new Note(Note.Kind.TRAITS, traits.text(), 0));
@@ -127,6 +152,6 @@ final class Announcer {
   }
 
   synchronized boolean owesShare() {
-    return !name.isEmpty() && percent > storedPercent && epoch == firstEpoch;
+    return !name.isEmpty() && percent > Math.max(0, storedPercent) && epoch == firstEpoch;
   }
 }

@@ -1,8 +1,10 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,6 +98,26 @@ final class Courier {
     patience.end();
     tellOfMinority();
     return false;
+  }
+
+  /** The statuses of a majority, which between them show all that is saved; or else none. */
+  List<NodeStatus> survey() throws InterruptedException {
+    Broadcast broadcast = new Broadcast(links, new Request.Status(), patience.begin());
+    Set<Integer> heard = new HashSet<>();
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
+      if (event.kind() == Call.Kind.ANSWERED
+          && event.call().answer() instanceof NodeStatus status
+          && status.ready()) {
+        statuses.add(status);
+        heard.add(status.member().index());
+        if (heard.size() >= status.member().majority()) {
+          return statuses;
+        }
+      }
+    }
+    patience.end();
+    return List.of();
   }
 
   /** Ends calls that are stuck in a write. */

@@ -1,6 +1,7 @@
 package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
@@ -253,6 +254,13 @@ final class Publisher extends Thread {
       return;
     }
     announcer.learnEpoch(courier.epoch());
+    if (announcer.lacksTurn()) {
+      List<NodeStatus> statuses = courier.survey();
+      if (statuses.isEmpty()) {
+        return;
+      }
+      announcer.takeTurnAfter(Forerunners.in(statuses, config.name(), config.fingerprint()));
+    }
     boolean mayTellShare =
         announcer.owesShare() && borrowed.size() == 0 && witnesses.areStillSaved(courier);
     List<Note> notes = announcer.news(mayTellShare);

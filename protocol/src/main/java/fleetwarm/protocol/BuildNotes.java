@@ -4,16 +4,20 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * What a build's {@link Note}s come to. Notes may be added in any order and any number of times, so
- * the views of several nodes merge.
+ * the views of several nodes merge. A seeder reads them inside its service, so what it calls has no
+ * lambda.
  *
- * @param notes the highest of each kind; of names the latest few, and the highest share of each
+ * @param notes the highest of each kind; of names the latest few, each with its highest share and
+ *     the highest of its last round
  */
 public record BuildNotes(List<Note> notes) {
   public static final BuildNotes NONE = new BuildNotes(List.of());
@@ -22,17 +26,39 @@ public record BuildNotes(List<Note> notes) {
 
   public BuildNotes {
     List<Note> sorted = new ArrayList<>(notes);
-    sorted.sort(Comparator.comparingLong(Note::number).reversed().thenComparing(Note::text));
+    sorted.sort(new HighestFirst());
     List<Note> kept = new ArrayList<>();
     for (Note.Kind kind : Note.Kind.values()) {
       Set<String> topics = new HashSet<>();
-      sorted.stream()
-          .filter(note -> note.kind() == kind && topics.add(topicOf(note)))
-          .filter(note -> kind != Note.Kind.SEEDED || topics.size() == 1 || isNamed(note, kept))
-          .limit(mostOf(kind))
-          .forEach(kept::add);
+      for (Note note : sorted) {
+        if (note.kind() == kind
+            && topics.size() < mostOf(kind)
+            && topics.add(topicOf(note))
+            && (kind != Note.Kind.SEEDED
+                || topics.size() == 1
+                || namedAtS(note.subject(), kept) >= 0)) {
+          kept.add(note);
+        }
+      }
     }
+    addLastRounds(sorted, kept);
     notes = List.copyOf(kept);
+  }
+
+  private static void addLastRounds(List<Note> sorted, List<Note> kept) {
+    Map<String, Note> lastByName = new HashMap<>();
+    for (Note note : sorted) {
+      Note last = lastByName.get(note.subject());
+      if (note.kind() == Note.Kind.SEEDED && (last == null || note.round() > last.round())) {
+        lastByName.put(note.subject(), note);
+      }
+    }
+    for (Note highest : List.copyOf(kept)) {
+      Note last = lastByName.get(highest.subject());
+      if (highest.kind() == Note.Kind.SEEDED && last != null && last.round() > highest.round()) {
+        kept.add(last);
+      }
+    }
   }
 
   /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */
@@ -49,9 +75,14 @@ public record BuildNotes(List<Note> notes) {
     return note.kind() == Note.Kind.NAME ? note.text() : note.subject();
   }
 
-  private static boolean isNamed(Note share, List<Note> notes) {
-    return notes.stream()
-        .anyMatch(note -> note.kind() == Note.Kind.NAME && note.text().equals(share.subject()));
+  /** Gives -1 if there is no such name. */
+  private static long namedAtS(String name, List<Note> notes) {
+    for (Note note : notes) {
+      if (note.kind() == Note.Kind.NAME && note.text().equals(name)) {
+        return note.number();
+      }
+    }
+    return -1;
   }
 
   public BuildNotes and(BuildNotes other) {
@@ -67,11 +98,7 @@ public record BuildNotes(List<Note> notes) {
 
   /** When the build got this name, in seconds of the epoch; 0 if it has not. */
   public long namedAtS(String name) {
-    return notes.stream()
-        .filter(note -> note.kind() == Note.Kind.NAME && note.text().equals(name))
-        .mapToLong(Note::number)
-        .max()
-        .orElse(0);
+    return Math.max(0, namedAtS(name, notes));
   }
 
   /** When the build got its latest name; 0 if it has none. */
@@ -84,14 +111,26 @@ public record BuildNotes(List<Note> notes) {
     return highest(Note.Kind.SEEDED);
   }
 
-  /** The highest share of an instance that ran under this name. */
+  /**
+   * The highest share of an instance that has run under this name since its last seeder started.
+   */
   public long seededPercent(String name) {
+    long round = lastRound(name);
     return notes.stream()
-        .filter(note -> note.kind() == Note.Kind.SEEDED)
+        .filter(note -> note.kind() == Note.Kind.SEEDED && note.round() == round)
         .filter(note -> note.subject().equals(name) || note.subject().isEmpty())
         .mapToLong(Note::number)
         .max()
         .orElse(0);
+  }
+
+  /** See {@link Note#seeded}. */
+  public long lastRound(String name) {
+    long last = 0;
+    for (Note note : notes) {
+      last = note.subject().equals(name) ? Math.max(last, note.round()) : last;
+    }
+    return last;
   }
 
   /** The latest note that a seeder with this name cannot seed. */
@@ -166,6 +205,15 @@ public record BuildNotes(List<Note> notes) {
     out.unsigned(notes.size());
     for (Note note : notes) {
       out.unsigned(note.kind().ordinal()).string(note.text()).unsigned(note.number());
+    }
+  }
+
+  private static final class HighestFirst implements Comparator<Note> {
+    @Override
+    public int compare(Note one, Note other) {
+      return one.number() != other.number()
+          ? Long.compare(other.number(), one.number())
+          : one.text().compareTo(other.text());
     }
   }
 }

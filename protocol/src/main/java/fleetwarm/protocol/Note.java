@@ -39,10 +39,24 @@ public record Note(Kind kind, String text, long number) {
     }
   }
 
-  /** So much of the work of an instance with this name ran in saved code. */
-  public static Note seeded(String name, int percent) {
+  /**
+   * So much of the work of an instance with this name ran in saved code. Each seeder that starts
+   * opens a new round with a share of 0, and instances that still run give theirs again in that.
+   */
+  public static Note seeded(String name, int percent, long round) {
     // Packs hold one entry of each text, and instances should see the highest.
-    return new Note(Kind.SEEDED, percent + "\n" + name, percent);
+    return new Note(Kind.SEEDED, percent + (round == 0 ? "" : " " + round) + "\n" + name, percent);
+  }
+
+  /** The round of a seeded share. It is 0 before the first seeder's, and in earlier releases. */
+  public long round() {
+    String line = reason();
+    int space = line.indexOf(' ');
+    try {
+      return kind != Kind.SEEDED || space < 0 ? 0 : Long.parseLong(line.substring(space + 1));
+    } catch (NumberFormatException notOurs) {
+      return 0;
+    }
   }
 
   /** A seeder with this name found, at that second of the epoch, that it can do nothing. */

@@ -15,6 +15,7 @@ import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Traits;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
@@ -114,6 +115,53 @@ class PipelineTest {
 
     assertNotSeeded("main", OTHER_BUILD.toString().substring(0, 16));
     assertThat(run("retire", "main").err()).contains("several builds");
+  }
+
+  @Test
+  void await_laterSeederOfTheBuild_countsOnlySharesOfThoseThatHaveRunSince() throws Exception {
+    cluster.startAll();
+    try (CacheClient step = startSeeder(BUILD, 1)) {
+      work(step, 1);
+    }
+    try (CacheClient first = startSeeder(BUILD, 1)) {
+      work(first, 0);
+      assertNotSeeded("main", "its seeded share is 0%");
+      work(first, 0.96);
+      try (CacheClient second = startSeeder(BUILD, 1)) {
+        work(second, 0);
+      }
+
+      assertThat(run("await", "--name=main", "--timeout=30s").out()).contains("is seeded", "96%");
+    }
+    assertThat(run("status").out()).contains(" 100% ");
+  }
+
+  @Test
+  void await_laterSeederWithASlowClock_waitsForItsBuild() throws Exception {
+    cluster.startAll();
+    long nowS = System.currentTimeMillis() / 1_000;
+    try (CacheClient old = startSeeder(BUILD, nowS + 600)) {
+      work(old, 1);
+    }
+    try (CacheClient next = startSeeder(OTHER_BUILD, nowS)) {
+      work(next, 0);
+    }
+
+    assertNotSeeded("main", OTHER_BUILD.toString().substring(0, 16));
+  }
+
+  @Test
+  void await_olderSeederThatReachesTheCacheLate_takesTheNewerBuild() throws Exception {
+    cluster.startAll();
+    long nowS = System.currentTimeMillis() / 1_000;
+    try (CacheClient next = startSeeder(OTHER_BUILD, nowS - 30)) {
+      work(next, 0);
+    }
+    try (CacheClient old = startSeeder(BUILD, nowS - 60)) {
+      work(old, 1);
+    }
+
+    assertNotSeeded("main", OTHER_BUILD.toString().substring(0, 16));
   }
 
   @Test
@@ -238,6 +286,13 @@ class PipelineTest {
 
   private CacheClient start(List<Address> addresses, Hash build, String name) {
     var config = new CacheClient.Config(addresses, cluster.key, build, "", name);
+    return CacheClient.start(config, entries -> {});
+  }
+
+  private CacheClient startSeeder(Hash build, long sinceS) {
+    var config =
+        new CacheClient.Config(
+            cluster.addresses(), cluster.key, build, "", "main", Traits.NONE, sinceS);
     return CacheClient.start(config, entries -> {});
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import java.io.File;
 import java.io.IOException;
@@ -35,11 +36,28 @@ public final class CannotSeed {
     if (!cache.name().isEmpty()) {
       // Such a JVM may have no fingerprint, so all these notes go to one build with no code.
       Hash nowhere = Hash.of("cannot seed".getBytes(UTF_8));
-      long nowS = System.currentTimeMillis() / 1_000;
       try (CacheAdmin admin = cache.admin()) {
+        long nowS = System.currentTimeMillis() / 1_000;
         admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], nowS));
+        // The note must not seem older than a name that a faster clock gave.
+        long namedAtS = namedAtS(cache.name(), admin);
+        if (namedAtS > nowS) {
+          admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], namedAtS));
+        }
       }
     }
+  }
+
+  private static long namedAtS(String name, CacheAdmin admin) throws InterruptedException {
+    long latestS = 0;
+    for (CacheAdmin.NodeAnswer answer : admin.status()) {
+      NodeStatus status = answer.status();
+      for (NodeStatus.Build build :
+          status == null ? List.<NodeStatus.Build>of() : status.builds()) {
+        latestS = Math.max(latestS, build.notes().namedAtS(name));
+      }
+    }
+    return latestS;
   }
 
   /** That process's command, as conf/java.sh has it, from a jar that has this class. */
