@@ -1,4 +1,4 @@
-# `await` passed after a build step that succeeded (open, if no server follows)
+# `await` passed after a build step that succeeded
 
 **Found by** a model developer, as the limit of [an earlier fix](await-passes-for-seeder-that-never-served.md).
 
@@ -8,9 +8,6 @@
 
 **Fix.** A seeder's polls say whether its own share has reached 95%. A share of 100% does not count while seeders of the build run and none has.
 
-**Cost.** A build that stands at 100% makes `await` wait for a seeder that is started again, under any name. The state takes up to 20 s to arrive, and a reader could fake it.
+**Cost.** A build that stands at 100% makes `await` wait for a seeder that is started again, under any name. The state takes up to 20 s to arrive.
 
-**What stays.** `await` still passes if the server has failed, or is not heard within 10 s. Until the server starts, the cache has seen exactly what a batch program shows, so no rule can tell them
-apart. For a server that has failed, a stored note would have to say that the 100% came from an exit, and which run's. That is a new kind of note, which was not tried.
-
-**Tests.** `faults/await-passes-after-a-build-step`, and `faults/await-passes-for-a-lone-build-step`, which is expected to fail.
+**Test.** `faults/await-passes-after-a-build-step`. A server that fails has [a file of its own](await-passes-for-a-lone-build-step.md).

@@ -2,7 +2,7 @@
 
 **Found by** a model developer, as the limit of [an earlier fix](await-passes-for-old-fingerprint.md).
 
-**Shows as.** A name is used again, its new seeder takes over 10 s to start, and `await` passes for the old fingerprint.
+**Shows as.** A name is used again, its new seeder takes over 10 s to start, and `await` passes for the old fingerprint, or for a build step that came before it.
 
 **Cause.** `await` knows only the name.
 

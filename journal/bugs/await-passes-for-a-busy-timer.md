@@ -1,13 +1,15 @@
-# `await` passes for a busy timer (open)
+# `await` passed for a busy timer
 
 **Found by** a model developer, as the limit of [an earlier fix](await-passes-for-idle-seeder.md).
 
-**Shows as.** A seeder with no traffic matures on a timer that keeps half a core busy.
+**Showed as.** A seeder with no traffic matured on a timer that kept half a core busy.
 
-**Cause.** Work of that size counts as serving, whichever thread does it.
+**Cause.** Work of that size counted as serving, whichever thread did it and whatever it worked on.
 
-**Why it stays.** The case's control does its real work on the same timer, with the same pauses. Only the meaning of the task differs.
+**Fix.** It counts only if [input came](await-passes-for-timer-on-event-loop.md). The threads of a `Timer` or a `ScheduledThreadPoolExecutor` count only while they read, or input keeps coming.
 
-**What failed.** Leaving out the threads of every `ScheduledThreadPoolExecutor`. The control then stayed at 0%, so a service that works from a timer could never be rolled out.
+**Cost.** A service that makes its own load, or gets it through shared memory, matures only if it never pauses.
 
-**Test.** `faults/await-passes-for-a-busy-timer`, which is expected to fail.
+**What failed.** Leaving out those threads altogether. A service that works from a timer then stayed at 0%.
+
+**Test.** `faults/await-passes-for-a-busy-timer`, `TrafficTest`.

@@ -1,12 +1,17 @@
-# `await` passes for a timer on an event loop (open)
+# `await` passed for a timer on an event loop
 
 **Found by** a model tester, in [an earlier fix](await-passes-for-idle-seeder.md).
 
-**Shows as.** A seeder with no traffic matures on a timer of a tenth of a core, if Netty's event loop runs it.
+**Showed as.** A seeder with no traffic matured on a timer of a tenth of a core, if Netty's event loop ran it.
 
-**Cause.** The loop waits for its next timer in `epoll_wait`, as it does for input, and so is awake at every look.
+**Cause.** The loop waits for its next timer in `epoll_wait`, as it does for input, and so was awake at every look.
 
-**Why it stays.** The seeder would have to see that input came. The kernel's counts of reads miss `recv` and io_uring, which Netty's native transports use, so such a service would never be seeded.
-Asking each of the service's sockets for the time of its last data might do, and was not tried.
+**Fix.** A thread that waits in the kernel counts only if input came before four of a spell's eight looks. Input is a read by one of the service's threads, other than an event loop's
+8-byte wake-up, or data on one of its TCP or UDP sockets, which shows `recv` and io_uring too.
 
-**Test.** `faults/await-passes-for-timer-on-event-loop`, which is expected to fail.
+**Cost.** Four times a second a seeder asks each descriptor, and reads up to two files in `/proc` for each thread. Under two requests a second count only if they keep half a core busy.
+A connection that opens and closes between two looks is missed, if a native library or a short-lived thread serves it. Where the kernel keeps no counts of reads, any thread that ran is taken to have read.
+
+**Not taken.** The network namespace's count of accepted connections: outside a container it counts other programs' too.
+
+**Tests.** `faults/await-passes-for-timer-on-event-loop`, `TrafficTest`, and `faults/await-counts-each-way-of-input` for servers on virtual threads, NIO2 and UDP, which passed before too.

@@ -10,7 +10,4 @@
 
 **Cost.** An idle seeder of an older build of that name holds `await` up until it is stopped.
 
-**What stays.** The order is still the clocks'. So `await` names the old build when it passes, and passes too if the new seeder has failed. `inspect --name` takes the old build.
-The seeder would have to read all builds' names before it gives its own, which was not tried.
-
-**Tests.** `faults/wrong-clock-passes-await-for-old-build`, and `faults/wrong-clock-hides-a-failed-seeder`, which is expected to fail.
+**Test.** `faults/wrong-clock-passes-await-for-old-build`. The order itself has [a file of its own](wrong-clock-hides-a-failed-seeder.md).
