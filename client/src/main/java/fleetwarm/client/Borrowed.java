@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The received entries that the caller relies on, and that no majority is known to have. They are
@@ -25,6 +26,18 @@ final class Borrowed {
 
   synchronized void add(String routine, long variant) {
     loans.put(routine, new Loan(routine, variant));
+  }
+
+  synchronized @Nullable Loan of(String routine) {
+    return loans.get(routine);
+  }
+
+  /** A later publish of its routine is saved, so its entry may be lost. */
+  @SuppressWarnings("ReferenceEquality") // An equal loan that was made since still stands.
+  synchronized void drop(@Nullable Loan loan) {
+    if (loan != null && loans.get(loan.routine()) == loan) {
+      loans.remove(loan.routine());
+    }
   }
 
   synchronized int size() {

@@ -89,7 +89,11 @@ public final class CacheClient implements AutoCloseable {
   private boolean closed;
 
   CacheClient(Receiver receiver, Resolver resolver, long budgetBytes) {
-    this.desk = new Desk(receiver, budgetBytes);
+    this(new Desk(receiver, budgetBytes), resolver);
+  }
+
+  CacheClient(Desk desk, Resolver resolver) {
+    this.desk = desk;
     this.resolver = resolver;
   }
 
@@ -191,6 +195,7 @@ public final class CacheClient implements AutoCloseable {
     retryThreads();
     Publication publication =
         new Publication(desk.outbox, routine, hotness, new Given(code, parts), System.nanoTime());
+    publication.replaces = desk.borrowed.of(routine);
     Session open = session;
     try {
       if (open != null) {
@@ -211,6 +216,7 @@ public final class CacheClient implements AutoCloseable {
       String routine, long hotness, Publication.Content content, long notBeforeNs) {
     retryThreads();
     Publication publication = new Publication(desk.outbox, routine, hotness, content, notBeforeNs);
+    publication.replaces = desk.borrowed.of(routine);
     desk.outbox.add(publication);
     return publication;
   }
@@ -226,7 +232,7 @@ public final class CacheClient implements AutoCloseable {
   /**
    * Notes that a {@link Received#variant} stands in for a publish, in place of any earlier one of
    * its routine. It may have come from a node that alone has it, so {@link #save} and the seeded
-   * share wait until a majority has.
+   * share wait until a majority has it, or a later publish of the routine.
    */
   public void relyOn(String routine, long variant) {
     desk.borrowed.add(routine, variant);
@@ -336,7 +342,9 @@ public final class CacheClient implements AutoCloseable {
   }
 
   void close(long allowanceNs) {
-    long startNs = System.nanoTime();
+    long startNs = desk.meters.nowNs();
+    // A thread that was told to end is just the one that closes. A later interrupt ends the wait.
+    boolean isInterrupted = Thread.interrupted();
     desk.inbox.close();
     desk.outbox.release();
     try {
@@ -351,7 +359,11 @@ public final class CacheClient implements AutoCloseable {
         warnIfUnsaved(open.config);
       }
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      isInterrupted = true;
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
     shut();
   }

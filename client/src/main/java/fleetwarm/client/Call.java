@@ -292,7 +292,7 @@ final class Call implements Runnable {
       }
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
-        link.answered(System.nanoTime() - sentNs);
+        link.answered(link.network.meters.nowNs() - sentNs);
         frames = new Frames(current);
         readAnswerUnlessLarge();
         return;
@@ -388,7 +388,7 @@ final class Call implements Runnable {
       sealing = false;
     }
     link.network.markAsked();
-    sentNs = System.nanoTime();
+    sentNs = link.network.meters.nowNs();
     chosen.post(link.address, outgoing.body());
     for (long sinceNs = System.nanoTime();
         chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));

@@ -15,9 +15,9 @@ final class Desk {
   /** Whether the receiver is a {@link Keeper}. */
   final boolean lends;
 
-  final Meters meters = new Meters();
+  final Meters meters;
   final Catalog catalog;
-  final Warmth warmth = new Warmth(meters);
+  final Warmth warmth;
   final Borrowed borrowed = new Borrowed();
   final Outbox outbox;
   final Reports reports;
@@ -25,6 +25,12 @@ final class Desk {
   final Inbox inbox;
 
   Desk(Receiver receiver, long budgetBytes) {
+    this(receiver, budgetBytes, new Meters());
+  }
+
+  Desk(Receiver receiver, long budgetBytes, Meters meters) {
+    this.meters = meters;
+    warmth = new Warmth(meters);
     long publisherId = Chance.RANDOM.nextLong();
     if (receiver instanceof Keeper keeper) {
       this.budgetBytes = Math.max(budgetBytes, Math.min(keeper.budgetBytes(), MAX_BUDGET_BYTES));

@@ -3,7 +3,7 @@ package fleetwarm.client;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The live numbers behind {@link Counters}. Any thread may touch them. */
-final class Meters {
+class Meters {
   final AtomicLong received = new AtomicLong();
   final AtomicLong malformed = new AtomicLong();
   final AtomicLong packBytes = new AtomicLong();
@@ -29,6 +29,11 @@ final class Meters {
 
   /** Empty, or the complaint. It outranks every other problem. */
   volatile String minority = "";
+
+  /** The clock that times answers and a {@link Flush}. */
+  long nowNs() {
+    return System.nanoTime();
+  }
 
   void addRoundTrip(long ns) {
     roundTripNs = roundTripNs == 0 ? ns : Math.min(roundTripNs, ns);

@@ -21,7 +21,7 @@ final class Outbox {
   private final long budgetBytes;
 
   private final Schedule queue = new Schedule();
-  private final IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
+  private IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
   private long added;
   private long bytes;
   private long lastDueNs = System.nanoTime();
@@ -30,7 +30,11 @@ final class Outbox {
   private String firstRefusal = "";
   private long abandoned;
   private boolean woken;
-  private @Nullable State shutAs;
+  private volatile @Nullable State shutAs;
+  private volatile long shutNs;
+
+  /** With one place for each thread that waits. */
+  private final List<Publication> awaited = new ArrayList<>();
 
   Outbox(Meters meters, long publisherId, long budgetBytes) {
     this.publisherId = publisherId;
@@ -40,9 +44,14 @@ final class Outbox {
 
   /** Queues a publish, or refuses it if there is no room. */
   synchronized void add(Publication publication) {
-    if (shutAs != null || queue.size() == MAX_PUBLISHES || bytes > budgetBytes) {
-      overflowed += shutAs == null ? 1 : 0;
-      end(publication, shutAs != null ? shutAs : State.REFUSED, 0);
+    State outcome = shutAs;
+    if (outcome != null) {
+      abandoned += outcome == State.ABANDONED ? 1 : 0;
+      publication.end(outcome, 0);
+      return;
+    } else if (queue.size() == MAX_PUBLISHES || bytes > budgetBytes) {
+      overflowed++;
+      end(publication, State.REFUSED, 0);
       return;
     }
     publication.number = ++added;
@@ -53,7 +62,7 @@ final class Outbox {
   }
 
   synchronized void move(Publication publication, long dueNs) {
-    if (queue.remove(publication)) {
+    if (shutAs == null && queue.remove(publication)) {
       publication.dueNs = dueNs;
       enqueue(publication);
     }
@@ -61,7 +70,7 @@ final class Outbox {
 
   /** Lets all others that are due go first. */
   synchronized void putLast(Publication publication) {
-    if (queue.remove(publication)) {
+    if (shutAs == null && queue.remove(publication)) {
       publication.dueNs = System.nanoTime();
       publication.number = ++added;
       enqueue(publication);
@@ -82,8 +91,22 @@ final class Outbox {
     return queue.size();
   }
 
-  synchronized boolean isShut() {
+  boolean isShut() {
     return shutAs != null;
+  }
+
+  /** The state of every publish that has not been ended by itself. It takes no lock. */
+  State stateOfTheRest() {
+    State outcome = shutAs;
+    return outcome == null ? State.QUEUED : outcome;
+  }
+
+  long shutNs() {
+    return shutNs;
+  }
+
+  synchronized void countWaiter(Publication publication, boolean waits) {
+    var unused = waits ? awaited.add(publication) : awaited.remove(publication);
   }
 
   /** Says how many publishes are still queued; empty if none is. */
@@ -138,12 +161,10 @@ final class Outbox {
     if (outcome == State.SAVED) {
       meters.saved.incrementAndGet();
       meters.publishNs.addAndGet(Math.max(0, System.nanoTime() - publication.dueNs));
-    } else if (outcome == State.REFUSED && shutAs == null) {
+    } else if (outcome == State.REFUSED) {
       meters.refused.incrementAndGet();
     } else if (outcome == State.WITHDRAWN) {
       meters.withdrawn.incrementAndGet();
-    } else if (outcome == State.ABANDONED) {
-      abandoned++;
     }
     meters.queued = queue.size();
     publication.end(outcome, epoch);
@@ -171,14 +192,20 @@ final class Outbox {
     notifyAll();
   }
 
-  /** Ends all publishes so, those to come too. */
+  /** Ends all publishes so, those to come too. Its time does not grow with their number. */
   synchronized void shut(State outcome) {
-    shutAs = outcome;
-    for (Publication publication : queue.clear()) {
-      publication.charged = List.of();
-      end(publication, outcome, 0);
+    if (shutAs != null) {
+      return;
     }
-    uses.clear();
+    abandoned += outcome == State.ABANDONED ? size() : 0;
+    meters.queued = 0;
+    shutNs = System.nanoTime();
+    shutAs = outcome;
+    for (int i = 0; i < awaited.size(); i++) {
+      awaited.get(i).wake();
+    }
+    queue.clear();
+    uses = new IdentityHashMap<>();
     bytes = 0;
   }
 

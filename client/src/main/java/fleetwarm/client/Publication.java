@@ -47,6 +47,9 @@ public final class Publication {
   List<Chunk> charged = List.of();
   boolean metFullCache;
 
+  /** The loan of its routine that there was when it was made. Once saved, it takes its place. */
+  Borrowed.@Nullable Loan replaces;
+
   /** The publisher's: how many attempts it may have held up by its size. */
   int stalls;
 
@@ -69,16 +72,28 @@ public final class Publication {
   }
 
   public synchronized State state() {
-    return state;
+    return state == State.QUEUED ? outbox.stateOfTheRest() : state;
   }
 
   /** Waits until the state is final or the time is up, and returns it. */
-  public synchronized State await(long timeoutMs) throws InterruptedException {
-    long deadlineNs = Clock.after(timeoutMs);
-    while (state == State.QUEUED && Clock.msUntil(deadlineNs) > 0) {
+  public State await(long timeoutMs) throws InterruptedException {
+    outbox.countWaiter(this, true);
+    try {
+      return awaitUntil(Clock.after(timeoutMs));
+    } finally {
+      outbox.countWaiter(this, false);
+    }
+  }
+
+  private synchronized State awaitUntil(long deadlineNs) throws InterruptedException {
+    while (state() == State.QUEUED && Clock.msUntil(deadlineNs) > 0) {
       wait(Clock.msUntil(deadlineNs) + 1L);
     }
-    return state;
+    return state();
+  }
+
+  synchronized void wake() {
+    notifyAll();
   }
 
   /** Moves the time before which it is not sent, on the clock of {@link System#nanoTime}. */
@@ -107,7 +122,7 @@ public final class Publication {
 
   /** From the time when it was due until the final state. */
   public synchronized long elapsedNs() {
-    return elapsedNs;
+    return state == state() ? elapsedNs : Math.max(0, outbox.shutNs() - dueNs);
   }
 
   /** The build's epoch in which it was saved. */
@@ -117,7 +132,7 @@ public final class Publication {
 
   /** Every chunk that the entry names; none before it is encoded, or once the state is final. */
   synchronized List<Chunk> chunks() {
-    return chunks;
+    return state() == State.QUEUED ? chunks : List.of();
   }
 
   /**

@@ -61,9 +61,12 @@ final class Publisher extends Thread {
   void flush(long sinceNs, long allowanceNs) throws InterruptedException {
     Flush flush = new Flush(network, sinceNs, allowanceNs, courier.promptAnswers());
     finishUp();
-    while (isAlive()
-        && !flush.isOver(
-            encoding || courier.isWorking(), courier.promptAnswers(), System.nanoTime())) {
+    while (isAlive()) {
+      // First, or a pause of this thread would count as time in which no answer came.
+      long nowNs = network.meters.nowNs();
+      if (flush.isOver(encoding || courier.isWorking(), courier.promptAnswers(), nowNs)) {
+        return;
+      }
       join(2);
     }
   }
@@ -169,6 +172,7 @@ final class Publisher extends Thread {
       announcer.savedCode();
       witnesses.add(parcel.entries);
       for (Publication publication : batch) {
+        borrowed.drop(publication.replaces);
         outbox.end(publication, Publication.State.SAVED, courier.epoch());
       }
       backoff.reset();

@@ -65,14 +65,9 @@ final class Schedule {
     }
   }
 
-  /** Returns all that it had, in no order. */
-  List<Publication> clear() {
-    List<Publication> all = heap;
+  /** Drops all in one step. They keep their places, so none may be given to it again. */
+  void clear() {
     heap = new ArrayList<>();
-    for (Publication publication : all) {
-      publication.place = ABSENT;
-    }
-    return all;
   }
 
   private void rise(Publication publication, int from) {

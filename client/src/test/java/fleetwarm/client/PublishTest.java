@@ -15,7 +15,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -325,6 +329,75 @@ class PublishTest extends Fixture {
     client.close(PATIENCE_MS * 1_000_000L);
 
     assertThat(client.counters().saved()).isEqualTo(1_000);
+  }
+
+  /** Only the batches take time on this clock, and together far more than one allowance. */
+  @Test
+  void close_fastCacheThatTakesLongerForBatches_savesThemAll() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    AtomicLong clockNs = new AtomicLong();
+    Meters meters =
+        new Meters() {
+          @Override
+          long nowNs() {
+            return clockNs.get();
+          }
+        };
+    CacheClient client =
+        closing(new CacheClient(new Desk(recorder, Desk.standardBudget(), meters), new Resolver()))
+            .follow(new CacheClient.Config(addresses(nodes), key, BUILD, "mix"));
+    eventually(() -> recorder.booted);
+    for (int i = 0; i < 10; i++) {
+      assertThat(publish(client, "early" + i).await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    }
+    nodes.get(0).onRequest =
+        request -> {
+          for (int ms = 0; request instanceof Request.Publish && ms < 100; ms += 10) {
+            clockNs.addAndGet(10_000_000);
+            LockSupport.parkNanos(4_000_000); // For the closing thread to look.
+          }
+        };
+    holdFourBatches(client);
+
+    client.close();
+
+    assertThat(client.counters().saved()).isEqualTo(1_010);
+  }
+
+  @Test
+  void close_onAnInterruptedThread_savesTheQueueAndKeepsTheInterrupt() throws Exception {
+    CacheClient client = client(cluster(1));
+    eventually(() -> recorder.booted);
+    holdFourBatches(client);
+
+    Thread.currentThread().interrupt();
+    client.close(PATIENCE_MS * 1_000_000L);
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(client.counters().saved()).isEqualTo(1_000);
+  }
+
+  @Test
+  void close_cacheAway_endsEveryPublishAndWakesItsWaiter() throws Exception {
+    List<FakeNode> nodes = cluster(1);
+    nodes.get(0).fault = Fault.HANGS_UP;
+    CacheClient client = client(nodes);
+    Publication awaited = publish(client, "a");
+    Publication other = publish(client, "b");
+    FutureTask<State> waiting = new FutureTask<>(() -> awaited.await(Long.MAX_VALUE));
+    Thread waiter = new Thread(waiting);
+    waiter.start();
+    eventually(() -> waiter.getState() == Thread.State.TIMED_WAITING);
+
+    client.close();
+    other.sendAt(System.nanoTime());
+    other.withdraw();
+
+    assertThat(waiting.get(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(State.ABANDONED);
+    assertThat(other.state()).isEqualTo(State.ABANDONED);
+    assertThat(publish(client, "c").state()).isEqualTo(State.ABANDONED);
+    assertThat(client.counters().queued()).isZero();
+    assertThat(client.save(0)).contains("3 publishes were abandoned");
   }
 
   @Test

@@ -60,6 +60,20 @@ class SaveTest extends Fixture {
   }
 
   @Test
+  void save_reliedOnEntryIsLost_passesOnceALaterPublishOfItsRoutineIsSaved() throws Exception {
+    CacheClient client = client(cluster(1));
+    eventually(() -> recorder.booted);
+    Publication earlier = client.publish("a", 1, bytes("1"), PARTS);
+    client.relyOn("a", 42);
+    assertThat(earlier.await(PATIENCE_MS)).isEqualTo(State.SAVED);
+    assertThat(client.save(300)).contains("1 received entries");
+
+    client.publish("a", 1, bytes("2"), PARTS);
+
+    assertThat(client.save(PATIENCE_MS)).isEmpty();
+  }
+
+  @Test
   void reportSeeded_reliedOnEntryIsOnANodeThatIsDown_storesNoShareUntilItIsBack() throws Exception {
     List<FakeNode> nodes = cluster(3);
     Entry entry = store(nodes.get(0), BUILD, "a", "1", true);
