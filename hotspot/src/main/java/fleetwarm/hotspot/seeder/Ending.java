@@ -8,6 +8,7 @@ import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
+import java.util.List;
 import jdk.internal.misc.Signal;
 
 /**
@@ -35,22 +36,45 @@ final class Ending {
 
   /** Which thread died of an exception is not known, so any may have been the main one. */
   private boolean hasMainReturned() {
-    return isMainClassInitialized()
+    return hasMainBegun()
         && !wasCalled(Thread.class, "dispatchUncaughtException", "(Ljava/lang/Throwable;)V");
   }
 
-  /** The launcher reports by itself what the class's initializer throws. */
-  private boolean isMainClassInitialized() {
+  /** The launcher reports by itself what the class's initializer or constructor throws. */
+  private boolean hasMainBegun() {
     Class<?> helper = loaders.of(Object.class).asked("sun/launcher/LauncherHelper");
+    Vm vm = new Vm(loaders);
     try {
       return helper != null
-          && Raw.UNSAFE.getReference(
-                  helper, Raw.UNSAFE.staticFieldOffset(helper.getDeclaredField("appClass")))
-              instanceof Class<?> main
-          && VmClass.isInitialized(main);
-    } catch (NoSuchFieldException anotherLauncher) {
+          && Raw.UNSAFE.getReference(helper, offsetOf(helper, "appClass")) instanceof Class<?> main
+          && VmClass.isInitialized(main)
+          && (Raw.UNSAFE.getBoolean(helper, offsetOf(helper, "isStaticMain"))
+              || wasMainCalled(vm.classOf(main)));
+    } catch (NoSuchFieldException | Redefined unknown) {
       return false;
+    } finally {
+      vm.release();
     }
+  }
+
+  private static long offsetOf(Class<?> type, String staticField) throws NoSuchFieldException {
+    return Raw.UNSAFE.staticFieldOffset(type.getDeclaredField(staticField));
+  }
+
+  /** An instance's {@code main} may be inherited. */
+  private static boolean wasMainCalled(VmClass type) {
+    for (String descriptor : List.of("([Ljava/lang/String;)V", "()V")) {
+      VmMethod main = type.method("main", descriptor);
+      if (main != null && MethodState.callsOf(main) > 0) {
+        return true;
+      }
+    }
+    for (VmClass supertype : type.supertypes()) {
+      if (wasMainCalled(supertype)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** In doubt, it was. */
