@@ -38,8 +38,8 @@ final class Traffic {
 
   static final int LOOKS_IN_A_SPELL = 8;
 
-  /** A health check in each second is seen at fewer. */
-  private static final int LEAST_LOOKS_WITH_INPUT = 4;
+  /** Two health checks in each second are seen at fewer. */
+  private static final int LEAST_LOOKS_WITH_INPUT = 6;
 
   /** Shares of one core. Health checks and a server's idle polling stay below the last two. */
   private static final double BUSY = 0.5;

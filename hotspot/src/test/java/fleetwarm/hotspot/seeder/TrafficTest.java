@@ -63,8 +63,8 @@ class TrafficTest {
   }
 
   @Test
-  void eventLoop_withATimerAndAHealthCheckEachSecond_neverCounts() {
-    runAlone(State.LISTENING, false, 4);
+  void eventLoop_withATimerAndTwoHealthChecksASecond_neverCounts() {
+    runAlone(State.LISTENING, false, 2);
 
     assertThat(traffic.servedNs()).isZero();
   }
