@@ -153,12 +153,16 @@ final class AwaitCommand implements Callable<Integer> {
         .anyMatch(node -> node.ready() && !node.state().contains("unconfirmed"));
   }
 
-  /** The word of a seeder that cannot seed, unless another has named a build since. */
+  /**
+   * The word of a seeder that cannot seed, unless another has named a build since. In the same
+   * second that may be the same seeder, which then has saved no code.
+   */
   private Optional<Note> refusal(Survey survey, Optional<Build> named) {
     long namedAtS = named.map(build -> build.notes().namedAtS(name)).orElse(0L);
+    boolean hasCode = named.filter(build -> build.entries() > 0).isPresent();
     return survey.builds().stream()
         .flatMap(build -> build.notes().cannotSeed(name).stream())
-        .filter(note -> note.number() >= namedAtS)
+        .filter(note -> note.number() >= namedAtS + (hasCode ? 1 : 0))
         .max(Comparator.comparingLong(Note::number));
   }
 

@@ -37,15 +37,24 @@ public final class CannotSeed {
       // Such a JVM may have no fingerprint, so all these notes go to one build with no code.
       Hash nowhere = Hash.of("cannot seed".getBytes(UTF_8));
       try (CacheAdmin admin = cache.admin()) {
-        long nowS = System.currentTimeMillis() / 1_000;
-        admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], nowS));
+        admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], startedAtS()));
         // The note must not seem older than a name that a faster clock gave.
         long namedAtS = namedAtS(cache.name(), admin);
-        if (namedAtS > nowS) {
-          admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], namedAtS));
+        if (namedAtS > System.currentTimeMillis() / 1_000) {
+          admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], namedAtS + 1));
         }
       }
     }
+  }
+
+  /**
+   * The next seeder may be up before this JVM is. A process's folder bears the time of its first
+   * use, where {@code ProcessHandle} can be a second off.
+   */
+  private static long startedAtS() {
+    long nowMs = System.currentTimeMillis();
+    long folderMs = new File("/proc/self").lastModified();
+    return (folderMs == 0 ? nowMs : Math.min(folderMs, nowMs)) / 1_000;
   }
 
   private static long namedAtS(String name, CacheAdmin admin) throws InterruptedException {
