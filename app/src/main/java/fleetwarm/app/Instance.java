@@ -12,6 +12,7 @@ import fleetwarm.runtime.GuestExit;
 import fleetwarm.runtime.GuestFailure;
 import fleetwarm.runtime.Host;
 import fleetwarm.runtime.PublicNames;
+import fleetwarm.runtime.Service;
 import fleetwarm.sharing.cli.StatisticsFile;
 import java.io.File;
 import java.io.FileDescriptor;
@@ -64,6 +65,10 @@ final class Instance extends Thread {
     int status = runGuest();
     output.out.flush();
     if (!signalled) { // Otherwise the signal's thread ends the process, with the signal's status.
+      Tiering tiers = tiering;
+      if (status != 0 && tiers != null) {
+        tiers.fail();
+      }
       boolean clean = finish();
       // Nothing is left for shutdown hooks to do, and they would only add to the exit's time.
       Runtime.getRuntime().halt(clean || status != 0 ? status : 1);
@@ -77,7 +82,7 @@ final class Instance extends Thread {
       if (requests == null) {
         return guest.runMain(options.className, options.programArguments);
       }
-      Handler service = new GuestHandler(guest.service(options.className), tiering, options.cache);
+      Handler service = new GuestHandler(boot(guest), tiering, options.cache);
       handler = service;
       requests.run(service);
       return 0;
@@ -92,6 +97,17 @@ final class Instance extends Thread {
       e.printStackTrace(output.err);
     }
     return 1;
+  }
+
+  private Service boot(Guest guest) {
+    Tiering tiers = tiering;
+    if (tiers == null) {
+      return guest.service(options.className);
+    }
+    tiers.beginBoot();
+    Service service = guest.service(options.className);
+    tiers.endBoot();
+    return service;
   }
 
   private Guest wire() throws IOException {

@@ -30,6 +30,8 @@ final class Announcer {
   private boolean traitsStored;
   private boolean savedCode;
   private int percent;
+  private boolean toldShare;
+  private boolean withdrewShare;
   private long round;
 
   /** In that round; unknown while a seeder has yet to open it. */
@@ -54,7 +56,20 @@ final class Announcer {
 
   synchronized void seeded(double share) {
     int now = (int) (100 * Math.min(share, 1));
-    percent = Math.max(percent, now < Note.SEEDED_PERCENT ? now - now % PERCENT_STEP : now);
+    if (!withdrewShare) {
+      percent = Math.max(percent, now < Note.SEEDED_PERCENT ? now - now % PERCENT_STEP : now);
+    }
+  }
+
+  /** A new round leaves behind what this instance has told. */
+  synchronized void withdrawShare() {
+    withdrewShare = true;
+    percent = 0;
+    if (toldShare) {
+      toldShare = false;
+      round++;
+      storedPercent = UNKNOWN;
+    }
   }
 
   synchronized void savedCode() {
@@ -134,6 +149,7 @@ final class Announcer {
     }
     if (withShare && owesShare()) {
       notes.add(Note.seeded(name, percent, round));
+      toldShare = true;
     } else if (storedPercent == UNKNOWN) {
       notes.add(Note.seeded(name, 0, round));
     }

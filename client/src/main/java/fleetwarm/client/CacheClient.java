@@ -260,12 +260,19 @@ public final class CacheClient implements AutoCloseable {
 
   /**
    * Tells how much of this instance's recent work ran in saved code, from 0 to 1. If the build has
-   * a name, the cache keeps the highest share of any instance for {@code await}.
+   * a name, {@code await} takes the highest of any instance that has run since the last seeder
+   * started.
    */
   public void reportSeeded(double share) {
     retryThreads();
     desk.announcer.seeded(share);
     desk.warmth.seeded(share);
+    desk.outbox.wake();
+  }
+
+  /** Takes back all that {@link #reportSeeded} has told or will tell, for a run that has failed. */
+  public void withdrawSeeded() {
+    desk.announcer.withdrawShare();
     desk.outbox.wake();
   }
 

@@ -56,6 +56,7 @@ final class Outbox {
     }
     publication.number = ++added;
     publication.charged = publication.chunks();
+    publication.chargedUnencoded = publication.unencodedBytes();
     enqueue(publication);
     account(publication, 1);
     meters.queued = queue.size();
@@ -218,10 +219,11 @@ final class Outbox {
   }
 
   /**
-   * Counts a publish that came encoded in or out. A chunk that many share counts once. The others
-   * are encoded one batch at a time.
+   * Counts a publish in or out, as it came. A chunk that many share counts once. Those that came
+   * unencoded are encoded one batch at a time.
    */
   private void account(Publication publication, int sign) {
+    bytes += (long) sign * publication.chargedUnencoded;
     if (!publication.charged.isEmpty()) {
       bytes += (long) sign * publication.entry().encoded().length;
     }

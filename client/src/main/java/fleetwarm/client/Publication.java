@@ -35,6 +35,11 @@ public final class Publication {
 
     /** Lists of claims. Equal lists are stored and sent once, whatever entry has them. */
     List<List<byte[]>> parts();
+
+    /** The heap that only the queued publish keeps in use. It counts towards the outbox's bound. */
+    default int heldBytes() {
+      return 0;
+    }
   }
 
   /** An entry, and every chunk that it names. */
@@ -45,6 +50,7 @@ public final class Publication {
   long number;
   int place = Schedule.ABSENT;
   List<Chunk> charged = List.of();
+  int chargedUnencoded;
   boolean metFullCache;
 
   /** The loan of its routine that there was when it was made. Once saved, it takes its place. */
@@ -128,6 +134,11 @@ public final class Publication {
   /** The build's epoch in which it was saved. */
   public synchronized long epoch() {
     return epoch;
+  }
+
+  int unencodedBytes() {
+    Content source = content;
+    return source == null ? 0 : source.heldBytes();
   }
 
   /** Every chunk that the entry names; none before it is encoded, or once the state is final. */

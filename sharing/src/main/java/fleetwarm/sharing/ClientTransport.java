@@ -63,6 +63,11 @@ public final class ClientTransport implements Transport {
     client().reportSeeded(share);
   }
 
+  @Override
+  public void withdrawSeeded() {
+    client().withdrawSeeded();
+  }
+
   /** Tells {@code status} why this instance is not warm, or with "" that it is. */
   public void reportCold(String reason) {
     if (reason.isEmpty()) {
@@ -103,6 +108,11 @@ public final class ClientTransport implements Transport {
     @Override
     public List<List<byte[]>> parts() {
       return draft.parts();
+    }
+
+    @Override
+    public int heldBytes() {
+      return draft.code().heldBytes();
     }
   }
 

@@ -17,6 +17,11 @@ public record Draft(String routine, long hotness, int grade, Content code) {
 
     /** The encoded claims, part by part. */
     List<List<byte[]>> parts();
+
+    /** The heap that only the draft keeps in use. A transport may refuse drafts past its bound. */
+    default int heldBytes() {
+      return 0;
+    }
   }
 
   /** The entry's code chunk: the grade in one byte, and then the runtime's own bytes. */

@@ -142,6 +142,11 @@ public final class KeyedCache<V> implements AutoCloseable {
     public ClaimSet<Object> claims() {
       return new ClaimTree<>().seal();
     }
+
+    @Override
+    public int heldBytes() {
+      return encode.length;
+    }
   }
 
   private final class Item implements Installer<Object> {

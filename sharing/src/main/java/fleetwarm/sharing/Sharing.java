@@ -319,6 +319,11 @@ public final class Sharing<W> {
     transport.reportSeeded(share);
   }
 
+  /** For a run that has failed: none of its shares counts. */
+  public void withdrawSeeded() {
+    transport.withdrawSeeded();
+  }
+
   /** Adds what became of entries and publishes. Any thread may call this. */
   public void addStatistics(Map<String, Number> statistics) {
     counts.addTo(statistics);

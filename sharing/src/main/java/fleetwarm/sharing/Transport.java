@@ -45,6 +45,9 @@ public interface Transport {
   /** Tells the cache what share of this instance's work, from 0 to 1, runs in saved code. */
   default void reportSeeded(double share) {}
 
+  /** Takes back all that {@link #reportSeeded} has told or will tell. */
+  default void withdrawSeeded() {}
+
   /** Any thread may call this. */
   default void addStatistics(Map<String, Number> statistics) {}
 

@@ -46,6 +46,7 @@ public final class Tiering implements Tier {
   private final boolean connected;
   private long shareTakenNs = System.nanoTime();
   private volatile boolean isOver;
+  private boolean isBooting;
 
   /** Code that is installed now, and the claims that it relies on. */
   public record Installed(
@@ -98,6 +99,23 @@ public final class Tiering implements Tier {
     return this;
   }
 
+  /** A service's boot is not its work, so no share is reported until {@link #endBoot}. */
+  public void beginBoot() {
+    isBooting = true;
+  }
+
+  public void endBoot() {
+    isBooting = false;
+    workload.restart();
+  }
+
+  /** A run that has failed may not have come to its work, so it seeds nothing. */
+  public void fail() {
+    if (connected) {
+      sharing.withdrawSeeded();
+    }
+  }
+
   /** Does one short slice of the gate's work, and tells whether more is waiting. */
   public boolean work() {
     return hasWork() && slice();
@@ -145,7 +163,7 @@ public final class Tiering implements Tier {
   }
 
   private void reportShare() {
-    double share = connected ? workload.savedShare() : -1;
+    double share = connected && !isBooting ? workload.savedShare() : -1;
     if (share >= 0) {
       sharing.reportSeeded(share);
     }

@@ -137,6 +137,18 @@ class PipelineTest {
   }
 
   @Test
+  void await_runThatFailedAfterItsShare_doesNotPass() throws Exception {
+    cluster.startAll();
+    try (CacheClient failing = startSeeder(BUILD, 1)) {
+      work(failing, 1);
+      failing.withdrawSeeded();
+      work(failing, 1);
+    }
+
+    assertNotSeeded("main", "its seeded share is 0%");
+  }
+
+  @Test
   void await_laterSeederWithASlowClock_waitsForItsBuild() throws Exception {
     cluster.startAll();
     long nowS = System.currentTimeMillis() / 1_000;
