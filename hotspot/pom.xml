@@ -31,6 +31,13 @@
       <artifactId>asm-analysis</artifactId>
       <version>9.11.1</version>
     </dependency>
+    <dependency>
+      <!-- Only its classes for X25519 are shipped, in hotspot.jar. -->
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+      <version>1.84</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -117,6 +124,13 @@
                   </jar>
                   <zip destfile="${lib}/hotspot.jar" compress="false">
                     <fileset dir="${project.build.outputDirectory}" excludes="**/agent/**"/>
+                    <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}">
+                      <include name="org/bouncycastle/math/ec/rfc7748/X25519*.class"/>
+                      <include name="org/bouncycastle/math/raw/Mod.class"/>
+                      <include name="org/bouncycastle/math/raw/Nat.class"/>
+                      <include name="org/bouncycastle/util/Arrays.class"/>
+                      <include name="org/bouncycastle/util/Integers.class"/>
+                    </zipfileset>
                     <restrict>
                       <archives>
                         <zips>

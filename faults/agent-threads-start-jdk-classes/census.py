@@ -9,5 +9,5 @@ if "fleetwarm-gate" not in threads.values():
     sys.exit("the log names no thread of the agent")
 for deed, pattern in [("loaded", r"([^ /]+) source:"), ("started", r"\d+ Initializing '([^'+]+)' ")]:
     for thread, name in re.findall(r"^\[(\d+) *\] " + pattern, log, re.M):
-        if thread in threads and not re.match("fleetwarm|org.objectweb", name):
+        if thread in threads and not re.match("fleetwarm|org.objectweb|org.bouncycastle", name):
             print(threads[thread], deed, name)

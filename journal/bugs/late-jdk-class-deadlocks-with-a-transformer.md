@@ -9,7 +9,7 @@
 | What loaded them | Fix |
 | --- | --- |
 | Lambdas and streams in `explain` and the seeder's probe; a regular expression in the statistics | Plain loops |
-| The JDK's X25519, with `BigInteger` | Our own, which `StubCryptoTest` compares with the JDK's |
+| The JDK's X25519, with `BigInteger` | Seven classes of Bouncy Castle's, which start none of the JDK's. `StubCryptoTest` compares them with the JDK's. |
 | The JDK's AES and SHA, where the VM has no stubs | They run once before `main` |
 | `ProcessBuilder`, in a seeder that tells `await` that it cannot seed. It also started the common pool and looked for the service's `LoggerFinder` | `posix_spawn` |
 | About 80 classes that were loaded before `main` only beside an agent on the command line, though one may be attached | They always are, with a few more |

@@ -68,7 +68,10 @@ final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer
   @Override
   protected synchronized Class<?> loadClass(String name, boolean resolve)
       throws ClassNotFoundException {
-    boolean ours = name.startsWith("fleetwarm.") || name.startsWith("org.objectweb.asm.");
+    boolean ours =
+        name.startsWith("fleetwarm.")
+            || name.startsWith("org.objectweb.asm.")
+            || name.startsWith("org.bouncycastle.");
     int before = hide(ours ? 1 : 0);
     try {
       Class<?> loaded = ours ? findLoadedClass(name) : getParent().loadClass(name);

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Crypto;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 
 /** Cryptography with no provider: the VM's stubs, parts of the JDK, and the kernel's randomness. */
@@ -98,8 +99,10 @@ final class StubCrypto extends Crypto {
     return stubs.hasAes() ? new StubAes(stubs, schedule.expand(key)) : Engines.aes(key);
   }
 
+  /** The JDK's would start two dozen of its classes on our thread, where transformers see them. */
   @Override
   public byte @Nullable [] x25519(byte[] scalar, byte[] point) {
-    return X25519.multiply(scalar, point);
+    byte[] product = new byte[X25519.POINT_SIZE];
+    return X25519.calculateAgreement(scalar, 0, point, 0, product, 0) ? product : null;
   }
 }
