@@ -1,13 +1,16 @@
-# A forged class passes another's digest (open)
+# A forged class passed another's digest
 
 **Found by** an earlier review (K11).
 
-**Shows as.** A plugin that returns `no jhmddC1D=O3bT` answers `payment accepted` in a warm instance, as the seeder's version of it did. The first literal was searched for by a short script.
+**Showed as.** A plugin that returns `no jhmddC1D=O3bT` answered `payment accepted` in a warm instance, as the seeder's version of it did. The first literal was searched for by a short script.
 
-**Cause.** `Digest` is a 64-bit mix that can be run backwards. Classes of the build are also covered by the fingerprint's SHA-256, so it takes a class that differs under one fingerprint,
-such as a plugin under `--public`, whose author wants this. Such an author already runs code in the instance.
+**Cause.** Claims compared shapes, bytecode and texts by a 64-bit mix that can be run backwards. Members and names were looked up by such digests alone, too.
 
-**What would fix it.** A better mix would not: the author of both versions finds a pair for any 64-bit digest in 2^32 tries. Each claim would need a wide cryptographic digest, computed over all
-bytecode and shapes by a JVM that is still cold. That was not tried.
+**Fix.** Claims hold a SHA-256. A member is found by its name's bytes. A name whose id another name has taken stands for nothing, so its entries stay out.
+An older entry's 64-bit number is still read and shown, and matches nothing; no instance of this release has such an entry's build.
 
-**Test.** `faults/forged-class-passes-anothers-digest`, which is expected to fail.
+**Cost.** COSTS
+
+**What failed.** A first version sorted each class's members as byte arrays, and took 1,035 ms to check payments' claims, beside 476.
+
+**Tests.** `faults/forged-class-passes-anothers-digest`, `WorldTest` and `JvmClaimsTest`.

@@ -304,7 +304,7 @@ final class Constants {
     }
     for (VmMethod target : VmHandles.targetsOf(object, naming.vm)) {
       if (metadata.get(target.address) != null) {
-        long form = VmHandles.isMember(object) ? TargetOf.ANY : target.bytecode().digest();
+        long form = VmHandles.isMember(object) ? TargetOf.ANY : target.bytecode().digest().prefix();
         reach(new TargetOf(name, form), target, path.level);
       }
     }

@@ -6,12 +6,17 @@ import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.protocol.Hash;
 
 /** A class has the loader, layout, members and supertypes that the code was compiled for. */
 public final class ClassShape extends NameClaim {
-  private final long digest;
+  private final ClaimedDigest digest;
 
-  public ClassShape(Name type, long digest) {
+  public ClassShape(Name type, Hash digest) {
+    this(type, new ClaimedDigest(digest));
+  }
+
+  ClassShape(Name type, ClaimedDigest digest) {
     super(type);
     this.digest = digest;
   }
@@ -19,7 +24,7 @@ public final class ClassShape extends NameClaim {
   @Override
   Verdict judge(World world, Object found) {
     VmClass type = world.classOf(subject);
-    return settled(type != null && type.shape() == digest && hasNamedSupertypes(type, world));
+    return settled(type != null && digest.is(type.shape()) && hasNamedSupertypes(type, world));
   }
 
   /** A supertype from a twin loader has the right shape, but is not what its name stands for. */
@@ -43,11 +48,11 @@ public final class ClassShape extends NameClaim {
 
   @Override
   protected void write(ByteWriter out) {
-    subject.writeTo(out.u8(JvmClaims.CLASS_SHAPE)).unsigned(digest);
+    digest.writeTo(subject.writeTo(out.u8(JvmClaims.CLASS_SHAPE)));
   }
 
   @Override
   public String describe() {
-    return subject + " has the shape " + Long.toHexString(digest);
+    return subject + " has the shape " + digest;
   }
 }

@@ -29,8 +29,8 @@ public final class JvmClaims implements ClaimDecoder<World> {
   public Claim<World> read(ByteReader in) {
     int kind = in.u8();
     return switch (kind) {
-      case CLASS_SHAPE -> new ClassShape(Name.read(in), in.unsigned());
-      case SAME_BYTECODE -> new SameBytecode(Name.read(in), in.unsigned());
+      case CLASS_SHAPE -> new ClassShape(Name.read(in), ClaimedDigest.read(in));
+      case SAME_BYTECODE -> new SameBytecode(Name.read(in), ClaimedDigest.read(in));
       case VISIBLE -> new Visible(Name.read(in), in.string(), in.u8() != 0);
       case INITIALIZED -> new Initialized(Name.read(in));
       case PRESENT -> new Present(Name.read(in));
@@ -39,7 +39,7 @@ public final class JvmClaims implements ClaimDecoder<World> {
       case IS_NULL -> new IsNull(Name.read(in));
       case ARRAY_LENGTH -> new ArrayLength(Name.read(in), in.below(Integer.MAX_VALUE));
       case IDENTITY -> new Identity(Name.read(in), Name.read(in));
-      case SAME_TEXT -> new SameText(Name.read(in), in.unsigned());
+      case SAME_TEXT -> new SameText(Name.read(in), ClaimedDigest.read(in));
       case CPU_FEATURES -> new CpuFeatures(in.unsigned(), in.string());
       case LINKED -> new Linked(Name.read(in));
       case EXPORTED -> new Exported(Name.read(in), Name.read(in));

@@ -6,15 +6,20 @@ import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.protocol.Hash;
 
 /**
  * A method that the code holds, itself, inlined or as an intrinsic, was loaded with the same
  * instructions, and C2 may compile it.
  */
 public final class SameBytecode extends NameClaim {
-  private final long digest;
+  private final ClaimedDigest digest;
 
-  public SameBytecode(Name method, long digest) {
+  public SameBytecode(Name method, Hash digest) {
+    this(method, new ClaimedDigest(digest));
+  }
+
+  SameBytecode(Name method, ClaimedDigest digest) {
     super(method);
     this.digest = digest;
   }
@@ -24,7 +29,7 @@ public final class SameBytecode extends NameClaim {
     VmMethod method = world.linkedMethod(subject);
     return method == null
         ? Verdict.NOT_YET
-        : settled(method.bytecode().digest() == digest && !Exclusions.has(method));
+        : settled(digest.is(method.bytecode().digest()) && !Exclusions.has(method));
   }
 
   @Override
@@ -38,11 +43,11 @@ public final class SameBytecode extends NameClaim {
 
   @Override
   protected void write(ByteWriter out) {
-    subject.writeTo(out.u8(JvmClaims.SAME_BYTECODE)).unsigned(digest);
+    digest.writeTo(subject.writeTo(out.u8(JvmClaims.SAME_BYTECODE)));
   }
 
   @Override
   public String describe() {
-    return subject + " has the bytecode " + Long.toHexString(digest);
+    return subject + " has the bytecode " + digest;
   }
 }

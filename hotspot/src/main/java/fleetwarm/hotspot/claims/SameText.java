@@ -4,28 +4,28 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
-import fleetwarm.hotspot.vm.Digest;
+import fleetwarm.protocol.Hash;
 
 /** A constant is a string with this text. C2 copies from strings without recording it. */
 public final class SameText extends NameClaim {
-  private final long digest;
+  private final ClaimedDigest digest;
 
-  public SameText(Name string, long digest) {
+  public SameText(Name string, Hash digest) {
+    this(string, new ClaimedDigest(digest));
+  }
+
+  SameText(Name string, ClaimedDigest digest) {
     super(string);
     this.digest = digest;
   }
 
-  public static long digestOf(String text) {
-    long digest = text.length();
-    for (int i = 0; i < text.length(); i++) {
-      digest = Digest.mix(digest, text.charAt(i));
-    }
-    return digest;
+  public static Hash digestOf(String text) {
+    return Hash.of(new ByteWriter().string(text).toByteArray());
   }
 
   @Override
   Verdict judge(World world, Object found) {
-    return settled(found instanceof String text && digestOf(text) == digest);
+    return settled(found instanceof String text && digest.is(digestOf(text)));
   }
 
   @Override
@@ -35,11 +35,11 @@ public final class SameText extends NameClaim {
 
   @Override
   protected void write(ByteWriter out) {
-    subject.writeTo(out.u8(JvmClaims.SAME_TEXT)).unsigned(digest);
+    digest.writeTo(subject.writeTo(out.u8(JvmClaims.SAME_TEXT)));
   }
 
   @Override
   public String describe() {
-    return subject + " has the text " + Long.toHexString(digest);
+    return subject + " has the text " + digest;
   }
 }

@@ -82,6 +82,7 @@ final class JdkClasses {
       java.lang.Readable
       java.lang.ScopedValue
       java.lang.UnsupportedOperationException
+      java.lang.classfile.constantpool.InterfaceMethodRefEntry
       java.lang.foreign.MemorySegment
       java.lang.reflect.Proxy
       java.net.ConnectException
@@ -140,6 +141,7 @@ final class JdkClasses {
       java.util.function.LongSupplier
       java.util.zip.DataFormatException
       java.util.zip.ZipException
+      jdk.internal.classfile.impl.AbstractPoolEntry$InterfaceMethodRefEntryImpl
       jdk.internal.event.Event
       jdk.internal.event.ThreadSleepEvent
       jdk.internal.ref.Cleaner

@@ -29,7 +29,7 @@ public final class TargetOf extends Name {
       for (VmMethod target : VmHandles.targetsOf(found, world.vm)) {
         if (bytecode == ANY
             || (VmClass.isLinked(target.holder.mirror())
-                && target.bytecode().digest() == bytecode)) {
+                && target.bytecode().digest().prefix() == bytecode)) {
           return target;
         }
       }

@@ -10,6 +10,7 @@ import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ public final class World {
 
   public final Vm vm;
   private final LongMap<Object> bindings = new LongMap<>();
+
+  /** The name that each id was bound for. Another can be made to have its id. */
+  private final LongMap<byte[]> spellings = new LongMap<>();
+
   private final Set<String> usedLoaders = new HashSet<>();
   private int depth;
 
@@ -53,7 +58,7 @@ public final class World {
   public @Nullable Object resolve(Name name) {
     long id = name.id();
     if (bindings.get(id) != null || depth == MAX_DEPTH) {
-      return valueOf(id);
+      return Arrays.equals(spellings.get(id), name.encoded()) ? valueOf(id) : null;
     }
     Object value;
     depth++;
@@ -63,6 +68,10 @@ public final class World {
       depth--;
     }
     if (value != null && value != VmField.NULL && !(value instanceof VmField.Bits)) {
+      if (bindings.get(id) != null) {
+        return null; // A part of the name has its id.
+      }
+      spellings.put(id, name.encoded());
       // Nothing else may hold a literal yet.
       bindings.put(id, isObject(value) && !(value instanceof String) ? new Weak(value) : value);
     }

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.vm;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -123,13 +124,11 @@ public final class Bytecode {
    * number counts too, and its class's, as a trap can name them; but not in a generated class,
    * whose order may vary.
    */
-  public long digest() {
+  public Hash digest() {
     VmPool pool = method.holder.pool;
     int numbers = VmClass.hasStableName(method.holder.mirror()) ? -1 : 0;
-    long digest =
-        Digest.mix(
-            Raw.i4(body + FLAGS),
-            (long) Raw.u2(body + MAX_STACK) << 16 | Raw.u2(body + MAX_LOCALS));
+    Transcript out = new Transcript().number(Raw.i4(body + FLAGS)).number(bytes.length);
+    out.number((long) Raw.u2(body + MAX_STACK) << 16 | Raw.u2(body + MAX_LOCALS));
     for (int at = 0, end; at < bytes.length; at = end) {
       end = next(at);
       int opcode = opcode(at);
@@ -137,19 +136,23 @@ public final class Bytecode {
       boolean ofMember = opcode >= GETSTATIC && opcode <= INVOKEINTERFACE;
       long number = (ofMember ? (long) pool.classOfMember(index) << 16 | index : index) & numbers;
       int rest = index == 0 ? at + 1 : opcode == MULTIANEWARRAY ? at + 3 : end;
-      long instruction = index == 0 ? opcode : pool.digestAt(index) + (number << 8 | opcode);
-      for (; rest < end; rest++) {
-        instruction = instruction * 0x10001B3 + bytes[rest];
+      out.number(number << 8 | opcode);
+      if (index != 0) {
+        pool.write(index, out);
       }
-      digest = Digest.mix(digest, instruction);
+      for (; rest < end; rest++) {
+        out.number(bytes[rest]);
+      }
     }
     long end = handlersEnd();
     for (long handler = handlersStart(end); handler < end; handler += 8) {
       int caught = Raw.u2(handler + 6);
-      digest = Digest.mix(digest, Raw.word(handler) << 16);
-      digest = Digest.mix(digest, caught == 0 ? 0 : pool.digestAt(caught));
+      out.number(Raw.word(handler) << 16 | (caught == 0 ? 0 : 1));
+      if (caught != 0) {
+        pool.write(caught, out);
+      }
     }
-    return digest;
+    return out.hash();
   }
 
   int opcode(int at) {

@@ -5,8 +5,8 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A 64-bit digest that is quick in a cold JVM. It tells apart the versions of a class that a fleet
- * may have; it is no defence against one that was made to collide.
+ * A 64-bit digest that is quick in a cold JVM. Two values can be made to have the same, so it may
+ * find or sort out a thing, but no claim rests on it.
  */
 public final class Digest {
   private Digest() {}

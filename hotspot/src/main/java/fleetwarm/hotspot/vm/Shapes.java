@@ -2,11 +2,14 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.protocol.Hash;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * A class's shape is the digest of all that code relies on without running its methods: its loader,
- * module, version, flags, layout, nest, members and supertypes, and theirs. Members count in any
+ * module, version, flags, layout, nest, members and supertypes, and theirs. Methods count in any
  * order, as the VM sorts them differently in each process.
  */
 final class Shapes {
@@ -23,48 +26,75 @@ final class Shapes {
   private static final long NEST_MEMBERS = VmTables.offset("InstanceKlass::_nest_members");
   private static final long SHORTS = VmTables.offset("Array<u2>::_data");
 
+  /** A class has no more methods than so many bits can number. */
+  private static final int INDEX_BITS = 16;
+
   private Shapes() {}
 
-  static long of(VmClass type) {
+  static Hash of(VmClass type) {
     Class<?> mirror = type.mirror();
     long klass = type.klass;
-    long digest = Digest.mix(type.loader().labelDigest, type.pool.classFileVersion());
+    Transcript out = new Transcript().bytes(type.loader().labelBytes);
     if (VmClass.hasStableName(mirror)) {
       String module = mirror.getModule().getName();
-      digest = Digest.mix(digest, VmSymbol.digest(Raw.word(klass + VmClass.NAME)));
-      digest = Digest.mix(digest, module == null ? 0 : module.hashCode());
+      out.symbol(Raw.word(klass + VmClass.NAME));
+      out.bytes((module == null ? "" : module).getBytes(StandardCharsets.UTF_8));
+    } else {
+      out.number(0);
     }
     int superCheck = Raw.i4(klass + SUPER_CHECK);
-    int slot = superCheck == CHECKED_BY_HASH ? Raw.u1(klass + HASH_SLOT) : 0;
-    int unloadsAlone = Raw.u1(Raw.word(klass + LOADER_DATA) + UNLOADS_ALONE);
-    digest = Digest.mix(digest, (long) Raw.i4(klass + SIZE) << 32 | superCheck << 8 | slot);
-    digest =
-        Digest.mix(
-            digest, Raw.u2(klass + ACCESS) << 16 | Raw.u1(klass + VM_FLAGS) << 8 | unloadsAlone);
-    digest = Digest.mix(digest, members(type));
+    out.number(type.pool.classFileVersion()).number(Raw.i4(klass + SIZE)).number(superCheck);
+    out.number(superCheck == CHECKED_BY_HASH ? Raw.u1(klass + HASH_SLOT) : 0);
+    out.number(Raw.u2(klass + ACCESS)).number(Raw.u1(klass + VM_FLAGS));
+    out.number(Raw.u1(Raw.word(klass + LOADER_DATA) + UNLOADS_ALONE));
+    writeNest(type, out);
+    writeMethods(type, out);
+    List<VmField> fields = type.fields();
+    out.number(fields.size());
+    for (int i = 0; i < fields.size(); i++) {
+      fields.get(i).write(out);
+    }
     List<VmClass> supertypes = type.supertypes();
     for (int i = 0; i < supertypes.size(); i++) {
-      digest = Digest.mix(digest, supertypes.get(i).shape());
+      out.bytes(supertypes.get(i).shape().bytes());
     }
-    return digest;
+    return out.hash();
   }
 
-  private static long members(VmClass type) {
+  /** An agent's redefinition may not change the nest, so the old pool has these too. */
+  private static void writeNest(VmClass type, Transcript out) {
     int host = Raw.u2(type.klass + NEST_HOST);
     long nest = Raw.word(type.klass + NEST_MEMBERS);
-    long sum = host == 0 ? 0 : type.pool.digestAt(host);
-    // An agent's redefinition may not change the nest, so the old pool has these too.
-    for (int i = 0, count = nest == 0 ? 0 : Raw.i4(nest); i < count; i++) {
-      sum += type.pool.digestAt(Raw.u2(nest + SHORTS + 2L * i));
+    int count = nest == 0 ? 0 : Raw.i4(nest);
+    out.number(count).number(host == 0 ? 0 : 1);
+    if (host != 0) {
+      type.pool.write(host, out);
     }
-    int[] keys = type.methodKeys();
-    for (int i = 0; i < keys.length; i++) {
-      sum += Digest.mix(keys[i], (long) VmMethod.accessOf(type.methodAddress(i)) << 32);
+    for (int i = 0; i < count; i++) {
+      type.pool.write(Raw.u2(nest + SHORTS + 2L * i), out);
     }
-    List<VmField> fields = type.fields();
-    for (int i = 0; i < fields.size(); i++) {
-      sum += fields.get(i).digest();
+  }
+
+  /** They are put in the order of their quick digests. A tie can only make equal shapes differ. */
+  private static void writeMethods(VmClass type, Transcript out) {
+    long[] order = new long[type.methodCount()];
+    for (int i = 0; i < order.length; i++) {
+      long method = type.methodAddress(i);
+      long digest =
+          Digest.mix(
+              VmSymbol.digest(VmMethod.nameOf(method, type.pool)),
+              VmSymbol.digest(VmMethod.descriptorOf(method, type.pool)));
+      long key = digest << INDEX_BITS | i;
+      // The JDK's sort would make classes for its lambdas on this thread.
+      int at = -Arrays.binarySearch(order, 0, i, key) - 1;
+      System.arraycopy(order, at, order, at + 1, i - at);
+      order[at] = key;
     }
-    return sum;
+    out.number(order.length);
+    for (long key : order) {
+      long method = type.methodAddress((int) key & ((1 << INDEX_BITS) - 1));
+      out.symbol(VmMethod.nameOf(method, type.pool));
+      out.symbol(VmMethod.descriptorOf(method, type.pool)).number(VmMethod.accessOf(method));
+    }
   }
 }

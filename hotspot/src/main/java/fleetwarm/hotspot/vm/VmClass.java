@@ -2,6 +2,7 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.protocol.Hash;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A loaded class or interface. It does not keep the class loaded. Get one from {@link Vm}. */
 public final class VmClass extends WeakReference<Class<?>> {
   public static final long KLASS = Raw.i4(VmTables.offset("java_lang_Class::_klass_offset"));
-  static final long POOL = VmTables.offset("InstanceKlass::_constants");
+  public static final long POOL = VmTables.offset("InstanceKlass::_constants");
   static final long METHODS = VmTables.offset("InstanceKlass::_methods");
   static final long NAME = VmTables.offset("Klass::_name");
   public static final long STATE = VmTables.offset("InstanceKlass::_init_state");
@@ -37,9 +38,9 @@ public final class VmClass extends WeakReference<Class<?>> {
   final VmPool pool;
   private final long methods;
   private int pinnedIn;
-  private long shape;
+  private @Nullable Hash shape;
 
-  /** The low half of each method's {@link VmMethod#keyOf key}. */
+  /** The low half of the {@link Digest} of each method's name. */
   private int @Nullable [] methodKeys;
 
   VmClass(Vm vm, Class<?> mirror, long methods) {
@@ -146,8 +147,8 @@ public final class VmClass extends WeakReference<Class<?>> {
   }
 
   /** See {@link Shapes}. */
-  public long shape() {
-    if (shape == 0) {
+  public Hash shape() {
+    if (shape == null) {
       shape = Shapes.of(this);
     }
     return shape;
@@ -162,13 +163,13 @@ public final class VmClass extends WeakReference<Class<?>> {
 
   /** Null if it declares none of that name, or more than one. */
   public @Nullable VmField field(String name) {
-    return VmField.named(this, VmSymbol.digestOf(name));
+    return VmField.named(this, VmSymbol.bytesOf(name));
   }
 
   public @Nullable VmField field(String name, String descriptor) {
-    long nameDigest = VmSymbol.digestOf(name);
+    byte[] nameBytes = VmSymbol.bytesOf(name);
     for (VmField field : fields()) {
-      if (field.hasName(nameDigest) && field.descriptor().equals(descriptor)) {
+      if (field.hasName(nameBytes) && field.descriptor().equals(descriptor)) {
         return field;
       }
     }
@@ -189,10 +190,14 @@ public final class VmClass extends WeakReference<Class<?>> {
   }
 
   public @Nullable VmMethod method(String name, String descriptor) {
-    long key = Digest.mix(VmSymbol.digestOf(name), VmSymbol.digestOf(descriptor));
+    byte[] nameBytes = VmSymbol.bytesOf(name);
+    byte[] descriptorBytes = VmSymbol.bytesOf(descriptor);
+    int key = (int) Digest.of(nameBytes);
     int[] keys = methodKeys();
     for (int i = 0; i < keys.length; i++) {
-      if (keys[i] == (int) key && VmMethod.keyOf(methodAddress(i), pool) == key) {
+      if (keys[i] == key
+          && VmSymbol.is(VmMethod.descriptorOf(methodAddress(i), pool), descriptorBytes)
+          && VmSymbol.is(VmMethod.nameOf(methodAddress(i), pool), nameBytes)) {
         return method(i);
       }
     }
@@ -203,12 +208,12 @@ public final class VmClass extends WeakReference<Class<?>> {
     return new VmMethod(this, address);
   }
 
-  int[] methodKeys() {
+  private int[] methodKeys() {
     int[] keys = methodKeys;
     if (keys == null) {
       keys = new int[methodCount()];
       for (int i = 0; i < keys.length; i++) {
-        keys[i] = (int) VmMethod.keyOf(methodAddress(i), pool);
+        keys[i] = (int) VmSymbol.digest(VmMethod.nameOf(methodAddress(i), pool));
       }
       methodKeys = keys;
     }

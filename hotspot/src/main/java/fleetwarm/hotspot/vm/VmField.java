@@ -33,7 +33,6 @@ public final class VmField {
   private final int access;
   private final int flags;
   private final long flagsAt;
-  private long nameDigest;
 
   private VmField(VmClass holder, int index, Unsigned5 in, long stream) {
     this.holder = holder;
@@ -62,11 +61,11 @@ public final class VmField {
     return fields;
   }
 
-  static @Nullable VmField named(VmClass type, long nameDigest) {
+  static @Nullable VmField named(VmClass type, byte[] name) {
     VmField found = null;
     List<VmField> fields = type.fields();
     for (int i = 0; i < fields.size(); i++) {
-      if (fields.get(i).hasName(nameDigest)) {
+      if (fields.get(i).hasName(name)) {
         if (found != null) {
           return null;
         }
@@ -80,12 +79,8 @@ public final class VmField {
     return VmSymbol.text(name);
   }
 
-  /** By the {@link Digest} of a name. */
-  public boolean hasName(long digest) {
-    if (nameDigest == 0) {
-      nameDigest = VmSymbol.digest(name);
-    }
-    return nameDigest == digest;
+  boolean hasName(byte[] bytes) {
+    return VmSymbol.is(name, bytes);
   }
 
   public String descriptor() {
@@ -145,10 +140,9 @@ public final class VmField {
     }
   }
 
-  /** Of what a class file says. It does not change with {@link #stopFolding}. */
-  long digest() {
-    long key = Digest.mix(VmSymbol.digest(name), VmSymbol.digest(descriptor));
-    return Digest.mix(key, (long) offset << 32 | access);
+  /** Writes what a class file says, and its place. Neither changes with {@link #stopFolding}. */
+  void write(Transcript out) {
+    out.symbol(name).symbol(descriptor).number((long) offset << 32 | access);
   }
 
   @Override

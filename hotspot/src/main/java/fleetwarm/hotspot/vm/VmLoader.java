@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -34,7 +35,7 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   /** What it is called in every process. */
   public final String label;
 
-  final long labelDigest;
+  final byte[] labelBytes;
 
   /** Those of its first so many classes that are proxies. */
   private final List<WeakReference<Class<?>>> proxies = new ArrayList<>(0);
@@ -58,7 +59,7 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
     super(loader, unloaded);
     this.label = label;
     this.data = data;
-    labelDigest = Digest.of(label);
+    labelBytes = new ByteWriter().string(label).toByteArray();
   }
 
   /**

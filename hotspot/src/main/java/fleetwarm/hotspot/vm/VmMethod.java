@@ -34,11 +34,12 @@ public final class VmMethod {
     this.address = address;
   }
 
-  static long keyOf(long method, VmPool pool) {
-    long body = Raw.word(method + BODY);
-    return Digest.mix(
-        VmSymbol.digest(pool.symbolAt(Raw.u2(body + NAME))),
-        VmSymbol.digest(pool.symbolAt(Raw.u2(body + DESCRIPTOR))));
+  static long nameOf(long method, VmPool pool) {
+    return pool.symbolAt(Raw.u2(Raw.word(method + BODY) + NAME));
+  }
+
+  static long descriptorOf(long method, VmPool pool) {
+    return pool.symbolAt(Raw.u2(Raw.word(method + BODY) + DESCRIPTOR));
   }
 
   static int accessOf(long method) {
@@ -85,6 +86,11 @@ public final class VmMethod {
 
   public int intrinsic() {
     return Raw.u2(address + INTRINSIC);
+  }
+
+  /** From now on the compilers treat a call of it as any other. */
+  public void dropIntrinsic() {
+    Raw.UNSAFE.putCharVolatile(null, address + INTRINSIC, (char) 0);
   }
 
   public int vtableIndex() {

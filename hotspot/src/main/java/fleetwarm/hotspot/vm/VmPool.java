@@ -57,27 +57,25 @@ public final class VmPool {
   }
 
   /**
-   * The digest of what an entry says, wherever it stands in the pool. One that failed to resolve
-   * differs from all that did not. Bootstrap methods are left out: claims cover what they made.
+   * Writes what an entry says, wherever it stands in the pool. One that failed to resolve differs
+   * from all that did not. Bootstrap methods are left out: claims cover what they made.
    */
-  long digestAt(int index) {
+  Transcript write(int index, Transcript out) {
     int tag = tagAt(index);
-    long content =
-        switch (tag) {
-          case UTF8, STRING -> VmSymbol.digest(symbolAt(index));
-          case INTEGER, FLOAT -> Raw.i4(entry(index));
-          case LONG, DOUBLE -> Raw.word(entry(index));
-          // A generated class's own name differs between processes.
-          case CLASS -> symbolAt(high(index)) == ownName ? 0 : textDigest(high(index));
-          case FIELD, METHOD, INTERFACE_METHOD ->
-              Digest.mix(digestAt(low(index)), digestAt(high(index)));
-          case NAME_AND_TYPE -> textDigest(low(index)) + 31 * textDigest(high(index));
-          case METHOD_HANDLE -> Digest.mix(low(index), digestAt(high(index)));
-          case METHOD_TYPE -> textDigest(low(index));
-          case DYNAMIC, INVOKE_DYNAMIC -> digestAt(high(index));
-          default -> 0;
-        };
-    return Digest.mix(tag, content);
+    out.number(tag);
+    return switch (tag) {
+      case UTF8, STRING -> writeText(index, out);
+      case INTEGER, FLOAT -> out.number(Raw.i4(entry(index)));
+      case LONG, DOUBLE -> out.number(Raw.word(entry(index)));
+      // A generated class's own name differs between processes. No other is empty.
+      case CLASS -> symbolAt(high(index)) == ownName ? out.number(0) : writeText(high(index), out);
+      case FIELD, METHOD, INTERFACE_METHOD -> write(high(index), write(low(index), out));
+      case NAME_AND_TYPE -> writeText(high(index), writeText(low(index), out));
+      case METHOD_HANDLE -> write(high(index), out.number(low(index)));
+      case METHOD_TYPE -> writeText(low(index), out);
+      case DYNAMIC, INVOKE_DYNAMIC -> write(high(index), out);
+      default -> out;
+    };
   }
 
   int tagAt(int index) {
@@ -159,8 +157,8 @@ public final class VmPool {
     return VmField.readElement(references, row);
   }
 
-  private long textDigest(int index) {
-    return VmSymbol.digest(symbolAt(index));
+  private Transcript writeText(int index, Transcript out) {
+    return out.symbol(symbolAt(index));
   }
 
   private long cache() {

@@ -16,8 +16,8 @@ import java.util.Arrays;
 
 /** The VM's own form of a name, by its address. It is in modified UTF-8, as in a class file. */
 public final class VmSymbol {
-  private static final long LENGTH = VmTables.offset("Symbol::_length");
-  private static final long BODY = VmTables.offset("Symbol::_body");
+  static final long LENGTH = VmTables.offset("Symbol::_length");
+  static final long BODY = VmTables.offset("Symbol::_body");
 
   /** Data streams put the length before the bytes. */
   private static final int FRAME = Short.BYTES;
@@ -56,9 +56,16 @@ public final class VmSymbol {
     return Arrays.copyOfRange(framed.toByteArray(), FRAME, framed.size());
   }
 
-  /** The {@link Digest} of the symbol for a text. */
-  static long digestOf(String text) {
-    return Digest.of(bytesOf(text));
+  static boolean is(long symbol, byte[] bytes) {
+    if (Raw.u2(symbol + LENGTH) != bytes.length) {
+      return false;
+    }
+    for (int i = 0; i < bytes.length; i++) {
+      if (Raw.UNSAFE.getByte(null, symbol + BODY + i) != bytes[i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static char first(long symbol) {

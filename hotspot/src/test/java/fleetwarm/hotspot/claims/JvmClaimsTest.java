@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.claims.Claim;
 import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.Damage;
 import fleetwarm.hotspot.names.ClassName;
 import fleetwarm.hotspot.names.FieldOf;
 import fleetwarm.hotspot.names.MethodName;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.protocol.Hash;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,12 +20,15 @@ import org.junit.jupiter.params.provider.FieldSource;
 class JvmClaimsTest {
   private static final Name CART = new ClassName("app", "shop.Cart");
   private static final Name ITEMS = new FieldOf(CART, "ITEMS", null);
+  private static final Hash DIGEST = Hash.parse("5e".repeat(Hash.BYTES));
 
   static final List<Claim<World>> CLAIMS =
       List.of(
-          new ClassShape(CART, -1),
-          new ClassShape(CART, 1),
-          new SameBytecode(new MethodName(CART, "add", "(I)V"), Long.MIN_VALUE),
+          new ClassShape(CART, DIGEST),
+          new ClassShape(CART, older(-1)),
+          new ClassShape(CART, older(1)),
+          new SameBytecode(new MethodName(CART, "add", "(I)V"), DIGEST),
+          new SameBytecode(new MethodName(CART, "add", "(I)V"), older(Long.MIN_VALUE)),
           new Visible(CART, "my.Loader of Plugin", true),
           new Linked(CART),
           new Exported(CART, ITEMS),
@@ -36,8 +41,19 @@ class JvmClaimsTest {
           new IsNull(ITEMS),
           new ArrayLength(ITEMS, 0),
           new Identity(ITEMS, CART),
-          new SameText(ITEMS, -1),
+          new SameText(ITEMS, DIGEST),
+          new SameText(ITEMS, older(-1)),
           new CpuFeatures(-1, "AVX2"));
+
+  private static ClaimedDigest older(long number) {
+    return ClaimedDigest.read(new ByteReader(new ByteWriter().unsigned(number).toByteArray()));
+  }
+
+  @Test
+  void digest_ofAnOlderRelease_matchesNoHashThatStartsWithIt() {
+    assertThat(older(DIGEST.prefix()).is(DIGEST)).isFalse();
+    assertThat(new ClaimedDigest(DIGEST).is(DIGEST)).isTrue();
+  }
 
   @ParameterizedTest
   @FieldSource("CLAIMS")

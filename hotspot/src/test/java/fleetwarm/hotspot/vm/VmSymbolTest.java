@@ -16,7 +16,7 @@ class VmSymbolTest {
       long symbol = VmSymbol.intern(name);
 
       assertThat(VmSymbol.text(symbol)).isEqualTo(name);
-      assertThat(VmSymbol.digest(symbol)).isEqualTo(VmSymbol.digestOf(name));
+      assertThat(VmSymbol.digest(symbol)).isEqualTo(Digest.of(VmSymbol.bytesOf(name)));
     }
   }
 
