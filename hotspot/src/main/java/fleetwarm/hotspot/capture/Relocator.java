@@ -14,6 +14,7 @@ import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmEncodings;
+import fleetwarm.hotspot.vm.VmHandles;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
 import java.nio.ByteBuffer;
@@ -131,6 +132,13 @@ final class Relocator {
   }
 
   private boolean mayCallItself() {
+    for (Compilation.Constant constant : compilation.constants()) {
+      for (VmMethod target : VmHandles.targetsOf(constant.object, naming.vm)) {
+        if (target.address == compilation.method().address) {
+          return true;
+        }
+      }
+    }
     String name = compilation.method().name();
     for (Compilation.Parsed parsed : compilation.parsed()) {
       for (VmSite site : parsed.method().bytecode().sites()) {
