@@ -13,7 +13,7 @@ beforehand has no such call: a bad one goes to the interpreter.
 
 In a method that fails all the time, the refusal can come in one seeding and not in the next, as `OrdinaryJavaIT` showed.
 
-**Left.** [`Array.newInstance`](new-array-fault-lacks-its-frames.md).
+`Array.newInstance` has [a fix of its own](new-array-fault-lacks-its-frames.md).
 
 **What failed.** Hooks that made C2 call the real method there.
 

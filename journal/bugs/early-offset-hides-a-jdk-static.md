@@ -1,12 +1,13 @@
-# A static of the JDK's that was located early keeps its old value (open)
+# A static of the JDK's that was located early kept its old value
 
 **Found by** a model tester, in the fix of [guarded-final-keeps-its-old-value](guarded-final-keeps-its-old-value.md).
 
-**Shows as.** A service asks `Unsafe` for `BigInteger.TEN` at the start of `main`, and overwrites it after 20 calls. A warm instance keeps the old value.
+**Showed as.** A service asked `Unsafe` for `BigInteger.TEN` at the start of `main`, and overwrote it after 20 calls. A warm instance kept the old value.
 
-**Cause.** An instance lays its hooks once a node has answered. For earlier questions it goes by traces of reflection, but not in the boot loader's classes.
+**Cause.** An instance lays its hooks once a node has answered. For earlier questions it goes by traces of reflection, but not in the boot loader's classes, whose fields many libraries list.
 
-**What stood in the way.** `sun.misc.Unsafe` asks for a static when it starts, and libraries list the fields of many JDK classes. Traces would so [turn code away](reading-a-jdk-static-turns-code-away.md)
-in ordinary services. Hooks before `main` would delay every start. Neither was tried.
+**Fix and cost.** Such a static is [no longer folded](final-of-a-jdk-object-is-trusted.md).
 
-**Test.** `faults/early-offset-hides-a-jdk-static`, which is expected to fail.
+**Left.** [The JDK's handles, offsets and internals](final-of-a-public-object-is-trusted.md).
+
+**Test.** `faults/early-offset-hides-a-jdk-static`.

@@ -1,15 +1,20 @@
-# A final of one of the JDK's objects is trusted (open)
+# Shared code kept the old value of one of the JDK's finals
 
 **Found by** a model reviewer, at e0f0cbc.
 
-**Shows as.** A service writes a number into the ordinal of `TimeUnit.DAYS` through `Unsafe`. If it does so after an install, shared code keeps the old value. If a seeder does so first,
-the entry holds the number. The finals of an object that `--public` names keep their old values too.
+**Showed as.** A service wrote a number into the ordinal of `TimeUnit.DAYS` through `Unsafe`, and a warm instance kept the old one. So it did for a static of `String`'s, the text of a literal and a cached box.
 
-**Cause.** C2 folds the finals of the JDK's objects, of records and of lambdas. Plain `java` does so too, but only in hot code.
+**Cause.** C2 folds the JDK's statics and the finals of its objects. Plain `java` does so too, but only in hot code. No hook can see the write: it is one store instruction of compiled code,
+and an object's first field is always at 12, so the service need not ask the VM for anything.
 
-**What was fixed.** [A service's records and lambdas, and the JDK's statics](guarded-final-is-published.md). Hooks see a static being located. They miss one whose offset is guessed or
-comes from the JDK's internals. They also miss one that was asked for before they were laid: by an instance that writes later, or in a seeder by a handle, or before the lists of that class's fields were collected.
+**Fix.** Shared code loads these values. A hook on the seeder's compilers (`Folding`) takes each static of the JDK's for one that can change, but for handles, offsets and the JDK's internal packages. No path then leads to
+its other objects. The fields of `String` and `Enum`, which literals and a service's enums lead to, are hidden by name, and `EliminateAutoBox` is off. `String`'s statics are no longer exempt from anything.
 
-**Why hooks cannot do it.** The write is one store instruction of compiled code, and an object's first field is always at 12. The cases ask the VM for nothing.
+**Cost.** A load where there was a constant, and boxes that C2 no longer removes. [The samples](../stricter-secrets.md#the-jdks-finals) get as many entries as before.
 
-**Test.** `faults/final-of-a-jdk-object-is-trusted` and `faults/secret-in-a-jdk-object-is-published`, which are expected to fail.
+**What failed.** At first a static was hidden when a record showed it folded, and its method was compiled again. The first code could trap meanwhile, and the second was then refused for
+[an unchecked copy](copy-fault-lacks-its-frames.md), as `OrdinaryJavaIT` showed.
+
+**Left.** [What is still folded](final-of-a-public-object-is-trusted.md).
+
+**Tests.** `faults/final-of-a-jdk-object-is-trusted` and `faults/literals-and-boxes-keep-their-old-values`.

@@ -12,7 +12,7 @@ hooks, an instance goes by the traces that a seeder uses.
 
 **Cost.** An instance now changes calls in its copy of `libjvm.so`, as a seeder does, and takes no code where the system forbids that. It loses its code at most once for each such class.
 
-**Left.** [Final fields of objects](final-of-a-jdk-object-is-trusted.md); an offset that is guessed, or that JVMTI gives after the check; one that was
+**Left.** [Final fields of objects](final-of-a-public-object-is-trusted.md); an offset that is guessed, or that JVMTI gives after the check; one that was
 asked for before the hooks, if the class's lists of members have since been collected and begun anew.
 
 **Test.** `faults/final-overwritten-after-install`: each of the three functions after the install, and `Unsafe` before it.

@@ -10,6 +10,6 @@
 
 **Cost.** One more hook.
 
-**Left.** [A setter that was made before the hooks](final-of-a-jdk-object-is-trusted.md).
+**Left.** [A setter that was made before the hooks](final-of-a-public-object-is-trusted.md).
 
 **Tests.** `faults/final-overwritten-through-a-handle` and `faults/final-set-through-a-handle-is-published`.

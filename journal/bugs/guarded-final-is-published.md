@@ -13,6 +13,6 @@ for each class that had given out its fields by then.
 
 **Cost.** Shared code loads a service's statics, and a method that calls a handle in one is left to each JVM's C2. [Installs hardly changed](../stricter-secrets.md#statics-outside-the-jdk).
 
-**Left.** [The JDK's objects](final-of-a-jdk-object-is-trusted.md).
+The JDK's objects have [a fix of their own](secret-in-a-jdk-object-is-published.md).
 
 **Test.** `faults/guarded-final-is-published`, and `PublicityTest`.

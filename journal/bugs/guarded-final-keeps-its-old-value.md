@@ -10,6 +10,6 @@
 
 **Cost.** A library that asks `Unsafe` or JNI for a static of a JDK class costs an instance its code once, and for good the entries that fold a static of that class.
 
-**Left.** [The JDK's objects, and those that `--public` names](final-of-a-jdk-object-is-trusted.md).
+**Left.** [The JDK's handles, and the objects that `--public` names](final-of-a-public-object-is-trusted.md).
 
 **Test.** `faults/guarded-final-keeps-its-old-value`.

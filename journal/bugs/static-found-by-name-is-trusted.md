@@ -1,15 +1,13 @@
-# A static that was found by its name is trusted (open)
+# A static that was found by its name was trusted
 
 **Found by** a model tester, as a lead.
 
-**Shows as.** A service overwrites `BigDecimal.TWO` after 20 calls, at the offset that the internal `Unsafe.objectFieldOffset(Class, String)` gave. A warm instance keeps the old value.
-A seeder does not notice such a write either. Only the JDK's statics, and those that `--public` names, are [folded at all](guarded-final-is-published.md).
+**Showed as.** A service overwrote `BigDecimal.TWO` after 20 calls, at the offset that the internal `Unsafe.objectFieldOffset(Class, String)` gave. A warm instance kept the old value, as it did for a static that `--public` names.
 
-**Cause.** That function also finds statics, and no hook watches it.
+**Cause.** That function also finds statics, and no hook watched it. Hooks take the place of calls, and its search is inlined.
 
-**What stood in the way.** Hooks take the place of calls, and in this JDK's `Unsafe_ObjectFieldOffset1` the search is inlined: no call gets both the class and the field. To mark every class
-that is asked for would hit `Thread`, `ConcurrentHashMap` and most others with a handle on their own fields. No hook was tried.
+**Fix.** A hook stands in for the native method. If the offset could be a static's, it looks the name up again, and marks the class only for a static. Most of the JDK's statics are also [no longer folded](final-of-a-jdk-object-is-trusted.md).
 
-**To try.** Wrap the method's native entry, and look the name up again.
+**Cost.** A second search for a field that lies far into its object.
 
-**Test.** `faults/static-found-by-name-is-trusted`, which is expected to fail.
+**Tests.** `faults/static-found-by-name-is-trusted`, and `faults/public-static-found-by-name-is-trusted`, which needs the hook.

@@ -12,7 +12,9 @@ import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
+import java.lang.reflect.Array;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Makes entries of compiles, for as long as its view of the VM is good. */
@@ -38,9 +40,13 @@ public final class Capturer {
     features = new CpuFeatures(used, Processor.namesOf(used));
   }
 
-  /** Hides the fields that are known to differ between processes, before C2 first meets them. */
-  public void hideProcessFields() {
-    privacy.hideProcessFields();
+  /** Keeps C2 from what is known not to do for shared code, before it first meets that. */
+  public void steerAhead() {
+    privacy.hideAhead();
+    // As an allocation in its caller, it would throw without its own frame.
+    Objects.requireNonNull(
+            vm.classOf(Array.class).method("newArray", "(Ljava/lang/Class;I)Ljava/lang/Object;"))
+        .dropIntrinsic();
   }
 
   /** The routine that a method is, or null if other processes could not find it. */

@@ -19,7 +19,6 @@ import fleetwarm.hotspot.record.Compilation.Constant;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.secrets.Publicity.Level;
-import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
@@ -59,9 +58,6 @@ final class Constants {
 
     /** Whether its reads have been claimed, or need no claim. */
     boolean explained;
-
-    /** Whether nothing depends on which other object it is. */
-    boolean anonymous;
 
     Node(Constant constant) {
       this.constant = constant;
@@ -184,7 +180,7 @@ final class Constants {
       boolean counts =
           object instanceof Class<?> type
               ? mayCoincide(type) && naming.canName(type)
-              : node.path != null && !node.anonymous;
+              : node.path != null;
       if (counts) {
         objects.add(object);
       }
@@ -335,14 +331,13 @@ final class Constants {
               new ElementOf(array.name, read.offset()),
               Privacy.ofElement(array.level),
               array.culprit),
-          read,
-          false);
+          read);
     }
   }
 
   private void readField(Path holder, Object object, Read read) throws Refusal {
     VmField field = fieldAt(object, read.offset());
-    if (Privacy.isOfTheProcess(field)) {
+    if (Privacy.isNeverFolded(field)) {
       hide(field);
       return;
     }
@@ -351,10 +346,6 @@ final class Constants {
     }
     Class<?> type = field.holder.mirror();
     Name name = new FieldOf(naming.of(type), field.name(), field.isStatic() ? null : holder.name);
-    if (object instanceof String) {
-      readText(name, read);
-      return;
-    }
     Level level = privacy.of(field, holder.level, read);
     // Hiding a field of the JDK's would cost every other object of its class too.
     VmField culprit =
@@ -372,28 +363,12 @@ final class Constants {
       value.explained = true;
       level = Level.LENGTH;
     }
-    claim(new Path(name, level, culprit), read, Jdk.isBoxCache(type));
+    claim(new Path(name, level, culprit), read);
   }
 
-  /** The string's text is claimed whole. Equal strings may come to share their bytes. */
-  private void readText(Name name, Read read) throws Refusal {
-    Node bytes = read.value() == null ? null : byConstant.get(read.value());
-    if (bytes != null && bytes.path == null) {
-      bytes.path = new Path(naming.present(name), Level.DEEP, null);
-      bytes.explained = true;
-      bytes.anonymous = true;
-    }
-  }
-
-  private void claim(Path path, Read read, boolean isBoxCache) throws Refusal {
+  private void claim(Path path, Read read) throws Refusal {
     if (read.value() != null) {
       reach(path, Objects.requireNonNull(byConstant.get(read.value())));
-      // C2 takes the first box from a cache without recording that.
-      Node first =
-          isBoxCache && read.value().object instanceof Object[] boxes ? nodeOf(boxes[0]) : null;
-      if (first != null) {
-        reach(new Path(new ElementOf(path.name, 0), Level.DEEP, null), first);
-      }
     } else if (!Privacy.isShown(path.level)) {
       hide(path.culprit);
     } else if (read.isReference()) {

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
+import fleetwarm.hotspot.vm.VmStrings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -174,6 +175,14 @@ final class Instructions {
       constants.reach(
           naming.present(new AtSite(AtSite.Linkage.CONSTANT, name, site.bci)), object, level);
     } else if (object != null) {
+      // The VM's table goes by the text that a literal had, whoever has written into it since.
+      if (site.loadsLiteral() && VmStrings.interned((String) object) != object) {
+        throw new Refusal(
+            Reason.PRIVATE,
+            "it loads a literal that has been overwritten",
+            method.address != compilation.method().address
+                && method.addFlags(VmMethod.DONT_INLINE));
+      }
       constants.reach(
           site.loadsLiteral()
               ? new Literal((String) object)

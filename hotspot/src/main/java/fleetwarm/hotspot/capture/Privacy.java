@@ -20,14 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Says how much of what a field holds may be published, given how much of its object may. */
 final class Privacy {
-  /** Numbers that each process draws for itself, as class and field. */
-  private static final String[][] OF_THE_PROCESS = {
+  /** As class and field. */
+  private static final String[][] NEVER_FOLDED = {
+    // Each process draws these for itself.
     {"java.lang.Enum", "hash"},
     {"java.lang.ThreadLocal", "threadLocalHashCode"},
     {"java.lang.ClassValue", "hashCodeForCache"},
     {"java.lang.ScopedValue", "hash"},
     {"java.util.ImmutableCollections", "SALT32L"},
-    {"java.util.ImmutableCollections", "REVERSE"}
+    {"java.util.ImmutableCollections", "REVERSE"},
+    // The service can overwrite these unseen, and literals and its own enums lead to them.
+    {"java.lang.Enum", "name"},
+    {"java.lang.Enum", "ordinal"},
+    {"java.lang.String", "value"},
+    {"java.lang.String", "coder"},
+    {"java.lang.String", "hash"}
   };
 
   private final Vm vm;
@@ -38,14 +45,14 @@ final class Privacy {
     this.publicity = publicity;
   }
 
-  void hideProcessFields() {
-    for (String[] field : OF_THE_PROCESS) {
+  void hideAhead() {
+    for (String[] field : NEVER_FOLDED) {
       Steering.hide(Objects.requireNonNull(vm.classOf(Jdk.type(field[0])).field(field[1])));
     }
   }
 
-  static boolean isOfTheProcess(VmField field) {
-    for (String[] known : OF_THE_PROCESS) {
+  static boolean isNeverFolded(VmField field) {
+    for (String[] known : NEVER_FOLDED) {
       if (known[0].equals(field.holder.mirror().getName()) && known[1].equals(field.name())) {
         return true;
       }
@@ -66,7 +73,7 @@ final class Privacy {
     if (type == Class.class) {
       return read.isReference() ? Level.VALUE : Level.DEEP;
     }
-    if (ofHolder == Level.DEEP || (type == Enum.class && isShown(ofHolder))) {
+    if (ofHolder == Level.DEEP) {
       return publicity.isAsConstructed(type, field.name()) ? Level.DEEP : Level.PRIVATE;
     }
     return saysWhatIsCalled(type, value) ? Level.VALUE : Level.PRIVATE;

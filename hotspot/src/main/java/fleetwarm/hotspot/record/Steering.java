@@ -30,11 +30,14 @@ public final class Steering {
     VmFlags.set("EstimateArgEscape", 0);
     // It makes a new string where an empty builder gives the literal.
     VmFlags.set("OptimizeStringConcat", 0);
+    // It takes a box from the JDK's caches to hold the number that it was asked for.
+    VmFlags.set("EliminateAutoBox", 0);
     // The JVM's library may be out of a short call's reach in another process.
     VmFlags.set("ForceUnreachable", 1);
     // Any agent that asks the VM for anything turns this on, and C2's code must then say where its
     // objects do not escape. That changes no instruction, so all shared code says it.
     Raw.UNSAFE.putByteVolatile(null, MAY_WALK_HEAP, (byte) 1);
+    Folding.restrict();
     Processor.deny(Processor.setOf(UNCOMMON));
   }
 

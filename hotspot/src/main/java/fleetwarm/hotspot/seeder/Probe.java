@@ -76,7 +76,7 @@ final class Probe {
   }
 
   private static void tryOnce(Tap tap, Session session, long deadlineNs) throws Refusal {
-    session.capturer.hideProcessFields();
+    session.capturer.steerAhead();
     int expected = answers();
     VmMethod method =
         Objects.requireNonNull(

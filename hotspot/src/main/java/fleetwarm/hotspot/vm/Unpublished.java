@@ -34,6 +34,9 @@ public final class Unpublished {
   public static final int CLASS_NEST_HOST = 0xF8;
   public static final int CLASS_FIELD_STATUS = 0x1D0;
   public static final int FIELD_FINAL_IS_WRITTEN_LATER = 4;
+  public static final int FIELD_INFO_NAME = 0x4;
+  public static final int FIELD_INFO_ACCESS = 0xC;
+  public static final int FIELD_INFO_BYTES = 0x40;
 
   public static final int METHOD_QUEUED = 0x80;
   public static final int METHOD_NOT_FOR_C2 = 0x100;
@@ -117,7 +120,10 @@ public final class Unpublished {
   public static final int CI_CLASS_STATE = 0x38;
   public static final int CI_CLASS_IS_SHARED = 0x39;
   public static final int CI_CLASS_FIELDS = 0x68;
+  public static final int CI_FIELD_ACCESS = 0x0;
   public static final int CI_FIELD_IS_STABLE = 0x2;
+  public static final int CI_FIELD_HOLDER = 0x8;
+  public static final int CI_FIELD_DESCRIPTOR = 0x18;
   public static final int CI_FIELD_OFFSET = 0x28;
   public static final int CI_FIELD_IS_CONSTANT = 0x2C;
 

@@ -51,9 +51,6 @@ public final class VmStatics {
 
   /** Marks a class that has a static as trusted, unless the service may overwrite one. */
   public static boolean trust(Class<?> holder) {
-    if (isOnlyRead(holder)) {
-      return true;
-    }
     // Libraries list the fields of many of the JDK's classes, whose statics much code folds.
     boolean hasTrace = hasUnmarked && holder.getClassLoader() != null && gaveOutFields(holder);
     long marks = statusesOf(holder) + MARKS;
@@ -64,14 +61,8 @@ public final class VmStatics {
 
   /** Tells whether anybody is known to have asked for a static of a class that has one. */
   public static boolean isLocated(Class<?> holder) {
-    return !isOnlyRead(holder)
-        && ((Raw.UNSAFE.getByteVolatile(null, statusesOf(holder) + MARKS) & LOCATED) != 0
-            || Raw.word(VmClass.addressOf(holder) + NATIVE_IDS) != 0);
-  }
-
-  /** Libraries read whether strings are compact. The VM sets that, and much code folds it. */
-  private static boolean isOnlyRead(Class<?> holder) {
-    return holder == String.class;
+    return (Raw.UNSAFE.getByteVolatile(null, statusesOf(holder) + MARKS) & LOCATED) != 0
+        || Raw.word(VmClass.addressOf(holder) + NATIVE_IDS) != 0;
   }
 
   private static long statusesOf(Class<?> type) {

@@ -45,6 +45,8 @@ class SafeguardsIT {
   private static final Probe LINKED = new Probe("Linked", "Linked", "it is not linked yet");
   private static final Probe NESTMATES =
       new Probe("Nestmates", "Nestmates", "has not looked for their host");
+  private static final Probe TEXT = new Probe("Joined", "SameText", "it has another text");
+  private static final Probe BOXES = new Probe("BoxCache", "", "");
   private static final Probe PRESENT = new Probe("Present", "Present", "");
   private static final Probe FEATURES = new Probe("CpuFeatures", "CpuFeatures", "it lacks");
   private static final Probe IMPLEMENTOR =
@@ -62,10 +64,8 @@ class SafeguardsIT {
           new Probe("Captured", "ConstantValue", "STEP.arg$1 is 3"),
           new Probe("Boxed", "ConstantValue", "FACTOR.value is 3000"),
           new Probe("StableElement", "ConstantValue", "FACTORS.elements[1].value is 3000"),
-          new Probe("BoxCache", "ConstantValue", "IntegerCache.high is 127"),
           new Probe("IsNull", "IsNull", "it is not null"),
           new Probe("ArrayLength", "ArrayLength", "TABLE has the length 4"),
-          new Probe("Joined", "SameText", "it has another text"),
           new Probe("Identity", "Identity", "they differ"),
           new Probe("Mirror", "Identity", "TYPE is java.lang.String"),
           new Probe("Target", "Identity", "Steps.plus"),
@@ -82,7 +82,7 @@ class SafeguardsIT {
 
   /** Without one of these the answer stays right, but the code gets in or stays in. */
   private static final List<Probe> HARMLESS_HERE =
-      List.of(LINKED, NESTMATES, PRESENT, FEATURES, IMPLEMENTOR);
+      List.of(LINKED, NESTMATES, TEXT, PRESENT, FEATURES, IMPLEMENTOR);
 
   private static final List<Probe> ALL = join(CLAIMS, join(DEPENDENCIES, HARMLESS_HERE));
   private static final String EXPORT = "--add-exports=java.base/jdk.internal.util=ALL-UNNAMED";
@@ -104,7 +104,7 @@ class SafeguardsIT {
     stage.box.compile("extra", "public class Extra {}");
     seeded = stage.guest(EXPORT, "-cp", "seeded", "Driver").keepingApart("*$NoFinalizer::<init>");
     Map<String, String> callers = new LinkedHashMap<>();
-    ALL.forEach(probe -> callers.put(probe.compiled(), probe.run()));
+    join(ALL, List.of(BOXES)).forEach(probe -> callers.put(probe.compiled(), probe.run()));
     Jvm seeder = seeded.withOptions("--public", "Probes*").seeder();
     seeder.awaitPublished(callers);
     assertThat(seeder.end().status()).isZero();
@@ -159,7 +159,7 @@ class SafeguardsIT {
   @Execution(CONCURRENT)
   void claimsKept_keepTheCodeOutAndSayWhy() throws Exception {
     Jvm instance = honest.instance();
-    for (Probe probe : join(CLAIMS, List.of(LINKED, NESTMATES))) {
+    for (Probe probe : join(CLAIMS, List.of(LINKED, NESTMATES, TEXT))) {
       instance.awaitExplanation(probe.run(), probe.objection);
       assertThat(instance.runsCachedCode(probe.run())).as(probe.name).isFalse();
       spring(instance, probe);
@@ -213,12 +213,26 @@ class SafeguardsIT {
 
     instance.awaitCachedCode(LINKED.run());
     instance.awaitCachedCode(NESTMATES.run());
+    instance.awaitCachedCode(TEXT.run());
     instance.awaitExplanation(PRESENT.run(), "an entry fits, but");
     warm(instance, IMPLEMENTOR);
     spring(instance, IMPLEMENTOR);
 
     assertThat(instance.runsCachedCode(PRESENT.run())).isFalse();
     assertThat(instance.runsCachedCode(IMPLEMENTOR.run())).isTrue();
+  }
+
+  /** The code loads the cache's size, so it needs no claim. */
+  @Test
+  @Execution(CONCURRENT)
+  void boxCache_ofAnotherSize_runsTheCodeAndAnswersAsPlainJava() throws Exception {
+    Jvm instance = honest.instance();
+
+    warm(instance, BOXES);
+    spring(instance, BOXES);
+
+    assertThat(instance.runsCachedCode(BOXES.run())).isTrue();
+    honest.assertSameAsPlain(instance);
   }
 
   /** This processor does have the instructions, so all that shows is that the code gets in. */

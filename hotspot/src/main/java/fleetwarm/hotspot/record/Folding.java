@@ -1,0 +1,88 @@
+package fleetwarm.hotspot.record;
+
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Unpublished;
+import java.lang.reflect.Modifier;
+
+/**
+ * The hook that keeps the compilers from folding the JDK's statics. Nothing sees a store by {@code
+ * Unsafe} into a final, so shared code loads them. It folds only the means by which the JDK reaches
+ * members and memory, as an access through an unknown handle or offset is many times slower.
+ */
+final class Folding {
+  private static final String[] INTERNAL_PACKAGES = {
+    "java/lang/invoke/", "java/lang/foreign/", "sun/invoke/", "jdk/internal/"
+  };
+
+  /** Handles, the internals' own objects, and offsets. */
+  private static final String[] DESCRIPTORS = {
+    "Ljava/lang/invoke/",
+    "Ljava/lang/foreign/",
+    "Ljava/util/concurrent/atomic/AtomicIntegerFieldUpdater;",
+    "Ljava/util/concurrent/atomic/AtomicLongFieldUpdater;",
+    "Ljava/util/concurrent/atomic/AtomicReferenceFieldUpdater;",
+    "Ljdk/internal/",
+    "Lsun/misc/Unsafe;",
+    "J"
+  };
+
+  /** Its classes also keep an {@code int} for where an array's elements lie. */
+  private static final String[] WITH_SCALES = {"java/util/concurrent/"};
+
+  private Folding() {}
+
+  /** It changes each view of a field that a compiler makes from now on. */
+  static void restrict() {
+    long original = Libjvm.symbol("_ZN7ciField15initialize_fromEP15fieldDescriptor");
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Label ofTheJdk = p.label();
+    Label hide = p.label();
+    Word field = p.argument(0);
+    p.call(original, field, p.argument(1));
+    p.jumpIfZero(p.and(p.load(field, Unpublished.CI_FIELD_ACCESS, 2), Modifier.STATIC), done);
+    Word holder = p.load(p.load(field, Unpublished.CI_FIELD_HOLDER), Unpublished.CI_SUBJECT);
+    Word loader = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
+    p.jumpIfZero(p.load(loader, VmTables.offset("ClassLoaderData::_class_loader")), ofTheJdk);
+    long isPlatform = Libjvm.symbol("_ZNK15ClassLoaderData29is_platform_class_loader_dataEv");
+    p.jumpIfZero(p.low(p.call(isPlatform, loader), 1), done);
+    p.mark(ofTheJdk);
+
+    Word name = p.load(holder, VmTables.offset("Klass::_name"));
+    Word descriptor =
+        p.load(p.load(field, Unpublished.CI_FIELD_DESCRIPTOR), Unpublished.CI_SUBJECT);
+    Label isInt = p.label();
+    jumpIfStarts(p, name, INTERNAL_PACKAGES, done);
+    jumpIfStarts(p, descriptor, DESCRIPTORS, done);
+    jumpIfStarts(p, descriptor, new String[] {"I"}, isInt);
+    p.jump(hide);
+    p.mark(isInt);
+    jumpIfStarts(p, name, WITH_SCALES, done);
+    p.mark(hide);
+    p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ZERO, 1);
+    p.store(field, Unpublished.CI_FIELD_IS_STABLE, Word.ZERO, 1);
+    p.mark(done);
+    p.give(Word.ZERO);
+    new Detours().redirectIn(original, p.finish(), "_ZN7ciFieldC1E", "_ZN7ciFieldC2E");
+  }
+
+  private static void jumpIfStarts(Procedure p, Word symbol, String[] prefixes, Label target) {
+    Word length = p.load(symbol, VmTables.offset("Symbol::_length"), 2);
+    Word text = p.add(symbol, VmTables.offset("Symbol::_body"));
+    for (String prefix : prefixes) {
+      Label next = p.label();
+      Word size = Word.of(prefix.length());
+      p.jumpIf(length, Procedure.Test.BELOW, size, next);
+      Word order = p.call(Native.function("memcmp"), text, Word.of(Raw.allocate(prefix)), size);
+      p.jumpIfZero(p.low(order, 4), target);
+      p.mark(next);
+    }
+  }
+}
