@@ -25,3 +25,12 @@ Later [all of these became private](bugs/guarded-final-is-published.md). The met
 | shop | 3,270 | 3,202 | 3 | 1 |
 
 Steady speed was not measured. Shared code now loads a library's tables, offsets and singletons.
+
+## The JDK's finals
+
+Then shared code came to [load most of the JDK's finals](bugs/final-of-a-jdk-object-is-trusted.md). These are two runs of payments each, with 60,000 requests, side by side on four loaded cores.
+
+| | At 3086e54 | After |
+| --- | --- | --- |
+| A seeder's `published_saved` | 3,903 and 3,962 | 3,951 and 3,975 |
+| An instance's `installed_from_cache` | 3,893 and 3,951 | 3,964 and 3,980 |
