@@ -24,8 +24,8 @@ final class Jar {
   static final String ARCHIVES = ".jar .war .ear .rar .sar .nar .hpi .jpi .zip";
 
   private static final byte[] ARCHIVE_BYTES = ARCHIVES.getBytes(US_ASCII);
-  private static final long END = 0x06054b50;
-  private static final int END_BYTES = 22;
+  static final long END = 0x06054b50;
+  static final int END_BYTES = 22;
   private static final int LONGEST_COMMENT = 0xFFFF;
   private static final long LOCATOR64 = 0x07064b50;
   private static final int LOCATOR64_BYTES = 20;
@@ -40,13 +40,14 @@ final class Jar {
   /** The index is read in pieces of this size, which any one entry fits into. */
   private static final int WINDOW_BYTES = 200_000;
 
-  /** Four bytes of names: "lass", ".cla", "data", "T.MF" and "META". */
+  /** Four bytes of names: "lass", ".cla", "data", "T.MF", "META" and ".zip". */
   private static final int CLASS = 0x7373616c;
 
   private static final int DOT_CLASS = 0x616c632e;
   private static final int DATA = 0x61746164;
   private static final int MF = 0x464d2e54;
   private static final int META = 0x4154454d;
+  private static final int ZIP = 0x70697a2e;
 
   /**
    * The sum of what the classes and jars in it add. Names need not count, since a class's is in its
@@ -72,13 +73,23 @@ final class Jar {
     try {
       findIndex(file);
       for (long at = indexStart; at < indexEnd; ) {
-        at += scan(file.read(at, (int) Math.min(WINDOW_BYTES, indexEnd - at)), coverage);
+        at += scan(file.read(at, (int) Math.min(WINDOW_BYTES, indexEnd - at)), file, coverage);
       }
       manifest = manifestEntry == null ? "" : manifest(file, manifestEntry);
     } catch (IndexOutOfBoundsException | DataFormatException | EOFException e) {
       throw new ZipException(path + " is damaged");
     }
     digest = contents + (attribute("Multi-Release").equalsIgnoreCase("true") ? versions : 0);
+  }
+
+  /** Of a nested archive's index alone. */
+  private Jar(File path, byte[] index) throws IOException {
+    this.path = path;
+    manifest = "";
+    if (scan(index, null, null) != index.length) {
+      throw new EOFException();
+    }
+    digest = contents;
   }
 
   static Jar of(File path) throws IOException {
@@ -140,7 +151,8 @@ final class Jar {
   }
 
   /** Returns the length of the whole entries at the start of a piece of the index. */
-  private int scan(byte[] index, @Nullable Coverage coverage) throws EOFException {
+  private int scan(byte[] index, @Nullable CodeFile file, @Nullable Coverage coverage)
+      throws IOException {
     int at = 0;
     while (at + ENTRY_BYTES <= index.length) {
       int lengths = int4(index, at + 28);
@@ -152,7 +164,11 @@ final class Jar {
       }
       int suffix = int4(index, nameEnd - 4);
       if ((suffix == CLASS && int4(index, nameEnd - 6) == DOT_CLASS)
-          || ((byte) suffix == '.' && isArchive(suffix))
+          || ((byte) suffix == '.'
+              && isArchive(suffix)
+              && !(suffix == ZIP
+                  && file != null
+                  && isData(file, new Bytes(Arrays.copyOfRange(index, at, name)))))
           || (suffix == DATA && has(index, nameEnd - HIDDEN_CLASS.length, HIDDEN_CLASS))) {
         long content = Coverage.ofContent(int4(index, at + 16), int4(index, at + 24));
         contents += content;
@@ -171,6 +187,21 @@ final class Jar {
       throw new EOFException();
     }
     return at;
+  }
+
+  /** A nested .zip is often a resource, whose times differ in each build. In doubt it is code. */
+  private boolean isData(CodeFile file, Bytes entry) throws IOException {
+    try {
+      return new Jar(path, NestedZip.indexOf(file, entry, dataStart(file, entry))).digest == 0;
+    } catch (IndexOutOfBoundsException | EOFException noPlainArchive) {
+      return false;
+    }
+  }
+
+  private long dataStart(CodeFile file, Bytes entry) throws IOException {
+    long start = prefixBytes + entry.u4(42);
+    Bytes local = Bytes.read(file, start, LOCAL_BYTES);
+    return start + LOCAL_BYTES + local.u2(26) + local.u2(28);
   }
 
   private static boolean isArchive(int suffix) {
@@ -198,13 +229,11 @@ final class Jar {
   private String manifest(CodeFile file, Bytes entry) throws IOException, DataFormatException {
     long packedBytes = entry.u4(20);
     long plainBytes = entry.u4(24);
-    long start = prefixBytes + entry.u4(42);
-    if (Math.max(packedBytes, plainBytes) > LONGEST_MANIFEST || start >= indexStart) {
+    if (Math.max(packedBytes, plainBytes) > LONGEST_MANIFEST
+        || prefixBytes + entry.u4(42) >= indexStart) {
       return "";
     }
-    Bytes local = Bytes.read(file, start, LOCAL_BYTES);
-    start += LOCAL_BYTES + local.u2(26) + local.u2(28);
-    byte[] packed = Bytes.read(file, start, packedBytes).array();
+    byte[] packed = Bytes.read(file, dataStart(file, entry), packedBytes).array();
     if (entry.u2(10) == 0) {
       return new String(packed, UTF_8);
     }

@@ -326,6 +326,25 @@ class FingerprintTest {
     assertThat(launched(command).get()).isNotEqualTo(build);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "// a\rpackage a.b;",
+        "\\uu0070ackage a\\u002eb;",
+        "// \\\\u000a;\n// \\u000apackage a.b;"
+      })
+  void sourcesInOtherPackages_behindRareSpellings_count(String declaration) throws IOException {
+    String command =
+        "-Dsun.java.command=jdk.compiler/com.sun.tools.javac.launcher.SourceLauncher DIR/a/b/M.java";
+    write("a/b/M.java", declaration);
+    write("c/Other.java", "one");
+    Hash build = launched(command).get();
+
+    write("c/Other.java", "two");
+
+    assertThat(launched(command).get()).isNotEqualTo(build);
+  }
+
   @Test
   void ownAgentAndExports_doNotCount() throws IOException {
     jar("own.jar", MANIFEST, "Premain-Class: fleetwarm.hotspot.agent.Agent\n", "A.class", "one");
