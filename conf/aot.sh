@@ -55,7 +55,7 @@ aot_fits() {
   sum=$(sum_files "$files") && [ "$sum" = "$files_sum" ] || return 1
   misfit="it is damaged"
   sum=$(cksum <"$aot/$aot_cache") && [ "$sum" = "$cache_sum" ]
-} 2>/dev/null
+} 2>&-
 
 list_sources() {
   unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS

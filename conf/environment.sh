@@ -1,6 +1,7 @@
 # shellcheck shell=sh disable=SC2154
 # Hands a service the environment that the launcher was given. The shell's own will not do: it has
 # the launcher's variables and the shell's, and dash drops names such as spring.profiles.active.
+# What must be quiet has its streams closed, as /dev/null may be absent or not writable.
 
 # Sets $given to the environment of this process's start, with $separator after each entry.
 read_environment() {
@@ -15,7 +16,7 @@ read_environment() {
     case $given in *"${pair#* }"*) ;; *) return 0 ;; esac
   done
   return 1
-} 2>/dev/null
+} 2>&-
 
 # Calls its argument with the entries that the service is to get.
 with_entries() {
@@ -65,7 +66,7 @@ export_entries() {
     case $1 in [!=]*=*) command export "$1" || true ;; esac
     shift
   done
-} 2>/dev/null
+} 2>&-
 
 # Debian's shells drop names that are not their kind. This exports such entries as number_entries
 # does, and has $references put them in place of those variables.
@@ -99,10 +100,10 @@ become() {
     case $1 in *=*) by_nice=$(command -v nice) || true ;; esac
     # Each way is tried first with a command that does nothing, and has as many bytes.
     for tool in /usr/bin/env env; do
-      if (exec_by_env /bin/sh -c : "$@") >/dev/null 2>&1; then exec_by_env ${by_nice:+"$by_nice" -n 0} "$@"; fi
+      if (exec_by_env /bin/sh -c : "$@") >&- 2>&-; then exec_by_env ${by_nice:+"$by_nice" -n 0} "$@"; fi
     done
     # There is no such env, or no room for two copies of the environment.
-    if (with_entries number_dropped && /usr/bin/env -S "$references" /bin/sh -c : "$@") >/dev/null 2>&1; then
+    if (with_entries number_dropped && /usr/bin/env -S "$references" /bin/sh -c : "$@") >&- 2>&-; then
       with_entries number_dropped
       set -- /usr/bin/env -S "$references" ${by_nice:+"$by_nice" -n 0} "$@"
     else
@@ -113,7 +114,7 @@ become() {
   else
     set -- "$took_options" "$hides_home" "$real_home" "$@"
     unset PATH
-    command eval "$exported" 2>/dev/null || true
+    command eval "$exported" 2>&- || true
   fi
   [ -z "$1" ] || unset FLEETWARM_OPTIONS
   [ -z "$2" ] || unset JAVA_HOME

@@ -73,15 +73,19 @@ plan() {
   echo "add_module=$add_module"
 }
 
-# In a shell of its own, so that whatever fails there ends in plain java.
+# In a shell of its own, so that whatever fails there ends in plain java. After some failures dash
+# gives the status 0, so only the last line tells.
 set +e
-planned=$(plan "$@") status=$?
+planned=$(plan "$@")
 set -e
-if [ "$status" != 0 ]; then
+case $planned in
+plain | *add_module=*) ;;
+*)
   obstacle="the launcher could not check this JVM"
   run_plain
   planned=plain
-fi
+  ;;
+esac
 [ "$planned" != plain ] || become "$java" "$@"
 eval "$planned"
 
