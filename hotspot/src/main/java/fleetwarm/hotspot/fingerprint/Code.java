@@ -53,6 +53,10 @@ final class Code implements Roots {
   /** The folder of a web archive that is being walked. */
   private @Nullable Unpacked unpacked;
 
+  /** What the manifests in the tree that is being walked name. */
+  private final Set<File> namedInTree = new HashSet<>();
+
+  private boolean orderCounts = true;
   private int keptJars;
   private long digest;
   private boolean hasChanged;
@@ -96,7 +100,8 @@ final class Code implements Roots {
       addFolder(entry, inode, Walk.CLASSES);
       return;
     }
-    Jar jar = inode.isFile() ? read(entry, inode, keptJars-- > 0, onClassPath) : null;
+    Jar jar =
+        inode.isFile() ? read(entry, inode, orderCounts && keptJars-- > 0, onClassPath) : null;
     if (jar != null) {
       add(jar.digest);
       addNamed(jar, "Class-Path");
@@ -106,19 +111,42 @@ final class Code implements Roots {
   /** Adds the entries that an attribute of a manifest names. */
   void addNamed(Jar jar, String attribute) throws IOException {
     for (File named : jar.files(attribute)) {
-      noteMove(named.getParentFile());
-      addEntry(named);
+      addNamed(named);
     }
+  }
+
+  private void addNamed(File named) throws IOException {
+    noteMove(named.getParentFile());
+    addEntry(named);
   }
 
   @Override
   public void addTree(File root) throws IOException {
     Inode inode = Inode.of(root);
+    if (inode != null) {
+      start.checkWayTo(root);
+    }
     if (inode == null || !inode.isFolder()) {
       addEntry(root, /* onClassPath= */ false);
     } else if (root.canRead() && trees.add(inode)) {
       addFolder(root, inode, Walk.TREE);
+      addNamedInTree();
     }
+  }
+
+  /** A folder lists its jars in any order, so what they name is only summed. */
+  private void addNamedInTree() throws IOException {
+    long before = digest;
+    digest = 0;
+    orderCounts = false;
+    for (File named : namedInTree) {
+      addNamed(named);
+    }
+    namedInTree.clear();
+    orderCounts = true;
+    long sum = digest;
+    digest = before;
+    add(sum);
   }
 
   /** Adds the file that {@code java Main.java} compiles, and those that it may use. */
@@ -141,7 +169,9 @@ final class Code implements Roots {
   }
 
   private void add(long part) {
-    digest = part == 0 ? digest : Digest.mix(digest, part);
+    if (part != 0) {
+      digest = orderCounts ? Digest.mix(digest, part) : digest + part;
+    }
   }
 
   private void addFolder(File root, Inode inode, Walk walk) throws IOException {
@@ -228,7 +258,15 @@ final class Code implements Roots {
   private long ofFile(File file, Inode inode, Walk walk, String place) throws IOException {
     if (walk == Walk.TREE && !place.endsWith(".class")) {
       Jar jar = read(file, inode, /* keep= */ false, /* onClassPath= */ false);
-      return jar == null ? 0 : jar.digest;
+      if (jar == null) {
+        return 0;
+      }
+      for (File named : jar.files("Class-Path")) {
+        if (named.exists()) {
+          namedInTree.add(named);
+        }
+      }
+      return jar.digest;
     }
     long content;
     try (CodeFile in = new CodeFile(file)) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Layouts {
   private static final String JETTY = "org.eclipse.jetty.start.Main";
+  private static final String BOOT_LOADER = "org.springframework.boot.loader.";
   private static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.SourceLauncher";
 
   private final Launch launch;
@@ -40,6 +41,12 @@ final class Layouts {
     String outerClass = mainJar == null ? mainClass : mainJar.attribute("Main-Class");
     if (outerClass.endsWith(".PropertiesLauncher")) {
       addLoaderPath(code);
+    }
+    if (mainJar == null && outerClass.startsWith(BOOT_LOADER)) {
+      addUnpackedBootJar(code);
+    }
+    if (mainJar != null && !mainJar.attribute("Launcher-Agent-Class").isEmpty()) {
+      code.addNamed(mainJar, "Boot-Class-Path");
     }
     if (hasOtherModulesInImage()) {
       code.addImage(new File(launch.property("java.home"), "lib/modules"));
@@ -82,6 +89,14 @@ final class Layouts {
         String path = launch.expand(entry.strip().replace("\"", ""));
         code.addTree(new File(path.replace("*.jar", "")));
       }
+    }
+  }
+
+  /** Spring Boot's launchers take the service from the folder that they lie in. */
+  private void addUnpackedBootJar(Code code) throws IOException {
+    for (File entry : launch.classPath()) {
+      code.addTree(new File(entry, "BOOT-INF"));
+      code.addTree(new File(entry, "WEB-INF"));
     }
   }
 

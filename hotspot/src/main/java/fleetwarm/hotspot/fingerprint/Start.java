@@ -76,6 +76,11 @@ final class Start implements Roots {
     return timeMs >= startedAtMs && timeMs <= System.currentTimeMillis();
   }
 
+  /** For a root that only a file of settings names. */
+  void checkWayTo(File root) {
+    checkWayTo(root, 0);
+  }
+
   /** The service runs already, so a link or a folder on the way may have been swapped by now. */
   private void checkWayTo(File end, int links) {
     for (File step = end; step != null && steps.add(step); step = step.getParentFile()) {

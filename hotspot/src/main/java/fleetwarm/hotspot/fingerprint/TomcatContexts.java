@@ -5,64 +5,146 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 
-/** The contexts in Tomcat's settings. An XML parser would read settings that main may yet make. */
+/**
+ * The hosts and contexts in Tomcat's settings. An XML parser would read settings that main may yet
+ * make.
+ */
 final class TomcatContexts {
-  private static final String CONTEXT = "<Context";
+  private final Launch launch;
+  private final File base;
+  private final File webapps;
 
-  private TomcatContexts() {}
+  /** The folders of applications, by their real paths. */
+  private final Map<File, File> appBases = new LinkedHashMap<>();
 
-  /** Gives the web archives that they name, and tells the code where Tomcat unpacks each. */
-  static List<File> expectWars(Launch launch, Code code) throws IOException {
-    if (launch.property("catalina.base").isEmpty()) {
-      return List.of();
-    }
-    File base = new File(launch.property("catalina.base"));
-    File webapps = new File(base, "webapps");
-    List<File> wars = new ArrayList<>();
-    for (Map.Entry<String, String> context : docBases(base).entrySet()) {
-      File named = new File(launch.expand(context.getValue()));
-      File war = named.isAbsolute() ? named : new File(webapps, named.getPath());
-      if (war.isFile()) {
-        code.expectUnpacked(war, new File(webapps, context.getKey()));
-        wars.add(war);
-      }
-    }
-    return wars;
+  private final Map<String, File> appBasesByHost = new HashMap<>();
+
+  /** Each {@code docBase}, by the folder that Tomcat would unpack it into. */
+  private final Map<File, File> docBases = new LinkedHashMap<>();
+
+  private TomcatContexts(Launch launch) throws IOException {
+    this.launch = launch;
+    base = new File(launch.property("catalina.base"));
+    webapps = new File(base, "webapps");
+    appBases.put(webapps.getCanonicalFile(), webapps);
+    readServer();
+    readContextFiles();
   }
 
-  /** Each {@code docBase}, by the name of the folder that Tomcat would unpack it into. */
-  private static Map<String, String> docBases(File base) throws IOException {
-    Map<String, String> docBases = new TreeMap<>();
-    File conf = new File(base, "conf");
-    for (File engine : filesIn(conf)) {
+  /**
+   * Gives the trees of code that they name, and tells the code where Tomcat unpacks each archive.
+   */
+  static List<File> findTrees(Launch launch, Code code) throws IOException {
+    return launch.property("catalina.base").isEmpty()
+        ? List.of()
+        : new TomcatContexts(launch).trees(code);
+  }
+
+  private List<File> trees(Code code) throws IOException {
+    List<File> trees = new ArrayList<>(appBases.values());
+    for (Map.Entry<File, File> context : docBases.entrySet()) {
+      File named = context.getValue();
+      boolean isElsewhere = !isInAnAppBase(named);
+      File war = isElsewhere && !named.exists() ? new File(named + ".war") : named;
+      if (war.isFile()) {
+        code.expectUnpacked(war, context.getKey());
+        trees.add(war);
+      } else if (isElsewhere) {
+        // The rest of such a folder may be the service's data.
+        trees.add(new File(named, "WEB-INF"));
+      }
+    }
+    return trees;
+  }
+
+  private void readServer() throws IOException {
+    File appBase = webapps;
+    for (String tag : tags(new File(base, "conf/server.xml"))) {
+      if (tag.startsWith("<Host ")) {
+        appBase = addHost(tag);
+      } else if (tag.startsWith("<Context ")) {
+        String path = attribute(tag, "path");
+        String name = (path.startsWith("/") ? path.substring(1) : path).replace('/', '#');
+        addContext(tag, appBase, name.isEmpty() ? "ROOT" : name);
+      }
+    }
+  }
+
+  private void readContextFiles() throws IOException {
+    for (File engine : filesIn(new File(base, "conf"))) {
       for (File host : filesIn(engine)) {
+        File appBase = appBasesByHost.getOrDefault(host.getName(), webapps);
         for (File file : filesIn(host)) {
           String name = file.getName();
-          for (String tag : name.endsWith(".xml") ? contextTags(file) : List.<String>of()) {
-            docBases.put(name.substring(0, name.lastIndexOf('.')), attribute(tag, "docBase"));
+          for (String tag : name.endsWith(".xml") ? tags(file) : List.<String>of()) {
+            if (tag.startsWith("<Context ")) {
+              addContext(tag, appBase, name.substring(0, name.lastIndexOf('.')));
+            }
           }
         }
       }
     }
-    for (String tag : contextTags(new File(conf, "server.xml"))) {
-      String path = attribute(tag, "path");
-      String name = (path.startsWith("/") ? path.substring(1) : path).replace('/', '#');
-      docBases.put(name.isEmpty() ? "ROOT" : name, attribute(tag, "docBase"));
+  }
+
+  private File addHost(String tag) throws IOException {
+    File named = tag.contains(" appBase") ? resolve(base, attribute(tag, "appBase")) : webapps;
+    File real = named.getCanonicalFile();
+    // One that holds Tomcat's own folder also holds the classes that it generates.
+    if (!isWithin(base.getCanonicalFile(), real)) {
+      appBases.putIfAbsent(real, named);
     }
-    return docBases;
+    File appBase = appBases.getOrDefault(real, named);
+    appBasesByHost.put(launch.expand(attribute(tag, "name")).toLowerCase(Locale.ROOT), appBase);
+    return appBase;
+  }
+
+  /** Of two with one name, Tomcat runs that of server.xml. */
+  private void addContext(String tag, File appBase, String name) {
+    docBases.putIfAbsent(new File(appBase, name), resolve(appBase, attribute(tag, "docBase")));
+  }
+
+  private File resolve(File folder, String path) {
+    File named = new File(launch.expand(path));
+    return named.isAbsolute() ? named : new File(folder, named.getPath());
+  }
+
+  private boolean isInAnAppBase(File file) throws IOException {
+    File real = file.getCanonicalFile();
+    for (File appBase : appBases.keySet()) {
+      if (isWithin(real, appBase)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isWithin(File file, File folder) {
+    for (File step = file; step != null; step = step.getParentFile()) {
+      if (step.equals(folder)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static File[] filesIn(File folder) {
     File[] files = folder.listFiles();
-    return files == null ? new File[0] : files;
+    if (files == null) {
+      return new File[0];
+    }
+    Arrays.sort(files);
+    return files;
   }
 
-  /** The attributes of each, with spaces for all white space. */
-  private static List<String> contextTags(File file) throws IOException {
+  /** Each tag but comments, with spaces for all white space. */
+  private static List<String> tags(File file) throws IOException {
     List<String> tags = new ArrayList<>();
     if (!file.isFile() || !file.canRead()) {
       return tags;
@@ -73,7 +155,7 @@ final class TomcatContexts {
       if (end < 0) {
         break;
       }
-      if (text.startsWith(CONTEXT, at) && text.charAt(at + CONTEXT.length()) <= ' ') {
+      if (!text.startsWith("<!--", at)) {
         tags.add(text.substring(at, end).replace('\n', ' ').replace('\r', ' ').replace('\t', ' '));
       }
       at = text.indexOf('<', end);

@@ -307,6 +307,52 @@ class FingerprintTest {
     assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build).isNotEqualTo(other);
   }
 
+  @Test
+  void webArchivesOfTwoHosts_countUnpackedOrNot() throws IOException {
+    write("conf/server.xml", "<Host name='a' appBase='one'></Host><Host name='B' appBase='two'>");
+    write("conf/Catalina/a/ROOT.xml", "<Context docBase='../a.war'/>");
+    write("conf/Catalina/b/ROOT.xml", "<Context docBase='../b'/>");
+    Files.createDirectory(folder.resolve("one"));
+    Files.createDirectory(folder.resolve("two"));
+    List<Hash> builds = new ArrayList<>();
+    for (String war : List.of("a.war", "b.war")) {
+      builds.add(launched("-Dcatalina.base=DIR").get());
+      jar(war, "A.class", war);
+    }
+    Hash build = launched("-Dcatalina.base=DIR").get();
+
+    write("one/ROOT/A.class", "a.war");
+    write("two/ROOT/A.class", "b.war");
+
+    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build).isNotIn(builds);
+    assertThat(builds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void jarsThatATreeNames_countInAnyOrder() throws IOException {
+    jar("x.jar", "A.class", "one");
+    jar("y.jar", "B.class", "two");
+    jar("tree/a.jar", MANIFEST, "Class-Path: ../x.jar ../y.jar\n");
+    Hash build = launched("--code=DIR/tree").get();
+    jar("x.jar", "B.class", "two");
+    Hash other = launched("--code=DIR/tree").get();
+
+    jar("y.jar", "A.class", "one");
+
+    assertThat(launched("--code=DIR/tree").get()).isEqualTo(build).isNotEqualTo(other);
+  }
+
+  @Test
+  void linkOfAContext_swappedSinceTheStart_isNoticed() throws Exception {
+    write("conf/server.xml", "<Context path='' docBase='${catalina.base}/current'/>");
+    write("v2/WEB-INF/classes/A.class", "two");
+    startNow();
+
+    Files.createSymbolicLink(folder.resolve("current"), folder.resolve("v2"));
+
+    assertThat(launched("-Dcatalina.base=DIR").hasChanged()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a.rar", "a.sar", "a.ear", "lib/a.zip"})
   void archiveInAnArchive_counts(String inner) throws IOException {
