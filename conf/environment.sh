@@ -3,6 +3,8 @@
 # the launcher's variables and the shell's, and dash drops names such as spring.profiles.active.
 # What must be quiet has its streams closed, as /dev/null may be absent or not writable.
 
+lone_agent=''
+
 # Sets $given to the environment of this process's start, with $separator after each entry.
 read_environment() {
   for pair in '\002 \003' '\004 \005' '\006 \007' '\016 \017' '\020 \021' '\022 \023' '\024 \025'; do
@@ -83,13 +85,26 @@ number_dropped() {
   references="$removals -- $references"
 }
 
-tell_of_dropped() {
+# Prints the names that this shell does not hand on, one a line.
+name_dropped() {
   kept=$(env) || return 0
   for entry; do
     case ${entry%%=*} in
-    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) say "the service will lack the variable ${entry%%=*}: that takes GNU's env" ;; esac ;;
+    [0-9]* | *[!A-Za-z0-9_]*) case $kept in *"$entry"*) ;; *) printf '%s\n' "${entry%%=*}" ;; esac ;;
     esac
   done
+}
+
+# Where env cannot put them back, our agent does, if it is the only one.
+hand_dropped_to_agent() {
+  lost=$(with_entries name_dropped) || return 0
+  if [ -n "$lost" ] && [ -n "$lone_agent" ]; then
+    with_entries number_dropped
+  elif [ -n "$lost" ]; then
+    printf '%s\n' "$lost" | while IFS='' read -r name; do
+      say "the service will lack the variable $name: that takes GNU's env"
+    done
+  fi
 }
 
 # Becomes the command, in the given environment.
@@ -107,7 +122,7 @@ become() {
       with_entries number_dropped
       set -- /usr/bin/env -S "$references" ${by_nice:+"$by_nice" -n 0} "$@"
     else
-      (with_entries tell_of_dropped) || true
+      hand_dropped_to_agent
     fi
     set -- "$took_options" "$hides_home" "$real_home" "$@"
     with_entries export_entries

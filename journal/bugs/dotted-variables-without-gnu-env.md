@@ -1,12 +1,15 @@
-# Dotted variables are dropped without GNU's env (open)
+# Dotted variables were dropped without GNU's env
 
 **Found by** a model tester.
 
-**Showed as.** Under dash, with BusyBox's `env` as the only one, the service lacks `spring.profiles.active`. The launcher says so. Debian's own BusyBox drops the name too.
+**Showed as.** Under dash, with BusyBox's `env` as the only one, the service lacked `spring.profiles.active`. Debian's own BusyBox drops the name too.
 
-**Cause.** These shells keep no variable with such a name, so another program must put it back between the shell and `java`.
+**Cause.** These shells keep no variable with such a name, and BusyBox's `env` takes a value only from its command line, where every user of the machine can read it.
 
-**Why it stays.** BusyBox's `env` takes a value only from its command line, where every user of the machine can read it, and such variables hold passwords. No other tool of POSIX sets
-a variable and then becomes a command. The agent could set them before `main`, but not where the launcher falls back to plain `java`, nor for an earlier agent. `JDK_JAVA_OPTIONS` needs no shell.
+**Fix.** The launcher exports the whole entry as `_fleetwarm1`, and before `main` the agent takes that name off, in place. [Without the agent](dotted-variables-without-env-or-agent.md) it is still lost.
 
-**Test.** `faults/dotted-variables-without-gnu-env`, an expected failure.
+**Cost.** Each start through the launcher looks at the first byte of each variable; not timed. `/proc/PID/environ` has a few zero bytes more.
+
+**What failed.** Moving only the C library's pointer: `faults/launcher-starts-another-service` reads `/proc`.
+
+**Test.** `faults/dotted-variables-without-gnu-env`.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.wire.Environment;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
 
@@ -21,7 +22,10 @@ final class AddedOptions {
 
   private AddedOptions() {}
 
-  /** Call it before main, with the VM's record of its options. */
+  /**
+   * Call it before main, with the VM's record of its options. It also unwraps the launcher's
+   * variables.
+   */
   static void hide(List<String> options, Instrumentation instrumentation) {
     int first = options.indexOf(FIRST);
     if (first < 0) {
@@ -38,6 +42,7 @@ final class AddedOptions {
       if (haveOtherAgent(options)) {
         dropCopyOfRecord(instrumentation);
       }
+      Environment.unwrap();
     } catch (RuntimeException | LinkageError e) {
       // Such a JVM takes no shared code either, and the instance says so.
     }

@@ -1,0 +1,13 @@
+# Dotted variables are dropped without both GNU's env and the agent (open)
+
+**Found by** a model, as what [the agent's help](dotted-variables-without-gnu-env.md) leaves.
+
+**Showed as.** Under dash, with BusyBox's `env` as the only one, a service that runs as plain `java` lacks `spring.profiles.active`. So does one with another agent, which may have had the JDK copy
+the environment before ours starts. The launcher says so.
+
+**Cause.** The shell keeps no variable with such a name, so another program must put it back between the shell and the JVM.
+
+**Why it stays.** There is none. Of the tools of POSIX only `env` and `sh` set a variable and then become a command. Such an `env` takes the value only from its command line, where every user of the
+machine can read it, and these variables hold passwords. `JDK_JAVA_OPTIONS` needs no shell.
+
+**Test.** `faults/dotted-variables-without-env-or-agent`, an expected failure.
