@@ -32,7 +32,7 @@ final class Jar {
   private static final int END64_BYTES = 56;
   private static final int ENTRY_BYTES = 46;
   private static final int LOCAL_BYTES = 30;
-  private static final byte[] MANIFEST = "META-INF/MANIFEST.MF".getBytes(US_ASCII);
+  private static final String MANIFEST = "META-INF/MANIFEST.MF";
   private static final int LONGEST_MANIFEST = 16 << 20;
   private static final byte[] VERSIONS = "META-INF/versions/".getBytes(US_ASCII);
   private static final byte[] HIDDEN_CLASS = ".classdata".getBytes(US_ASCII);
@@ -40,12 +40,11 @@ final class Jar {
   /** The index is read in pieces of this size, which any one entry fits into. */
   private static final int WINDOW_BYTES = 200_000;
 
-  /** Four bytes of names: "lass", ".cla", "data", "T.MF", "META" and ".zip". */
+  /** Four bytes of names: "lass", ".cla", "data", "META" and ".zip". */
   private static final int CLASS = 0x7373616c;
 
   private static final int DOT_CLASS = 0x616c632e;
   private static final int DATA = 0x61746164;
-  private static final int MF = 0x464d2e54;
   private static final int META = 0x4154454d;
   private static final int ZIP = 0x70697a2e;
 
@@ -56,6 +55,7 @@ final class Jar {
   final long digest;
 
   private final File path;
+  private final byte[] manifestName;
   private final String manifest;
   private long indexStart;
   private long indexEnd;
@@ -69,7 +69,13 @@ final class Jar {
 
   /** Throws {@link ZipException} if the file is no jar. It tells the coverage of what counts. */
   Jar(File path, CodeFile file, @Nullable Coverage coverage) throws IOException {
+    this(path, file, coverage, MANIFEST);
+  }
+
+  private Jar(File path, CodeFile file, @Nullable Coverage coverage, String manifestName)
+      throws IOException {
     this.path = path;
+    this.manifestName = manifestName.getBytes(UTF_8);
     try {
       findIndex(file);
       for (long at = indexStart; at < indexEnd; ) {
@@ -85,6 +91,7 @@ final class Jar {
   /** Of a nested archive's index alone. */
   private Jar(File path, byte[] index) throws IOException {
     this.path = path;
+    manifestName = MANIFEST.getBytes(UTF_8);
     manifest = "";
     if (scan(index, null, null) != index.length) {
       throw new EOFException();
@@ -95,6 +102,15 @@ final class Jar {
   static Jar of(File path) throws IOException {
     try (CodeFile file = new CodeFile(path)) {
       return new Jar(path, file, null);
+    }
+  }
+
+  /** The text of a small file in a jar, which is read as the manifest is, or "". */
+  static String textIn(File path, String name) throws IOException {
+    try (CodeFile file = new CodeFile(path)) {
+      return new Jar(path, file, null, name).manifest;
+    } catch (ZipException noJar) {
+      return "";
     }
   }
 
@@ -120,7 +136,8 @@ final class Jar {
     return files;
   }
 
-  private static @Nullable File fileOf(String url) {
+  /** Null if it is not that of a file. */
+  static @Nullable File fileOf(String url) {
     if (url.indexOf(':') < 0 && url.indexOf('%') < 0) {
       return new File(url);
     }
@@ -153,6 +170,7 @@ final class Jar {
   /** Returns the length of the whole entries at the start of a piece of the index. */
   private int scan(byte[] index, @Nullable CodeFile file, @Nullable Coverage coverage)
       throws IOException {
+    int manifestSuffix = int4(manifestName, manifestName.length - 4);
     int at = 0;
     while (at + ENTRY_BYTES <= index.length) {
       int lengths = int4(index, at + 28);
@@ -178,7 +196,9 @@ final class Jar {
         if (int4(index, name) == META && has(index, name, VERSIONS)) {
           versions += Coverage.atPlace(content, new String(index, name, nameEnd - name, UTF_8));
         }
-      } else if (suffix == MF && nameEnd - name == MANIFEST.length && has(index, name, MANIFEST)) {
+      } else if (suffix == manifestSuffix
+          && nameEnd - name == manifestName.length
+          && has(index, name, manifestName)) {
         manifestEntry = new Bytes(Arrays.copyOfRange(index, at, name));
       }
       at = next;

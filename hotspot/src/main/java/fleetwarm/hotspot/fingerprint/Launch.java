@@ -60,15 +60,28 @@ public final class Launch {
             + expand(text.substring(end + 1));
   }
 
-  /** One that is not set stays, or {@code ${name}/} would be the root of all files. */
-  private String valueOf(String name) {
-    String value = property(name);
-    return value.isEmpty() ? "${" + name + "}" : value;
+  /**
+   * A variable or a default, as in {@code ${name:default}}, stands in for a property. Without any
+   * the text stays, or {@code ${name}/} would be the root of all files.
+   */
+  private String valueOf(String text) {
+    int colon = text.indexOf(':');
+    String name = colon < 0 ? text : text.substring(0, colon);
+    String value = name.isEmpty() ? "" : setting(name);
+    if (value.isEmpty() && colon >= 0) {
+      value = text.substring(colon + (text.startsWith(":-", colon) ? 2 : 1));
+    }
+    return value.isEmpty() ? "${" + text + "}" : value;
   }
 
-  /** A setting of Spring Boot's PropertiesLauncher. */
-  String loaderSetting(String property, String variable) {
-    return properties.getProperty(property, environment.apply(variable));
+  /** A property, or else a variable, as Spring Boot's PropertiesLauncher spells it. */
+  String setting(String name) {
+    char[] variable = name.replace('.', '_').toCharArray();
+    for (int i = 0; i < variable.length; i++) {
+      variable[i] = Character.toUpperCase(variable[i]);
+    }
+    String value = properties.getProperty(name, environment.apply(name));
+    return value.isEmpty() ? environment.apply(new String(variable)) : value;
   }
 
   /** The places that options name. {@link Layouts} finds the rest. */
@@ -84,7 +97,7 @@ public final class Launch {
     }
     addTrees(property("jdk.module.upgrade.path"), File.pathSeparator, roots);
     addTrees(property("jdk.module.path"), File.pathSeparator, roots);
-    addTrees(loaderSetting("loader.path", "LOADER_PATH"), ",", roots);
+    addTrees(setting("loader.path"), ",", roots);
     addContainer(property("catalina.home"), property("catalina.base"), roots);
     addContainer(property("jetty.home"), property("jetty.base"), roots);
     for (File root : named) {

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.fingerprint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Layouts {
   private static final String JETTY = "org.eclipse.jetty.start.Main";
   private static final String BOOT_LOADER = "org.springframework.boot.loader.";
+  private static final String ON_CLASS_PATH = "classpath:";
   private static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.SourceLauncher";
 
   private final Launch launch;
@@ -102,19 +105,68 @@ final class Layouts {
 
   /** Spring Boot's PropertiesLauncher, whose paths are relative to its home. */
   private void addLoaderPath(Code code) throws IOException {
-    String named = launch.loaderSetting("loader.home", "LOADER_HOME");
+    String named = launch.expand(launch.setting("loader.home"));
     File home = new File(named.isEmpty() ? "." : named);
-    String path = launch.loaderSetting("loader.path", "LOADER_PATH");
+    String path = launch.setting("loader.path");
     if (path.isEmpty()) {
       String inManifest = mainJar == null ? "" : mainJar.attribute("Loader-Path");
-      path = read(new File(home, "loader.properties")).getProperty("loader.path", inManifest);
+      path = loaderSettings(home).getProperty("loader.path", inManifest);
     }
     for (String entry : launch.expand(path).split(",")) {
-      File root = new File(entry.strip());
       if (!entry.isBlank()) {
+        File root = loaderFile(entry.strip());
         code.addTree(root.isAbsolute() ? root : new File(home, root.getPath()));
       }
     }
+  }
+
+  /** Takes a path or a URL, which may end in a wildcard or lead into a jar. */
+  private static File loaderFile(String entry) {
+    String path = entry.endsWith("/*") ? entry.substring(0, entry.length() - 1) : entry;
+    path = path.contains("!/") ? path.substring(0, path.indexOf("!/")) : path;
+    for (String scheme : new String[] {"jar:file://", "jar:file:", "file://", "file:"}) {
+      if (path.startsWith(scheme)) {
+        String rest = path.substring(scheme.length());
+        File decoded = Jar.fileOf(rest);
+        return decoded == null ? new File(rest) : decoded;
+      }
+    }
+    return new File(path);
+  }
+
+  /** The first file of settings that it finds. */
+  private Properties loaderSettings(File home) throws IOException {
+    String location = launch.expand(launch.setting("loader.config.location"));
+    if (location.startsWith(ON_CLASS_PATH)) {
+      return readOnClassPath(location.substring(ON_CLASS_PATH.length()));
+    } else if (!location.isEmpty()) {
+      return read(loaderFile(location));
+    }
+    String names = launch.expand(launch.setting("loader.config.name"));
+    Properties settings = new Properties();
+    for (String name : (names.isEmpty() ? "loader" : names).split(",")) {
+      String file = name + ".properties";
+      settings = settings.isEmpty() ? read(new File(home, file)) : settings;
+      settings = settings.isEmpty() ? readOnClassPath(file) : settings;
+      settings = settings.isEmpty() ? readOnClassPath("BOOT-INF/classes/" + file) : settings;
+    }
+    return settings;
+  }
+
+  private Properties readOnClassPath(String resource) throws IOException {
+    String name = resource.startsWith("/") ? resource.substring(1) : resource;
+    Properties settings = new Properties();
+    for (File entry : launch.classPath()) {
+      if (entry.isFile() && entry.canRead()) {
+        settings.load(new ByteArrayInputStream(Jar.textIn(entry, name).getBytes(UTF_8)));
+      } else {
+        settings = read(new File(entry, name));
+      }
+      if (!settings.isEmpty()) {
+        break;
+      }
+    }
+    return settings;
   }
 
   private static Properties read(File file) throws IOException {

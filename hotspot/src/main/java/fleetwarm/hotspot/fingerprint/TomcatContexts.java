@@ -6,11 +6,10 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The hosts and contexts in Tomcat's settings. An XML parser would read settings that main may yet
@@ -24,7 +23,7 @@ final class TomcatContexts {
   /** The folders of applications, by their real paths. */
   private final Map<File, File> appBases = new LinkedHashMap<>();
 
-  private final Map<String, File> appBasesByHost = new HashMap<>();
+  private final Map<String, File> appBasesByHost = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   /** Each {@code docBase}, by the folder that Tomcat would unpack it into. */
   private final Map<File, File> docBases = new LinkedHashMap<>();
@@ -101,7 +100,7 @@ final class TomcatContexts {
       appBases.putIfAbsent(real, named);
     }
     File appBase = appBases.getOrDefault(real, named);
-    appBasesByHost.put(launch.expand(attribute(tag, "name")).toLowerCase(Locale.ROOT), appBase);
+    appBasesByHost.put(launch.expand(attribute(tag, "name")), appBase);
     return appBase;
   }
 

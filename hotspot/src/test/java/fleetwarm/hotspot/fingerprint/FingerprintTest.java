@@ -328,6 +328,27 @@ class FingerprintTest {
     assertThat(builds).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-Dloader.path=jar:file:DIR/my%20lib/a.jar!/",
+        "-Dloader.path=${absent:DIR/my lib}/*",
+        "-Dloader.config.name=absent,other",
+        "-Dloader.config.location=classpath:/other.properties"
+      })
+  void loaderPath_inRarerForms_counts(String option) throws IOException {
+    String app = jar("app.jar", "other.properties", "loader.path=" + folder + "/my lib");
+    String[] options = {
+      "-Djava.class.path=" + app, "-Dsun.java.command=a.PropertiesLauncher", option
+    };
+    jar("my lib/a.jar", "A.class", "one");
+    Hash build = launched(options).get();
+
+    jar("my lib/a.jar", "A.class", "two");
+
+    assertThat(launched(options).get()).isNotEqualTo(build);
+  }
+
   @Test
   void jarsThatATreeNames_countInAnyOrder() throws IOException {
     jar("x.jar", "A.class", "one");
