@@ -7,6 +7,10 @@
 **Cause.** It decodes classes with no base, so its machine code differs.
 
 **What failed.** Giving it a base, on Temurin 25.0.3. `CompressedClassSpaceBaseAddress` exists only in debug builds. With `SharedBaseAddress`, `HeapBaseMinAddress=0` or
-`CompressedClassSpaceSize=4g` the base stays 0. One fingerprint for both would run wrong code.
+`CompressedClassSpaceSize=4g` the base stays 0.
+
+Leaving the base out of the fingerprint. An instance with no archive then ran `EncodingsIT`'s methods rightly on the code of a seeder with one, under G1 and the serial collector, with 0 for the base. The other
+way round the instance crashed. A claim could keep that code out. But the archive also fixes the order of the JDK's methods, and nobody has shown that C2 relies on nothing else of it, so the
+builds stay apart. A seeder with `-Xshare:off` warms such instances.
 
 **Test.** `faults/no-archive-makes-another-build`, an expected failure.

@@ -7,6 +7,6 @@
 **Cause.** dash refuses an `OPTIND` that is no number, and keeps each script on a descriptor of 10 or more.
 
 **Why it stays.** With that variable, or under 12 descriptors, dash ends before the script's first line, so no script can mend it. A first line of `env -S -u OPTIND` would take the variable from the
-service, and BusyBox has no `-S`. `JDK_JAVA_OPTIONS` needs no shell. From 12 to 14 it is the scripts that the launcher sources; joining them was not tried.
+service, and BusyBox has no `-S`. `JDK_JAVA_OPTIONS` needs no shell. From 12 to 14 it is the three scripts that the launcher sources within each other, which are left apart: one script would gain those three descriptors and no more.
 
 **Test.** `faults/shell-stops-the-start`, an expected failure.
