@@ -69,7 +69,7 @@ plan() {
   if [ -n "$seeding" ] && may_limit_avx; then echo limits_avx=yes; fi
   # A search of the class path for the agent starts the JDK's classes for jars, whose settings main
   # may yet make. With -jar or another agent they start anyway, and an archive fits only its own boot path.
-  if [ -z "$jar$has_agent$has_boot_path$has_archive$aot" ]; then echo boots=yes; fi
+  if [ -z "$jar$has_agent$has_archive$aot" ]; then echo boots=yes; fi
   if [ -z "$has_agent" ]; then echo lone_agent=yes; fi
   echo "add_module=$add_module"
 }

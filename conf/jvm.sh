@@ -8,7 +8,7 @@
 
 agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot
 obstacle='' culprit='' runs_nothing='' add_module=''
-modular='' has_module='' has_agent='' has_archive='' has_loader='' has_boot_path='' cramped='' may_vectorize='' sets_avx=''
+modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize='' sets_avx=''
 
 # Where the code is: the values of -jar, -cp and -p.
 jar='' class_path=${CLASSPATH-} module_path=''
@@ -32,8 +32,7 @@ note_option() {
     obstacle="with ${1%%=*} the JVM may write an archive of classes, which it cannot beside an agent"
     ;;
   -XX:SharedArchiveFile=* | -XX:AOTCache=* | -Xshare:on) has_archive=yes ;;
-  # A native agent may add to it.
-  -Xbootclasspath* | -agentlib:* | -agentpath:*) has_boot_path=yes ;;
+  -agentlib:instrument=* | -agentpath:*libinstrument.so=*) has_agent=yes ;;
   -XX:UseAVX=*) sets_avx=yes ;;
   -XX:ReservedCodeCacheSize=*)
     case ${1#*=} in

@@ -2,11 +2,11 @@
 
 **Found by** a model reviewer, on [the fix](jar-properties-set-in-main.md).
 
-**Showed as.** Through `JDK_JAVA_OPTIONS`, `jdk.util.jar.version` from `main` has no effect. The launcher starts the agent the same way beside an archive of classes, a native agent or `-Xbootclasspath/a`.
+**Shows as.** Through `JDK_JAVA_OPTIONS`, `jdk.util.jar.version` from `main` has no effect. The launcher starts the agent the same way beside an archive of classes.
 
-**Cause.** There the agent is not on the boot path, so the JVM searches the class path for it.
+**Cause.** There the agent is not on the boot path, so the JVM searches the class path for it. That initializes `JarFile` before our first instruction, and it keeps the properties in static finals.
 
-**Why it stays.** An archive with the service's classes fits only the boot path that it was made with, and a variable cannot tell whether the command has one. So the boot path would cost such a service
-its archive, or under `-Xshare:on` its start. Beside a native agent or another boot path it was not tried.
+**What failed.** We named `boot/agent.jar` in the variable, which cannot tell whether the command has an archive. With one, the JVM said `boot classpath is longer than expected` and ran without it, and under
+`-Xshare:on` it did not start. That is worse. Beside a native agent or another boot path [it works](jar-properties-lost-beside-a-boot-path.md).
 
 **Test.** `faults/jar-properties-lost-through-the-variable`, an expected failure.

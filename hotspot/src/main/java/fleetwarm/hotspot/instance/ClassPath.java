@@ -5,8 +5,8 @@ import fleetwarm.hotspot.wire.Wire;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
 import java.net.URL;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import jdk.internal.loader.BuiltinClassLoader;
@@ -75,15 +75,24 @@ final class ClassPath {
     Object platform = read(loader, BuiltinClassLoader.class, "parent");
     Object boot = read(platform, BuiltinClassLoader.class, "parent");
     if (read(boot, BuiltinClassLoader.class, "ucp") instanceof URLClassPath path) {
-      List<URL> others = new ArrayList<>();
-      for (URL url : path.getURLs()) {
-        if (!url.getPath().endsWith("/hotspot" + AGENT)) {
-          others.add(url);
-        }
+      Collection<URL> unopened = field(path, "unopenedUrls");
+      List<URL> urls = field(path, "path");
+      synchronized (unopened) {
+        dropAgent(unopened.iterator());
+        dropAgent(urls.iterator());
       }
-      long field = Raw.UNSAFE.objectFieldOffset(BuiltinClassLoader.class, "ucp");
-      Raw.UNSAFE.putReferenceVolatile(
-          boot, field, others.isEmpty() ? null : new URLClassPath(others.toArray(new URL[0])));
+      if (urls.isEmpty()) {
+        long field = Raw.UNSAFE.objectFieldOffset(BuiltinClassLoader.class, "ucp");
+        Raw.UNSAFE.putReferenceVolatile(boot, field, null);
+      }
+    }
+  }
+
+  private static void dropAgent(Iterator<URL> urls) {
+    while (urls.hasNext()) {
+      if (urls.next().getPath().endsWith("/hotspot" + AGENT)) {
+        urls.remove();
+      }
     }
   }
 
