@@ -161,7 +161,7 @@ final class Instance extends Thread {
   private boolean finish() {
     synchronized (lifecycle) {
       if (finished) {
-        return true;
+        return !seedFailed;
       }
       finished = true;
       Tiering tiers = tiering;
