@@ -25,8 +25,10 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
   }
 
   /** Of this type, so that an instance that is no seeder need not load this class. */
-  static Thread create(OwnThreads group, Runnable body, Instrumentation instrumentation) {
-    return OwnThreads.setApart(new ExitHook(group, body, instrumentation));
+  static Thread create(
+      OwnThreads group, Runnable body, Thread gate, Instrumentation instrumentation) {
+    Thread exit = OwnThreads.setApart(new ExitHook(group, body, instrumentation));
+    return OwnThreads.setApart(new LastHook(group, exit, gate));
   }
 
   /** Only on such a hook's own thread. */

@@ -124,7 +124,7 @@ public final class Instance implements Runnable {
     Runtime.getRuntime()
         .addShutdownHook(
             isToldToSeed()
-                ? ExitHook.create(threads, this, instrumentation)
+                ? ExitHook.create(threads, this, gate, instrumentation)
                 : threads.newThread("exit", this));
     gate.start();
   }

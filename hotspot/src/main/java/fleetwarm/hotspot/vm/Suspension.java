@@ -1,0 +1,102 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+
+/** Stops a thread for good, as a debugger would. One in native code stops when it comes back. */
+public final class Suspension {
+  /** More than a {@code ThreadsListHandle} takes. */
+  private static final int LIST_BYTES = 128;
+
+  /** {@code mov eax, [rsi + OFFSET]}, but for the offset. */
+  private static final int LOAD_FIELD = 0x868B;
+
+  /** Some tens of milliseconds. */
+  private static final int MOST_SPINS = 10_000_000;
+
+  private static final long SUSPEND = suspend();
+
+  private Suspension() {}
+
+  /**
+   * Returns whether it ran until this call. It spares the caller's own carrier and native agents'
+   * threads. One in a critical region of JNI would hold up collections, so it runs until it is
+   * caught outside, which may take more calls.
+   */
+  public static boolean suspend(Thread thread) {
+    return Native.run(SUSPEND, thread, null, 0, 0) != 0;
+  }
+
+  private static long suspend() {
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Label done = p.label();
+    Word ran = p.variable(Word.ZERO);
+    Word list = p.buffer(LIST_BYTES);
+    Word found = p.buffer(Long.BYTES);
+    p.call(Libjvm.symbol("_ZN17ThreadsListHandleC1EP6Thread"), list, vm.thread);
+    Word lives =
+        p.call(
+            Libjvm.symbol(
+                "_ZN17ThreadsListHandle32cv_internal_thread_to_JavaThreadEP8_jobjectPP10JavaThreadPP7oopDesc"),
+            list,
+            vm.one,
+            found,
+            Word.ZERO);
+    p.jumpIfZero(p.low(lives, 1), done);
+    Word target = p.load(found, 0);
+    Word ordinary = Word.of(Libjvm.symbol("_ZTV10JavaThread") + 2 * Long.BYTES);
+    p.jumpIf(target, Test.EQUAL, vm.thread, done);
+    p.jumpIf(p.load(target, 0), Test.UNEQUAL, ordinary, done);
+    int regions = criticalRegions();
+    Word spins = p.variable(Word.of(MOST_SPINS));
+    Label again = p.here();
+    p.set(ran, p.or(ran, p.low(p.call(method("12java_suspend"), target, Word.ZERO), 1)));
+    p.jumpIfZero(p.load(target, regions, 4), done);
+    p.call(method("11java_resume"), target, Word.ZERO);
+    p.set(ran, Word.ONE);
+    p.jumpIfZero(spins, done);
+
+    Label look = p.label();
+    VmProcedure.leaveVm(p, vm.thread);
+    Label spin = p.here();
+    p.set(spins, p.add(spins, -1));
+    p.jumpIfZero(spins, look);
+    p.jumpUnlessZero(p.load(target, regions, 4), spin);
+    p.mark(look);
+    VmProcedure.enterVm(p, vm.thread);
+    p.jump(again);
+    p.mark(done);
+    p.call(Libjvm.symbol("_ZN17ThreadsListHandleD1Ev"), list);
+    vm.give(ran);
+    return vm.finish();
+  }
+
+  /** Only some updates of JDK 25 have its parameter. */
+  private static long method(String name) {
+    for (Symbols.Symbol symbol : Symbols.startingWith("_ZN10JavaThread" + name + "E")) {
+      if (!symbol.name().contains(".")) {
+        return symbol.address();
+      }
+    }
+    throw new UnsupportedJvm("it suspends threads in an unknown way");
+  }
+
+  /** Where a thread counts them. The serial collector's function starts by reading that. */
+  private static int criticalRegions() {
+    long pin = Libjvm.symbol("_ZN10SerialHeap10pin_objectEP10JavaThreadP7oopDesc");
+    for (long at = pin; at < pin + 2 * Long.BYTES; at++) {
+      if (Raw.u2(at) == LOAD_FIELD && Raw.i4(at + 2) < Unpublished.THREAD_BYTES) {
+        return Raw.i4(at + 2);
+      }
+    }
+    throw new UnsupportedJvm("its threads have another layout");
+  }
+}
