@@ -17,6 +17,6 @@
 **Cost.** The main thread's CPU time up to `main`, with a dead cache, went from 91 to 94 ms. With `-XX:-UseAES -XX:-UseSHA` it went from 89 to 152 ms. These are medians of 15 alternating
 starts on a loaded machine.
 
-**Limits.** The list is what runs have shown, so a path that none took may still need a class. A JVM in which we cannot call C still uses `ProcessBuilder`.
+**Limits.** The list is what runs have shown, so a path that none took may still need a class. A JVM in which we cannot call C would still use `ProcessBuilder`, but we found none: no collector or other flag that we tried leads there, and no agent can wrap our native methods.
 
 **Test.** `faults/late-jdk-class-deadlocks-with-a-transformer` hung twice before. `faults/agent-threads-start-jdk-classes` reads from the JVM's log that our threads load and start no class of the JDK.

@@ -15,6 +15,7 @@ final class Announcer {
   /** Notes wait for up to twice this, for the feed to bring somebody else's. */
   private static final int PAUSE_MS = 500;
 
+  private static final int EPOCH_CHECK_MS = 5_000;
   private static final int PERCENT_STEP = 5;
   private static final long UNKNOWN = -1;
 
@@ -39,6 +40,8 @@ final class Announcer {
 
   private long firstEpoch = UNKNOWN;
   private long epoch = UNKNOWN;
+  private boolean watchesEpoch;
+  private long epochCheckNs;
   private long dueNs;
 
   synchronized void start(CacheClient.Config config) {
@@ -98,19 +101,38 @@ final class Announcer {
     }
   }
 
-  /** A new epoch has dropped the notes, and the code that this instance took for saved. */
-  synchronized void learnEpoch(long now) {
+  /**
+   * A new epoch has dropped the notes, and the code that this instance took for saved. Returns
+   * whether it is new.
+   */
+  synchronized boolean learnEpoch(long now) {
+    boolean isNew = firstEpoch != UNKNOWN && now != epoch;
     if (firstEpoch == UNKNOWN) {
       firstEpoch = now;
-    } else if (now != epoch) {
+    } else if (isNew) {
       nameStored = false;
       traitsStored = false;
     }
     epoch = now;
+    epochCheckNs = Clock.after(EPOCH_CHECK_MS);
+    return isNew;
+  }
+
+  /** See {@link CacheClient#startOverIfRetired}. */
+  synchronized boolean startOverIfRetired() {
+    watchesEpoch = true;
+    if (epoch == firstEpoch) {
+      return false;
+    }
+    firstEpoch = epoch;
+    percent = 0;
+    storedPercent = 0;
+    round++; // The feed may yet bring shares of the old epoch.
+    return true;
   }
 
   synchronized boolean lacksEpoch() {
-    return firstEpoch == UNKNOWN;
+    return firstEpoch == UNKNOWN || (watchesEpoch && Clock.msUntil(epochCheckNs) == 0);
   }
 
   /** Whether this is a seeder that has yet to learn what came before it. */
@@ -132,7 +154,7 @@ final class Announcer {
 
   /** The epoch is asked for early even with nothing to say: a later one may not be the pack's. */
   synchronized int waitMs() {
-    return hasNews() || (!name.isEmpty() && lacksEpoch())
+    return hasNews() || ((watchesEpoch || !name.isEmpty()) && lacksEpoch())
         ? Clock.msUntil(dueNs)
         : Integer.MAX_VALUE;
   }

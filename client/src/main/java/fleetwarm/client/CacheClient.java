@@ -276,6 +276,15 @@ public final class CacheClient implements AutoCloseable {
     desk.outbox.wake();
   }
 
+  /**
+   * Tells whether the build has been retired since this last said so. No share counts after a
+   * retire, until a caller that will publish all its code again has heard of it here. From the
+   * first call on, the client asks the nodes every few seconds.
+   */
+  public boolean startOverIfRetired() {
+    return desk.announcer.startOverIfRetired();
+  }
+
   /** Has {@code status} count this instance as warm. Until it says, its seeded share decides. */
   public void reportWarm() {
     desk.warmth.tell(Census.WARM);

@@ -34,7 +34,7 @@ final class Publisher extends Thread {
   private final Announcer announcer;
   private final Borrowed borrowed;
   private final Courier courier;
-  private final Witnesses witnesses = new Witnesses();
+  private Witnesses witnesses = new Witnesses();
   private final Backoff backoff = new Backoff();
   private final Backoff loansBackoff = new Backoff();
   private @Nullable Guarantor guarantor;
@@ -168,7 +168,7 @@ final class Publisher extends Thread {
     long startNs = System.nanoTime();
     Courier.Outcome outcome = courier.deliver(parcel);
     if (outcome == Courier.Outcome.SAVED) {
-      announcer.learnEpoch(courier.epoch());
+      learnEpoch();
       announcer.savedCode();
       witnesses.add(parcel.entries);
       for (Publication publication : batch) {
@@ -252,12 +252,18 @@ final class Publisher extends Thread {
     }
   }
 
+  private void learnEpoch() {
+    if (announcer.learnEpoch(courier.epoch())) {
+      witnesses = new Witnesses();
+    }
+  }
+
   private void sendNotes() throws InterruptedException {
     announcer.postpone();
     if (announcer.lacksEpoch() && !courier.report(List.of())) {
       return;
     }
-    announcer.learnEpoch(courier.epoch());
+    learnEpoch();
     if (announcer.lacksTurn()) {
       List<NodeStatus> statuses = courier.survey();
       if (statuses.isEmpty()) {

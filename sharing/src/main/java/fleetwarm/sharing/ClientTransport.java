@@ -68,6 +68,11 @@ public final class ClientTransport implements Transport {
     client().withdrawSeeded();
   }
 
+  @Override
+  public boolean startOverIfRetired() {
+    return client().startOverIfRetired();
+  }
+
   /** Tells {@code status} why this instance is not warm, or with "" that it is. */
   public void reportCold(String reason) {
     if (reason.isEmpty()) {

@@ -324,6 +324,13 @@ public final class Sharing<W> {
     transport.withdrawSeeded();
   }
 
+  /**
+   * For a seeder that can publish all its code again: tells once after each retire that it must.
+   */
+  public boolean startOverIfRetired() {
+    return transport.startOverIfRetired();
+  }
+
   /** Adds what became of entries and publishes. Any thread may call this. */
   public void addStatistics(Map<String, Number> statistics) {
     counts.addTo(statistics);

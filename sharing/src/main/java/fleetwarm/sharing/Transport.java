@@ -48,6 +48,11 @@ public interface Transport {
   /** Takes back all that {@link #reportSeeded} has told or will tell. */
   default void withdrawSeeded() {}
 
+  /** Tells once after each retire that what was saved is gone. Shares then count from 0 again. */
+  default boolean startOverIfRetired() {
+    return false;
+  }
+
   /** Any thread may call this. */
   default void addStatistics(Map<String, Number> statistics) {}
 

@@ -48,12 +48,15 @@ final class Reader implements Runnable {
   /** Whether the thread ended because all that is hot was compiled. */
   volatile boolean complete;
 
+  /** Asks for all of C2's code to be made again. This thread clears it when it begins to. */
+  volatile boolean startsOver;
+
   private final Seeder.Setup setup;
   private final Runnable wake;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
   private final Loaders loaders = new Loaders();
   private final OwnCode ownCode = new OwnCode();
-  private final LongMap<Integer> recompiles = new LongMap<>();
+  private LongMap<Integer> recompiles = new LongMap<>();
   private volatile boolean finishing;
   private volatile long finishByNs;
   private volatile @Nullable Tap opened;
@@ -65,6 +68,10 @@ final class Reader implements Runnable {
 
   static boolean isC2Busy() {
     return Steering.backlog() > 0;
+  }
+
+  boolean isFinishing() {
+    return finishing;
   }
 
   @Nullable Finished poll() {
@@ -118,12 +125,21 @@ final class Reader implements Runnable {
       }
       session = session.renewedIfStale();
       int untraced = Tap.lastCompile();
-      Sweep sweep = new Sweep(setup.instrumentation());
+      Sweep sweep = new Sweep();
       int sweeps = 0;
       long startNs = System.nanoTime();
       long proxiesNs = startNs;
       for (long lastNs = startNs; tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
+        boolean finishes = finishing; // Read first, as no request to start over comes after it.
+        if (startsOver) {
+          startsOver = false;
+          untraced = Tap.lastCompile();
+          sweep = new Sweep();
+          recompiles = new LongMap<>();
+          sweeps = 0;
+          startNs = System.nanoTime();
+        }
         try {
           // A compile that was past its parsing when the hooks went in ends unheard, a little
           // later.
@@ -131,7 +147,7 @@ final class Reader implements Runnable {
             sweep.replaceUpTo(untraced, session.vm);
             sweeps++;
           }
-          if (finishing && isQuiet(lastNs)) {
+          if (finishes && isQuiet(lastNs)) {
             sweep.replaceUpTo(untraced, session.vm);
             if (!sweep.compileHot(session.vm) && !isC2Busy()) {
               complete = true;

@@ -46,7 +46,6 @@ public final class Seeder implements Role {
   private final Sharing<World> sharing;
   private final Reader reader;
   private final Thread thread;
-  private final Maturity maturity = new Maturity();
   private final Traffic traffic = new Traffic(System.nanoTime());
   private final ServiceThreads threads = new ServiceThreads();
   private final ServiceSockets sockets = new ServiceSockets();
@@ -54,6 +53,9 @@ public final class Seeder implements Role {
   private final Eagerness eagerness = new Eagerness();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
+  private Maturity maturity = new Maturity();
+  private long ticksBefore;
+  private long servedBeforeNs;
   private double matureShare;
   private boolean isSeeded;
   private boolean gaveUp;
@@ -95,19 +97,37 @@ public final class Seeder implements Role {
         setup.unable().accept("the heap was full");
       }
       eagerness.consider(Reader.isC2Busy(), maturity.cpuNs());
+      if (thread.isAlive() && !reader.isFinishing() && sharing.startOverIfRetired()) {
+        startOver();
+      }
       measure(nowNs);
       report(matureShare);
     }
     return nextReportNs - nowNs;
   }
 
+  /** What is saved is not kept here, so C2 must make it all again. */
+  private void startOver() {
+    setup.log.println("fleetwarm: the build was retired, so this seeder compiles its code again");
+    reader.startsOver = true;
+    published.clear();
+    unsaved.clear();
+    maturity = new Maturity();
+    ticksBefore = VmCompilers.busyTicks();
+    servedBeforeNs = traffic.servedNs();
+    matureShare = 0;
+    isSeeded = false;
+  }
+
   /** Compiles also cease when the code cache is full, and go unheard when the reader has ended. */
   private void measure(long nowNs) {
     if (thread.isAlive()
+        && !reader.startsOver
         && !Steering.isStopped()
         && traffic.look(threads.read(), sockets.hadInput(), nowNs, maturity.cpuNs())) {
-      maturity.compiled(VmCompilers.busyTicks(), traffic.servedNs());
-      matureShare = maturity.share(Reader.isC2Busy(), traffic.servedNs());
+      long servedNs = traffic.servedNs() - servedBeforeNs;
+      maturity.compiled(VmCompilers.busyTicks() - ticksBefore, servedNs);
+      matureShare = maturity.share(Reader.isC2Busy(), servedNs);
     }
   }
 

@@ -5,6 +5,7 @@ import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.Exclusions;
+import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
@@ -12,7 +13,6 @@ import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
-import java.lang.instrument.Instrumentation;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,12 +24,7 @@ final class Sweep {
   /** C1's code for a method that C2 could not improve. */
   private static final int TRIVIAL_LEVEL = 1;
 
-  private final Instrumentation instrumentation;
   private final LongMap<Boolean> asked = new LongMap<>();
-
-  Sweep(Instrumentation instrumentation) {
-    this.instrumentation = instrumentation;
-  }
 
   /** Replaces all of C2's code whose number is at most this. */
   void replaceUpTo(int compileId, Vm vm) {
@@ -43,7 +38,7 @@ final class Sweep {
 
   /** A proxy's methods cannot travel, so a caller that inlined one would be compiled in vain. */
   void keepProxiesApart(Vm vm) {
-    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+    for (Class<?> type : LoadedClasses.all()) {
       if (VmClass.isProxy(type) && VmClass.isLinked(type)) {
         VmClass proxy = vm.classOf(type);
         for (int i = 0; i < proxy.methodCount(); i++) {
@@ -96,7 +91,7 @@ final class Sweep {
 
   private List<VmMethod> compiledOrCalled(Vm vm, long calls) {
     List<VmMethod> methods = new ArrayList<>();
-    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+    for (Class<?> type : LoadedClasses.all()) {
       if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type) && !OwnCode.has(type)) {
         VmClass linked = vm.classOf(type);
         for (int i = 0; i < linked.methodCount(); i++) {
