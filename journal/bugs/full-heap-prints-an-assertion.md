@@ -6,7 +6,7 @@
 
 **Cause.** `Instrumentation.getAllLoadedClasses` prints that if there is no room for its array. Ten lines that call it until the heap is full give the same text and line number.
 
-**Fix.** A seeder's threads take the list from the VM themselves, and only get the `OutOfMemoryError`.
+**Fix.** A seeder's threads take the list from the VM themselves, and only get the `OutOfMemoryError`. One call, as the seeder starts, still goes through the JDK.
 
 **Cost.** None.
 

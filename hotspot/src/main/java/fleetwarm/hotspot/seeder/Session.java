@@ -8,6 +8,7 @@ import fleetwarm.hotspot.record.LoadedClassFiles;
 import fleetwarm.hotspot.secrets.ClassFiles;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.Jdk;
+import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
@@ -66,7 +67,7 @@ final class Session implements ClassFiles {
       return blank;
     }
     Session next = new Session(this);
-    for (Class<?> type : setup.instrumentation().getAllLoadedClasses()) {
+    for (Class<?> type : LoadedClasses.all()) {
       if (VmClass.hasBeenRedefined(type)) {
         publicity.provenance().forget(type);
       }
