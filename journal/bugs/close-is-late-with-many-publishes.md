@@ -6,11 +6,11 @@
 
 **Cause.** The outbox was a sorted list, so releasing, moving or ending all was quadratic. The flush also excused up to 5 s of its own work, such as loading ciphers, for a cache that refuses connections.
 
-**Fix.** `Schedule` is a heap, released and cleared in one pass. Own work is no excuse while the cache is known to be away.
+**Fix.** `Schedule` is a heap, released in one pass. Own work is no excuse while the cache is known to be away, and nothing is encoded until it has answered a small request.
+The rest are abandoned in one step: a publish that has not ended takes its state from the outbox.
 
-**Cost.** Publishes that are released together go in the order in which they came, and no longer by their turns.
+**Cost.** Publishes that are released together go in the order in which they came, and no longer by their turns. An abandoned publish keeps its bytes for as long as its caller keeps it.
 
-**Test.** `faults/close-is-late-with-many-publishes`, `ScheduleTest` and `FlushTest`.
+**What failed.** The heap alone. On four cores that also ran three builds, `close` still took 221 to 240 ms, as it ended the publishes one by one after the flush's 160.
 
-**What stays.** The case leaves out waits for a core that the process's own threads cannot have caused. On four cores that also ran three builds it still measured 221 to 240 ms, so CI only reports it.
-The flush may use its 160 ms on a publisher that gets no core, and the publishes are abandoned one by one after that. Which of the two costs more was not measured.
+**Test.** `faults/close-is-late-with-many-publishes`, `ScheduleTest`, `FlushTest` and `PublishTest`.

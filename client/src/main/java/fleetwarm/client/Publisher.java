@@ -144,6 +144,10 @@ final class Publisher extends Thread {
   }
 
   private void finish() throws InterruptedException {
+    // To encode a batch for a cache that is still away would only delay the exit.
+    if (network.meters.away && outbox.size() > 0 && !courier.report(List.of())) {
+      return;
+    }
     while (outbox.size() > 0) {
       if (network.isKnownSilent() || !sendBatch()) {
         return;
