@@ -38,6 +38,11 @@ final class GuestHandler implements Handler {
   }
 
   @Override
+  public void requireHeadroom() {
+    service.requireHeadroom();
+  }
+
+  @Override
   public boolean work() {
     return tiering != null && tiering.work();
   }

@@ -24,6 +24,11 @@ public final class Service {
     }
   }
 
+  /** See {@link Machine#requireHeadroom}. */
+  public void requireHeadroom() {
+    machine.requireHeadroom();
+  }
+
   /** For a caller that must tell a failure from a response that only looks like one. */
   public String answer(String request) throws Escaped {
     Frame frame = machine.frameAt(0);

@@ -7,6 +7,11 @@ public interface Handler {
   /** Returns the response line. */
   String handle(String request) throws Failure;
 
+  /**
+   * Throws an {@link OutOfMemoryError} if the heap has no room left for the instance's own work.
+   */
+  default void requireHeadroom() {}
+
   /** Does one short slice of the instance's own work, and says whether more is waiting. */
   boolean work();
 

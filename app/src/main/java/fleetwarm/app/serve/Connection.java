@@ -106,15 +106,21 @@ final class Connection {
       parser = new RequestParser();
       deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
     }
+    Request request;
     try {
-      Request request = parser.parse(input);
-      if (request != null) {
-        answer(request, keepOpen);
-      } else if (parser.takeExpectation()) {
-        write(ByteBuffer.wrap(CONTINUE));
-      }
+      request = parser.parse(input);
+      endpoints.requireRoomBeside(parser.heldBytes());
     } catch (BadRequest e) {
       respond(e.response, false, true);
+      return;
+    } catch (OutOfMemoryError e) {
+      respond(Response.NO_ROOM, false, true);
+      return;
+    }
+    if (request != null) {
+      answer(request, keepOpen);
+    } else if (parser.takeExpectation()) {
+      write(ByteBuffer.wrap(CONTINUE));
     }
   }
 
@@ -137,8 +143,7 @@ final class Connection {
     if (unsent != null) {
       close();
     } else if (parser != null) {
-      String reason = "too many large requests are arriving at once: try again\n";
-      respond(Response.text("503 Service Unavailable", reason), false, true);
+      respond(Response.NO_ROOM, false, true);
     }
   }
 

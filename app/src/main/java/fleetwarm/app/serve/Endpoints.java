@@ -8,6 +8,9 @@ import java.io.PrintStream;
 
 /** What each path of {@code serve} answers. */
 final class Endpoints {
+  /** A request that holds less is never shed, so that small ones always get through. */
+  static final int SMALL_BYTES = 4 << 10;
+
   /** A message may quote a whole request. */
   private static final int MAX_LOGGED_CHARS = 500;
 
@@ -32,6 +35,13 @@ final class Endpoints {
     return !ready && request.path().equals("/ready");
   }
 
+  /** Throws an {@link OutOfMemoryError} if a request of that size has left the heap too full. */
+  void requireRoomBeside(int requestBytes) {
+    if (requestBytes > SMALL_BYTES) {
+      handler.requireHeadroom();
+    }
+  }
+
   Response answer(Request request) {
     boolean post = request.method().equals("POST");
     boolean get = request.method().equals("GET") || request.method().equals("HEAD");
@@ -49,8 +59,15 @@ final class Endpoints {
   private Response handle(byte[] body) {
     long startNs = System.nanoTime();
     handler.work();
+    String request;
     try {
-      return Response.text(Response.OK, handler.handle(new String(body, UTF_8)));
+      request = new String(body, UTF_8);
+      requireRoomBeside(body.length);
+    } catch (OutOfMemoryError e) {
+      return Response.NO_ROOM;
+    }
+    try {
+      return Response.text(Response.OK, handler.handle(request));
     } catch (Handler.Failure failure) {
       String what = String.valueOf(failure.getMessage());
       String start = what.substring(0, Math.min(what.length(), MAX_LOGGED_CHARS));

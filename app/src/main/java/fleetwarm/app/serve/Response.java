@@ -20,6 +20,10 @@ record Response(String status, String headers, byte[] body) {
   static final Response TOO_LARGE =
       text("500 Internal Server Error", "! " + OutOfMemoryError.class.getName());
 
+  /** For a request that the server, or the heap, has no room for. */
+  static final Response NO_ROOM =
+      text("503 Service Unavailable", "too many large requests are arriving at once: try again\n");
+
   static Response text(String status, String text) {
     try {
       return new Response(status, TEXT, text.getBytes(UTF_8));

@@ -20,9 +20,6 @@ public final class Server implements RequestLoop {
   /** The limit on unfinished requests and unsent responses, over all connections. */
   private static final long MAX_HELD_BYTES = 32 << 20;
 
-  /** A connection that holds less is never shed, so that small requests always get through. */
-  private static final int SMALL_BYTES = 4 << 10;
-
   /** How long readiness waits for the boot pack. The promise is 200 ms. */
   private static final long PACK_WAIT_MS = 180;
 
@@ -152,7 +149,7 @@ public final class Server implements RequestLoop {
     heldBytes -= client.heldBytes();
     try {
       client.onReady(scratch, !stopping);
-      if (heldBytes > MAX_HELD_BYTES && client.heldBytes() > SMALL_BYTES) {
+      if (heldBytes > MAX_HELD_BYTES && client.heldBytes() > Endpoints.SMALL_BYTES) {
         client.shed();
       }
     } catch (IOException e) {

@@ -209,6 +209,11 @@ public final class Tiering implements Tier {
     }
   }
 
+  @Override
+  public void giveUpMemory() {
+    sharing.shrinkTo(0);
+  }
+
   private Unit unitOf(Routine routine, int loopPc) {
     Unit unit = (Unit) routine.tieringState;
     if (unit == null) {

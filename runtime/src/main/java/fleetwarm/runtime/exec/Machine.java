@@ -164,6 +164,19 @@ public final class Machine {
       throw outOfMemory();
     }
     DeadReferences.clear(frames);
+    try {
+      tier.giveUpMemory();
+    } catch (OutOfMemoryError e) {
+      exhausted = true;
+      throw e;
+    }
+  }
+
+  /**
+   * Throws the host's {@link OutOfMemoryError} unless the runtime's own part of the heap is free.
+   */
+  public void requireHeadroom() {
+    headroom.require();
   }
 
   private Thrown outOfMemory() {

@@ -25,4 +25,7 @@ public interface Tier {
 
   /** Valid code is leaving for the interpreter because its profile guessed wrong. */
   default void exited(LinkedCode code) {}
+
+  /** The guest's heap is full, so drop what can be had again. */
+  default void giveUpMemory() {}
 }
