@@ -10,11 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What a build's {@link Note}s come to. Notes may be added in any order and any number of times, so
  * the views of several nodes merge. A seeder reads them inside its service, so what it calls has no
- * lambda.
+ * lambda, nor a sort, which would read a setting.
  *
  * @param notes the highest of each kind; of names the latest few, each with its highest share and
  *     the highest of its last round
@@ -25,8 +26,8 @@ public record BuildNotes(List<Note> notes) {
   private static final int MAX_NAMES = 16;
 
   public BuildNotes {
-    List<Note> sorted = new ArrayList<>(notes);
-    sorted.sort(new HighestFirst());
+    Set<Note> sorted = new TreeSet<>(new HighestFirst());
+    sorted.addAll(notes);
     List<Note> kept = new ArrayList<>();
     for (Note.Kind kind : Note.Kind.values()) {
       Set<String> topics = new HashSet<>();
@@ -45,7 +46,7 @@ public record BuildNotes(List<Note> notes) {
     notes = List.copyOf(kept);
   }
 
-  private static void addLastRounds(List<Note> sorted, List<Note> kept) {
+  private static void addLastRounds(Set<Note> sorted, List<Note> kept) {
     Map<String, Note> lastByName = new HashMap<>();
     for (Note note : sorted) {
       Note last = lastByName.get(note.subject());
@@ -211,9 +212,9 @@ public record BuildNotes(List<Note> notes) {
   private static final class HighestFirst implements Comparator<Note> {
     @Override
     public int compare(Note one, Note other) {
-      return one.number() != other.number()
-          ? Long.compare(other.number(), one.number())
-          : one.text().compareTo(other.text());
+      int order = Long.compare(other.number(), one.number());
+      order = order != 0 ? order : one.text().compareTo(other.text());
+      return order != 0 ? order : one.kind().compareTo(other.kind());
     }
   }
 }
