@@ -11,6 +11,6 @@ The same holds for a later agent's `premain` in a JVM that the `java` command di
 Loading the classes only when they are needed was how it used to be: they were still loaded within the first second, and on our threads, which [deadlocked](late-jdk-class-deadlocks-with-a-transformer.md).
 
 **Why no fix is possible.** Showing such a class to the new transformer takes a redefinition, which may add no field or method, so a weaver that does would fail. The rest is to load no class that the
-service has not, and the JVM itself loads some to start any Java agent.
+service has not. But an agent that only has `redefineModule` open the JDK's internals to it, as we must, already loads 30 more than an empty one.
 
 **Test.** `faults/attached-agent-misses-jdk-classes`, which is expected to fail.
