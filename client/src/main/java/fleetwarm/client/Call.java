@@ -293,6 +293,9 @@ final class Call implements Runnable {
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
         link.answered(link.network.meters.nowNs() - sentNs);
+        if (silenceMs != UNRACED) { // The others' answers name their member.
+          link.network.strays.check(link.address, current.clusterSize());
+        }
         frames = new Frames(current);
         readAnswerUnlessLarge();
         return;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import java.io.BufferedInputStream;
@@ -26,12 +27,14 @@ final class Connection {
   private static final int MAX_HEAD_BYTES = 8_192;
   private static final String STATUS_LINE = "HTTP/1.1 ";
   private static final String CONTENT_LENGTH = "content-length:";
+  private static final String CLUSTER_SIZE = Member.SIZE_HEADER + ":";
 
   private final Socket socket;
   private final DeadlineInput timed;
   private final BufferedInputStream in;
   private int headLeft;
   private long bodyLeft;
+  private int clusterSize;
 
   Connection(Socket socket) {
     this.socket = socket;
@@ -83,6 +86,7 @@ final class Connection {
     timed.setDeadline(deadlineNs);
     headLeft = MAX_HEAD_BYTES;
     bodyLeft = 0;
+    clusterSize = 0;
     String first = readLine();
     if (!first.startsWith(STATUS_LINE) || first.length() < STATUS_LINE.length() + 3) {
       throw new MalformedException("the answer is not HTTP/1.1");
@@ -90,6 +94,8 @@ final class Connection {
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
       if (line.regionMatches(true, 0, CONTENT_LENGTH, 0, CONTENT_LENGTH.length())) {
         bodyLeft = number(line.substring(CONTENT_LENGTH.length()));
+      } else if (line.regionMatches(true, 0, CLUSTER_SIZE, 0, CLUSTER_SIZE.length())) {
+        clusterSize = (int) number(line.substring(CLUSTER_SIZE.length()));
       }
     }
     return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
@@ -116,6 +122,11 @@ final class Connection {
 
   long bodyLeft() {
     return bodyLeft;
+  }
+
+  /** What the last head said, or 0. */
+  int clusterSize() {
+    return clusterSize;
   }
 
   Socket socket() {

@@ -17,6 +17,7 @@ final class Network {
 
   final Meters meters;
   final Resolver resolver;
+  final Strays strays;
 
   private final List<Address> addresses;
   private final FleetKey key;
@@ -39,6 +40,7 @@ final class Network {
       throw new IllegalArgumentException("the cache needs at least one address");
     }
     this.addresses = List.copyOf(addresses);
+    strays = new Strays(this.addresses);
     this.key = key;
     this.resolver = resolver;
     this.meters = meters;

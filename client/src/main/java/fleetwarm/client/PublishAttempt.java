@@ -119,7 +119,12 @@ public final class PublishAttempt {
     for (Member other : members) {
       answered += other != null && Quorum.isSameCluster(other, of) ? 1 : 0;
     }
-    return 2 * Math.max(of.clusterSize(), answered) > members.length;
+    return canHaveMost(of.clusterSize(), members.length) || 2 * answered > members.length;
+  }
+
+  /** Half will do, but for a lone node: one of two addresses may be one of three members. */
+  static boolean canHaveMost(int clusterSize, int addresses) {
+    return 2 * clusterSize > addresses || (clusterSize > 1 && 2 * clusterSize == addresses);
   }
 
   /** Notes that one address will give no answer. */

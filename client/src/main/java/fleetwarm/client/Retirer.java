@@ -4,6 +4,7 @@ import fleetwarm.client.RetireAttempt.State;
 import fleetwarm.client.RetireException.Fate;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Request.Retire;
 import fleetwarm.protocol.Request.Retire.Step;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Takes {@link RetireAttempt}s to the nodes. It belongs to one thread. */
 final class Retirer {
@@ -22,11 +24,16 @@ final class Retirer {
 
   private final List<Link> links;
   private final long timeoutMs;
+
+  /** Who has last answered at each address. */
+  private final @Nullable Member[] members;
+
   private String problem = "";
 
   Retirer(List<Link> links, long timeoutMs) {
     this.links = links;
     this.timeoutMs = timeoutMs;
+    members = new Member[links.size()];
   }
 
   /** See {@link CacheAdmin#retire(Hash, Function)}. */
@@ -89,20 +96,28 @@ final class Retirer {
         problem =
             others.isEmpty()
                 ? whyAllAnswersFallShort(request.step())
-                : others.stream().map(Retirer::problemOf).collect(Collectors.joining("; "));
+                : others.stream().map(this::problemOf).collect(Collectors.joining("; "));
         return;
       }
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof Answer.Retiring told) {
-        others.remove(event.call());
-        attempt.answered(request.step(), told);
+        Member member = told.receipt().member();
+        members[event.call().link.index] = member;
+        if (PublishAttempt.isTheCluster(member, members)) {
+          others.remove(event.call());
+          attempt.answered(request.step(), told);
+        }
       }
     }
     problem = "a member did not hold the build until its vote";
   }
 
   /** A node that has opened a request says 400 only to one that it cannot read. */
-  private static String problemOf(Call call) {
+  private String problemOf(Call call) {
+    Member member = members[call.link.index];
+    if (member != null && !PublishAttempt.isTheCluster(member, members)) {
+      return call.link.address + ": " + Strays.describe(member.clusterSize(), members.length);
+    }
     String problem = call.problem();
     return problem.endsWith("HTTP status 400")
         ? problem + ", as a node of an earlier release does: upgrade every node first"

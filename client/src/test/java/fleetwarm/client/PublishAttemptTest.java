@@ -67,6 +67,13 @@ class PublishAttemptTest {
   }
 
   @Test
+  void isTheCluster_asManyDeadAddressesAsMembers_holdsButForALoneNode() {
+    assertThat(PublishAttempt.isTheCluster(new Member(7, 3, 0), new Member[6])).isTrue();
+    assertThat(PublishAttempt.isTheCluster(new Member(7, 3, 0), new Member[7])).isFalse();
+    assertThat(PublishAttempt.isTheCluster(new Member(7, 1, 0), new Member[2])).isFalse();
+  }
+
+  @Test
   void state_replacedTwinAcknowledgesLast_isNotCounted() {
     attempt.answered(1, ack(1, EPOCH, 2L, 1L, 1L));
     attempt.answered(0, ack(0, EPOCH, 1L, 1L, 1L));

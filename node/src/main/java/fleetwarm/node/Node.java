@@ -94,7 +94,8 @@ public final class Node implements AutoCloseable {
             log);
     Service service = new Service(shop, this::standing, InstantSource.system());
     listener =
-        new Server(service, shop, descriptors.connections(), this::onBug)
+        new Server(
+                service, shop, settings.members().count(), descriptors.connections(), this::onBug)
             .listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
     threads.watchEvery(1_000, disk::watch);

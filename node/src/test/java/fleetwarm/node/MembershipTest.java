@@ -16,6 +16,7 @@ import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +109,55 @@ class MembershipTest {
     cluster.start(0, Members.of(others, others.get(0)));
     cluster.awaitLog("other --peers");
     assertThat(cluster.settledStanding(1)).isEqualTo(Standing.FORMING);
+  }
+
+  @Test
+  void loneReplacement_withTheOthersDown_isNotBelieved() throws Exception {
+    replaceWithALoneNode();
+    cluster.stop(0, 1);
+    try (CacheAdmin admin =
+        new CacheAdmin(cluster.addresses(), cluster.key, Duration.ofSeconds(2))) {
+      assertThatThrownBy(() -> admin.fetch(BUILD, "r0", "")).hasMessageContaining("cluster of 1");
+      assertThatThrownBy(() -> admin.retire(BUILD)).hasMessageContaining("cluster of 1");
+    }
+  }
+
+  @Test
+  void loneReplacement_besideTheOthers_keepsNoFollower() throws Exception {
+    replaceWithALoneNode();
+    for (int i = 0; i < 20; i++) {
+      try (TestInstance follower = new TestInstance(cluster)) {
+        follower.awaitRoutine("r0");
+      }
+    }
+  }
+
+  @Test
+  void clusterOfOne_underTwoAddresses_servesAndRetires() throws Exception {
+    startAlone(0);
+    List<Address> both =
+        List.of(cluster.address(0), new Address("localhost", cluster.address(0).port()));
+    try (TestInstance instance = new TestInstance(both, cluster.key, BUILD, "");
+        TestInstance follower = new TestInstance(both, cluster.key, BUILD, "");
+        CacheAdmin admin = new CacheAdmin(both, cluster.key, Duration.ofSeconds(10))) {
+      instance.save("r", 1);
+      follower.awaitRoutine("r0");
+      assertThat(admin.fetch(BUILD, "r0", "").entries()).hasSize(1);
+      assertThat(admin.retire(BUILD)).isEqualTo(1);
+    }
+  }
+
+  private void replaceWithALoneNode() throws Exception {
+    cluster.startAll();
+    cluster.wipe(2);
+    seed(cluster, "r", 1);
+    startAlone(2);
+  }
+
+  private void startAlone(int member) throws Exception {
+    String name = cluster.names.get(member);
+    cluster.start(member, Members.of(List.of(name), name));
+    cluster.awaitReady(member);
   }
 
   @Test

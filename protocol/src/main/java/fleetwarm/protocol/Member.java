@@ -11,6 +11,9 @@ import fleetwarm.codec.ByteWriter;
  * @param index the node's place in the list of members, which outlasts a wipe of its disk
  */
 public record Member(long cluster, int clusterSize, int index) {
+  /** The HTTP header with the {@code clusterSize}, for the answers that name no member. */
+  public static final String SIZE_HEADER = "fleetwarm-members";
+
   public int majority() {
     return clusterSize / 2 + 1;
   }

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Member;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -248,6 +249,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     release();
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
+    if (type.equals(BYTES)) {
+      response.headers().setInt(Member.SIZE_HEADER, routes.clusterSize);
+    }
     HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);
     send(response);

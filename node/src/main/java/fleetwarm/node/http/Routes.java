@@ -19,12 +19,15 @@ import io.netty.handler.codec.http.HttpRequest;
 
 /** Opens each request, and takes it to the service or the replica. */
 final class Routes {
+  final int clusterSize;
+
   private final Service service;
   private final Workshop shop;
   private final Metrics metrics;
   private final PeerFrames peerFrames;
 
-  Routes(Service service, Workshop shop, Metrics metrics) {
+  Routes(Service service, Workshop shop, Metrics metrics, int clusterSize) {
+    this.clusterSize = clusterSize;
     this.service = service;
     this.shop = shop;
     this.metrics = metrics;

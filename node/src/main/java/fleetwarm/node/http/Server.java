@@ -31,10 +31,15 @@ public final class Server extends ChannelInitializer<SocketChannel> {
   private final Consumer<Throwable> onBug;
 
   /** {@code onBug} gets what a handler throws, other than the errors of a socket. */
-  public Server(Service service, Workshop shop, int maxConnections, Consumer<Throwable> onBug) {
+  public Server(
+      Service service,
+      Workshop shop,
+      int clusterSize,
+      int maxConnections,
+      Consumer<Throwable> onBug) {
     admission = new Admission(maxConnections, metrics.connections, shop.log());
     this.onBug = onBug;
-    routes = new Routes(service, shop, metrics);
+    routes = new Routes(service, shop, metrics, clusterSize);
   }
 
   /** Close the result before the loops, or they complain of connections that come meanwhile. */
