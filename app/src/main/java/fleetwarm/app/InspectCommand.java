@@ -7,6 +7,7 @@ import fleetwarm.client.CacheAdmin;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Onlooker;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.UsageException;
@@ -73,9 +74,7 @@ final class InspectCommand {
     try (CacheAdmin admin = cache.admin()) {
       Hash fingerprint = fingerprint(admin);
       Answer.Found found =
-          name == null
-              ? admin.fetch(fingerprint, wanted, cache.cohort())
-              : admin.fetch(fingerprint, name);
+          name == null ? fetch(admin, fingerprint, wanted) : admin.fetch(fingerprint, name);
       return found.entries().isEmpty()
           ? search(admin, fingerprint, wanted)
           : EntryListing.of(found, fingerprint);
@@ -103,9 +102,14 @@ final class InspectCommand {
       return text.toString();
     }
     for (String routine : routines) {
-      text.append(EntryListing.of(admin.fetch(fingerprint, routine, cache.cohort()), fingerprint));
+      text.append(EntryListing.of(fetch(admin, fingerprint, routine), fingerprint));
     }
     return text.toString();
+  }
+
+  private Answer.Found fetch(CacheAdmin admin, Hash fingerprint, String routine)
+      throws IOException, InterruptedException {
+    return admin.fetch(fingerprint, routine, Onlooker.mark(cache.cohort()));
   }
 
   private Hash fingerprint(CacheAdmin admin)

@@ -3,9 +3,13 @@ package fleetwarm.node;
 import static fleetwarm.node.TestInstance.BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.client.Address;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
 import fleetwarm.client.Receiver;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.replica.Bookmark;
+import fleetwarm.node.replica.Position;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Received;
@@ -58,10 +62,50 @@ class LateFollowersTest {
   }
 
   @Test
+  void poll_atANodeThatTookPublishesAndHasLaggedSince_bringsWhatIsNewAndLittleElse()
+      throws Exception {
+    TestInstance.seed(cluster, "early", 1);
+    LocalCluster.await("every log at its end", () -> hasAll(0) && hasAll(1) && hasAll(2));
+    Cursor cursor = poll(0, new Cursor(0, new byte[] {0}), new ArrayList<>());
+    List<Address> others = List.of(cluster.address(0), cluster.address(2));
+    try (TestInstance seeder = new TestInstance(others, cluster.key, BUILD, "")) {
+      seeder.save("r", 4_000);
+    }
+    LocalCluster.await("both logs at their ends", () -> hasAll(0) && hasAll(2) && hasAll(0));
+    Cursor later = poll(0, cursor, new ArrayList<>());
+    TestInstance.seed(cluster, "missed", 1);
+    List<String> routines = new ArrayList<>();
+    poll(1, withFirstPositionAt(1, cursor, later), routines);
+
+    assertThat(routines.size()).isLessThan(2_000);
+    assertThat(routines).contains("missed0");
+  }
+
+  @Test
+  void sideFeed_atANodeThatHasJustPulledTheBuild_doesNotBringItAgain() throws Exception {
+    cluster.wipe(1);
+    saveLargeEntries();
+    cluster.start(1);
+    cluster.awaitReady(1);
+    Request poll = new Request.Follow(BUILD, "", Cursor.lookingBack(0, 60_000), 0);
+
+    assertThat(Wire.ask(cluster.address(1), cluster.key, poll))
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, refused -> assertThat(refused.message()).contains("lagged"));
+  }
+
+  /** As if the peers had not heard from the member between the two. */
+  private static Cursor withFirstPositionAt(int member, Cursor first, Cursor later) {
+    List<Position> positions = new ArrayList<>(Bookmark.decode(later.position()).positions());
+    positions.set(member, Bookmark.decode(first.position()).positions().get(member));
+    ByteWriter out = new ByteWriter().unsigned(positions.size());
+    positions.forEach(position -> out.unsigned(position.run()).unsigned(position.sequence()));
+    return new Cursor(later.chain(), out.toByteArray());
+  }
+
+  @Test
   void follow_whileALargePackIsBeingRead_bringsANewEntryBeforeItsEnd() throws Exception {
     saveLargeEntries();
-    // What a node that lags still pulls is new to it, and would come before the late entry.
-    LocalCluster.await("every node to have them", () -> hasAll(0) && hasAll(1) && hasAll(2));
     List<String> routines = new CopyOnWriteArrayList<>();
     Receiver slow =
         entries -> {

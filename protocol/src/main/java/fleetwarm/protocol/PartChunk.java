@@ -6,6 +6,7 @@ import fleetwarm.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list of opaque claims as the bytes of one chunk. Each claim leaves out the prefix that it
@@ -34,21 +35,35 @@ public final class PartChunk {
 
   /** Returns the claims, or throws {@link MalformedException} if the chunk is no part. */
   public static List<byte[]> decode(byte[] chunk) {
-    ByteReader in = new ByteReader(chunk);
     List<byte[]> claims = new ArrayList<>();
+    read(chunk, claims);
+    return claims;
+  }
+
+  /** The {@link #size} of what {@link #decode} would give, which can be far more than the chunk. */
+  public static long decodedSize(byte[] chunk) {
+    return read(chunk, null);
+  }
+
+  private static int read(byte[] chunk, @Nullable List<byte[]> claims) {
+    ByteReader in = new ByteReader(chunk);
     byte[] previous = new byte[0];
+    int length = 0;
     int size = 0;
     for (int left = in.count(); left > 0; left--) {
-      int shared = in.below(previous.length + 1);
+      int shared = in.below(length + 1);
       int rest = in.count();
-      size = grow(size, shared + rest);
-      byte[] claim = Arrays.copyOf(previous, shared + rest);
-      System.arraycopy(chunk, in.skip(rest), claim, shared, rest);
-      claims.add(claim);
-      previous = claim;
+      int start = in.skip(rest);
+      length = shared + rest;
+      size = grow(size, length);
+      if (claims != null) {
+        previous = Arrays.copyOf(previous, length);
+        System.arraycopy(chunk, start, previous, shared, rest);
+        claims.add(previous);
+      }
     }
     in.expectEnd();
-    return claims;
+    return size;
   }
 
   /** What the claims count towards the limits. */

@@ -9,6 +9,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -90,6 +91,20 @@ class DecoderFuzzTest {
       bomb.unsigned(60_000).unsigned(0);
     }
     assertThatThrownBy(() -> PartChunk.decode(bomb.toByteArray())).hasMessageContaining("limit");
+  }
+
+  @Test
+  void sizeOfPart_prefixesThatExpandToMegabytes_expandsNone() {
+    byte[] chunk = PartChunk.encode(Collections.nCopies(1_000, new byte[2_000]));
+    long expected = PartChunk.size(PartChunk.decode(chunk));
+
+    long before = THREADS.getCurrentThreadAllocatedBytes();
+    long size = PartChunk.decodedSize(chunk);
+    long allocated = THREADS.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(size).isEqualTo(expected);
+    assertThat(allocated).isLessThan(SMALL_INPUT_ALLOWANCE);
+    fuzz(samples.chunks.get(entry.parts().get(0)), SMALL_INPUT_ALLOWANCE, PartChunk::decodedSize);
   }
 
   @Test

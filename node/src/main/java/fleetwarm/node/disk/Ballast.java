@@ -3,6 +3,7 @@ package fleetwarm.node.disk;
 import fleetwarm.node.replica.Quotas;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 
@@ -18,11 +19,17 @@ final class Ballast {
   private static final long SPARED_BYTES = 256 << 20;
 
   private final Path path;
+
+  /** An empty file that keeps {@link #hasMetAFullDisk} over a restart. */
+  private final Path mark;
+
   private long lentBytes;
   private boolean hasMetAFullDisk;
 
   Ballast(Path path) {
     this.path = path;
+    mark = path.resolveSibling(path.getFileName() + ".short");
+    hasMetAFullDisk = Files.exists(mark);
   }
 
   /** The room that there is, with all that it could give. */
@@ -56,7 +63,7 @@ final class Ballast {
   private synchronized boolean step(long wantedBytes, long keptBytes) throws IOException {
     if (bytes() >= wantedBytes) {
       lentBytes = 0;
-      hasMetAFullDisk = false;
+      noteFullDisk(false);
       if (bytes() > 2 * wantedBytes + STEP_BYTES) {
         resize(wantedBytes);
       }
@@ -64,7 +71,7 @@ final class Ballast {
     }
     long reserveBytes = Quotas.RESERVE_BYTES + (hasMetAFullDisk ? SPARED_BYTES : 0);
     if (freeBytes() - STEP_BYTES < (lentBytes > 0 ? keptBytes : reserveBytes)) {
-      hasMetAFullDisk = true;
+      noteFullDisk(true);
       return false;
     }
     byte[] noise = new byte[STEP_BYTES]; // A file system may compress anything else.
@@ -77,13 +84,22 @@ final class Ballast {
     return true;
   }
 
+  private void noteFullDisk(boolean hasMet) throws IOException {
+    hasMetAFullDisk = hasMet;
+    if (!hasMet) {
+      Files.deleteIfExists(mark);
+    } else if (!Files.exists(mark)) {
+      Files.createFile(mark);
+    }
+  }
+
   private void resize(long bytes) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       file.setLength(bytes);
     }
   }
 
-  private long bytes() {
+  long bytes() {
     return path.toFile().length();
   }
 

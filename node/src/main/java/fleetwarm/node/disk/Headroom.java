@@ -23,10 +23,11 @@ final class Headroom {
 
   private static final long MAX_BALLAST_BYTES = 192 << 20;
 
-  /** A store so small, on a disk so roomy, does not yet hold room for its next start. */
+  /** A new store so small, on a disk so roomy, takes room for its next start only after a while. */
   private static final long SMALL_STORE_BYTES = 4 << 20;
 
   private static final long ROOMY_BYTES = 4L << 30;
+  private static final int ADJUSTMENTS_WHILE_NEW = 20;
 
   /** RocksDB may flush a write buffer somewhat before it is full. */
   private static final long FLUSH_DUE_BYTES = Tuning.WRITE_BUFFER_BYTES / 4 * 3;
@@ -37,6 +38,7 @@ final class Headroom {
   private final RocksDB db;
   private final Ballast ballast;
   private volatile boolean compacts;
+  private long adjustments;
 
   Headroom(RocksDB db, Options options, Ballast ballast) {
     compacts = !options.disableAutoCompactions();
@@ -83,7 +85,9 @@ final class Headroom {
   /** Call a few times a second. With compactions off, no number of tables holds up a write. */
   void adjust() throws RocksDBException, IOException {
     long storeBytes = tableBytes() + unflushedBytes();
-    boolean isAtRisk = storeBytes > SMALL_STORE_BYTES || ballast.freeBytes() < ROOMY_BYTES;
+    boolean isNew = ++adjustments <= ADJUSTMENTS_WHILE_NEW && ballast.bytes() < NativeLibrary.BYTES;
+    boolean isAtRisk =
+        !isNew || storeBytes > SMALL_STORE_BYTES || ballast.freeBytes() < ROOMY_BYTES;
     long wantedBytes = storeBytes + MARGIN_BYTES + (isAtRisk ? NativeLibrary.BYTES : 0);
     ballast.approach(Math.min(wantedBytes, MAX_BALLAST_BYTES), neededToWrite(0));
     long freeBytes = ballast.freeBytes();

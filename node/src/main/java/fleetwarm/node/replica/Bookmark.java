@@ -4,14 +4,13 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * How much a follower has been sent, as a position in the log of every member. So the follower can
  * go on at any node, and gets little twice.
  */
 public record Bookmark(List<Position> positions) {
-  static final Bookmark START = new Bookmark(List.of());
+  private static final Bookmark START = new Bookmark(List.of());
 
   /** No bytes are the start of every log. */
   public static Bookmark decode(byte[] bytes) {
@@ -32,17 +31,5 @@ public record Bookmark(List<Position> positions) {
 
   Position at(int member) {
     return member < positions.size() ? positions.get(member) : Position.START;
-  }
-
-  Bookmark with(int member, Position position) {
-    return new Bookmark(
-        IntStream.range(0, Math.max(positions.size(), member + 1))
-            .mapToObj(each -> each == member ? position : at(each))
-            .toList());
-  }
-
-  boolean covers(Bookmark other) {
-    return IntStream.range(0, other.positions.size())
-        .allMatch(member -> at(member).covers(other.at(member)));
   }
 }

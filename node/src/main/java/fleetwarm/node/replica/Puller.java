@@ -1,5 +1,6 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.node.replica.Origins.Origin;
 import fleetwarm.node.replica.PeerMessage.Body;
 import fleetwarm.node.replica.PeerMessage.GetChunks;
 import fleetwarm.node.replica.PeerMessage.GetEntries;
@@ -135,7 +136,7 @@ final class Puller {
           }
           long last = asked.stream().mapToLong(Wanted::sequence).max().orElseThrow();
           Position origin = new Position(work.page().end().run(), last);
-          getChunks(work, build, values.stream().map(Entry::decode).toList(), origin);
+          getChunks(work, build, values.stream().map(Entry::decode).toList(), origin, 0);
         });
   }
 
@@ -159,7 +160,8 @@ final class Puller {
     return taken;
   }
 
-  private void getChunks(Work work, BuildId build, List<Entry> entries, Position origin) {
+  private void getChunks(
+      Work work, BuildId build, List<Entry> entries, Position origin, long gotBytes) {
     if (!store.isCurrent(build)) {
       getEntries(work);
       return;
@@ -167,8 +169,11 @@ final class Puller {
     List<Hash> missing = store.missingChunks(build, entries);
     if (missing.isEmpty()) {
       if (hasRoom(entries, entries.stream().map(Entry::encoded))) {
-        store.putEntries(build, entries);
-        origins.note(build, peer.member, origin);
+        long bytes = gotBytes + sizeOf(entries.stream().map(Entry::encoded));
+        store.putApart(
+            build,
+            entries,
+            record -> origins.note(new Origin(build, record, peer.member, origin, bytes)));
         store.whenDurable(() -> getEntries(work));
       } else {
         skimAfter(work.page());
@@ -186,14 +191,18 @@ final class Puller {
           if (store.isCurrent(build)) {
             values.forEach(chunk -> store.putChunk(build, Chunk.of(chunk)));
           }
-          store.whenRoom(() -> getChunks(work, build, entries, origin));
+          long bytes = gotBytes + sizeOf(values.stream());
+          store.whenRoom(() -> getChunks(work, build, entries, origin, bytes));
         });
   }
 
   /** Notes are few and tiny, and an operator needs them to make room. */
   private boolean hasRoom(List<Entry> entries, Stream<byte[]> values) {
-    return entries.stream().allMatch(Note::isNote)
-        || store.hasRoomFor(values.mapToLong(value -> value.length).sum());
+    return entries.stream().allMatch(Note::isNote) || store.hasRoomFor(sizeOf(values));
+  }
+
+  private static long sizeOf(Stream<byte[]> values) {
+    return values.mapToLong(value -> value.length).sum();
   }
 
   /**

@@ -42,7 +42,7 @@ public final class Replica {
     this.store = store;
     this.host = host;
     self = new Self(members, store, host);
-    origins = new Origins(store);
+    origins = new Origins();
     rounds = new Rounds(self, store, origins, host, this::advance);
     catchUp = new CatchUp(self, rounds, host, acceptLoss);
     barriers = new Barriers(self, rounds, host);
@@ -123,7 +123,6 @@ public final class Replica {
     } else if (retirements.holds(publish.fingerprint())) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
-      origins.close();
       intake.publish(publish, this::receipt, whileServing(reply));
     }
   }

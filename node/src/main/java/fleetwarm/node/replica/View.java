@@ -1,7 +1,10 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.node.replica.Origins.Origin;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** The durable part of this node's log at one instant. Any thread may use it. */
 public final class View {
@@ -51,9 +54,25 @@ public final class View {
     return position;
   }
 
-  /** The last record up to which a follower of the build has no need of this node's log. */
-  public long reachedBy(Bookmark bookmark, BuildId build) {
-    long own = identity.runs().translate(bookmark.at(identity.members().self()));
-    return Math.max(own, Math.min(end, origins.extend(own, build, bookmark)));
+  /** What a follower of the build has yet to be sent of this node's log. */
+  public Need needOf(Bookmark bookmark, BuildId build) {
+    long after = reachedBy(bookmark);
+    NavigableSet<Long> gaps = new TreeSet<>();
+    for (Origin origin : origins.between(build, after, end)) {
+      if (bookmark.at(origin.member()).covers(origin.position())) {
+        gaps.add(origin.record());
+      }
+    }
+    return new Need(after, gaps);
+  }
+
+  /** The last record up to which a follower has been sent all of this node's log. */
+  public long reachedBy(Bookmark bookmark) {
+    return identity.runs().translate(bookmark.at(identity.members().self()));
+  }
+
+  /** How much of the build this node has pulled after a record. */
+  public long pulledBytes(BuildId build, long after) {
+    return origins.between(build, after, end).stream().mapToLong(Origin::bytes).sum();
   }
 }

@@ -117,7 +117,7 @@ final class Channel {
     polls.forEach(this::countConnection);
     // Those furthest behind come first, so that an edition made for them serves the rest too.
     polls.stream()
-        .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark(), build)))
+        .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
         .forEach(poll -> inbox.add(new Held(poll, view.end())));
     wake();
   }

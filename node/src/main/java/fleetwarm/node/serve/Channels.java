@@ -7,6 +7,7 @@ import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Onlooker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,7 +48,8 @@ final class Channels {
     this.shop = shop;
   }
 
-  Channel of(Hash fingerprint, String cohort) {
+  Channel of(Hash fingerprint, String asked) {
+    String cohort = Onlooker.unmark(asked);
     Channel channel =
         channels.computeIfAbsent(
             new Key(shop.shelf().build(fingerprint).id(), cohort),

@@ -64,7 +64,7 @@ final class ClaimSizes {
     if (byPart.size() == REMEMBERED) {
       byPart.clear();
     }
-    long size = PartChunk.size(PartChunk.decode(chunk));
+    long size = PartChunk.decodedSize(chunk);
     byPart.put(part, size);
     return size;
   }

@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Cursor;
@@ -66,22 +67,22 @@ final class Edition {
   private volatile boolean closed;
   private volatile State state;
 
-  /** The record after which it leaves out no variant. It only ever falls. */
-  private volatile long completeAfter;
+  /** The part of the log of which it leaves out no variant. It only ever grows. */
+  private volatile Need whole;
 
   /** One that starts with a pack, which is to be planned for the view. */
   Edition(Workshop shop, BuildId build, View view) {
-    this(shop, build, 0, true, view.end());
+    this(shop, build, 0, true, Need.allAfter(view.end()));
   }
 
-  /** One that holds the log after a record. */
-  Edition(Workshop shop, BuildId build, long from) {
-    this(shop, build, from, false, from);
+  /** One that holds a part of the log. */
+  Edition(Workshop shop, BuildId build, Need need) {
+    this(shop, build, need.after(), false, need);
   }
 
-  private Edition(Workshop shop, BuildId build, long from, boolean hasPack, long completeAfter) {
+  private Edition(Workshop shop, BuildId build, long from, boolean hasPack, Need whole) {
     this.hasPack = hasPack;
-    this.completeAfter = completeAfter;
+    this.whole = whole;
     this.shop = shop;
     this.build = build;
     this.from = from;
@@ -92,14 +93,17 @@ final class Edition {
   /** The plan must have been made after the view was taken. */
   synchronized void beginPack(PackPlan plan, View view) {
     long rest = plan.hasEveryRoutine() ? view.end() : 0;
-    completeAfter = plan.hasEveryEntry() ? 0 : rest;
-    errand = new Errand(new Names(plan.names(), shop.shelf(), build, rest, view.end()), view);
+    whole = Need.allAfter(plan.hasEveryEntry() ? 0 : rest);
+    errand =
+        new Errand(
+            new Names(plan.names(), shop.shelf(), build, Need.allAfter(rest), view.end()), view);
   }
 
   /** Writes a slice of what is lacking of the view. */
   synchronized Progress extendTo(View view) {
     if (errand == null && view.end() >= state.covered()) {
-      Names names = new Names(List.of(), shop.shelf(), build, state.covered(), view.end());
+      Need rest = new Need(state.covered(), whole.gaps());
+      Names names = new Names(List.of(), shop.shelf(), build, rest, view.end());
       errand = new Errand(names, view);
     }
     Progress progress = advance(/* isPack= */ false);
@@ -152,9 +156,9 @@ final class Edition {
     return state;
   }
 
-  /** Whether it has every variant after a record. A pack has only the best of those before it. */
-  boolean hasAllAfter(long record) {
-    return completeAfter <= record;
+  /** Whether it has every variant that is needed. A pack has only the best of the older ones. */
+  boolean meets(Need need) {
+    return whole.includes(need);
   }
 
   boolean knows(long chain) {

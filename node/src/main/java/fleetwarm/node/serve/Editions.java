@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.Need;
 import fleetwarm.node.store.BuildId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -81,11 +82,11 @@ final class Editions {
   }
 
   /**
-   * The edition that goes on from a chain, for a follower that needs the log after {@code reached}.
-   * Equal chains on two nodes can stand for different stretches of log, so both must fit.
+   * The edition that goes on from a chain, for a follower with this need. Equal chains on two nodes
+   * can stand for different stretches of log, so both must fit.
    */
-  @Nullable Edition continuing(long chain, long reached) {
-    return find(edition -> edition.hasAllAfter(reached) && edition.knows(chain));
+  @Nullable Edition continuing(long chain, Need need) {
+    return find(edition -> edition.knows(chain) && edition.meets(need));
   }
 
   private @Nullable Edition find(Predicate<Edition> fits) {
@@ -94,22 +95,22 @@ final class Editions {
   }
 
   /**
-   * An edition without a pack that holds all entries after {@code reached}; null while all places
-   * are taken by editions that others are waiting for.
+   * An edition without a pack that meets the need; null while all places are taken by editions that
+   * others are waiting for.
    */
-  @Nullable Edition startingBy(long reached) {
-    Edition joined = use(side -> isJoinable(side, reached));
-    return joined != null ? joined : addSide(new Edition(shop, build, reached));
+  @Nullable Edition meeting(Need need) {
+    Edition joined = use(side -> isJoinable(side, need));
+    return joined != null ? joined : addSide(new Edition(shop, build, need));
   }
 
-  private boolean isJoinable(Side side, long reached) {
+  private boolean isJoinable(Side side, Need need) {
     Edition edition = side.edition;
     boolean wastesLittle =
-        edition.from == reached
+        edition.from == need.after()
             || shop.nowMs() - side.sinceMs < JOINABLE_MS
             || edition.bytes() < JOINABLE_BYTES
             || !edition.state().isWhole();
-    return !edition.hasPack && edition.hasAllAfter(reached) && wastesLittle;
+    return !edition.hasPack && edition.meets(need) && wastesLittle;
   }
 
   private @Nullable Edition use(Predicate<Side> fits) {

@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.Need;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Hash;
@@ -7,6 +8,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
 
 /** The names of some chosen entries, then of a build's in a stretch of the log, page by page. */
 final class Names implements Iterator<Hash> {
@@ -14,17 +16,19 @@ final class Names implements Iterator<Hash> {
 
   private final Shelf shelf;
   private final BuildId build;
+  private final Set<Long> gaps;
   private final long end;
   private Iterator<Hash> names;
   private Iterator<Long> records = Collections.emptyIterator();
   private long listedTo;
 
-  Names(List<Hash> chosen, Shelf shelf, BuildId build, long after, long end) {
+  Names(List<Hash> chosen, Shelf shelf, BuildId build, Need need, long end) {
     this.shelf = shelf;
     this.build = build;
     this.end = Math.min(end, shelf.build(build.fingerprint()).lastSequence());
     names = chosen.iterator();
-    listedTo = after;
+    gaps = need.gaps();
+    listedTo = need.after();
   }
 
   @Override
@@ -35,7 +39,7 @@ final class Names implements Iterator<Hash> {
       } else {
         List<Long> page = shelf.sequences(build, listedTo, end, RECORDS_PER_PAGE);
         listedTo = page.size() < RECORDS_PER_PAGE ? end : page.get(page.size() - 1);
-        records = page.iterator();
+        records = page.stream().filter(record -> !gaps.contains(record)).iterator();
       }
     }
     return names.hasNext();

@@ -11,6 +11,7 @@ import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Request;
 import java.time.InstantSource;
 import java.util.List;
@@ -106,7 +107,9 @@ public final class Service {
     } else if (request instanceof Request.FetchName fetch) {
       fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
-      usage.touch(fetch.fingerprint(), fetch.cohort());
+      if (!Onlooker.isMarked(fetch.cohort())) {
+        usage.touch(fetch.fingerprint(), fetch.cohort());
+      }
       fetch(() -> byRoutine(fetch), reply);
     } else if (request instanceof Request.Report report) {
       report(report, reply);
@@ -123,9 +126,11 @@ public final class Service {
     }
     // Polls are looked at once a beat, and must be answered within their wait.
     Poll poll = new Poll(follow, bookmark, shop.nowMs() + follow.waitMs() - BEAT_MS, reply);
-    usage.touch(follow.fingerprint(), follow.cohort());
-    if (!poll.isBesideAPack()) {
-      attendance.note(follow, reply, shop.nowMs());
+    if (!Onlooker.isMarked(follow.cohort())) {
+      usage.touch(follow.fingerprint(), follow.cohort());
+      if (!poll.isBesideAPack()) {
+        attendance.note(follow, reply, shop.nowMs());
+      }
     }
     channels.follow(poll);
   }

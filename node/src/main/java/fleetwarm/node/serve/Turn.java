@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
@@ -20,6 +21,13 @@ final class Turn {
   private static final Refused NO_ROOM =
       new Refused(Reason.FULL, "the node's disk has no room for packs; retire a build");
   private static final Refused ABANDONED = new Refused(Reason.BUSY, "the client has hung up");
+  private static final Refused LAGGED =
+      new Refused(Reason.NOT_READY, "the node has lagged, and cannot tell which entries are new");
+
+  /**
+   * What a node has pulled lately may be old, and is then in the pack that a side feed is beside.
+   */
+  private static final long LAG_BYTES = 2 << 20;
 
   private final Workshop shop;
   private final Editions editions;
@@ -65,9 +73,10 @@ final class Turn {
   }
 
   private boolean feed(Poll poll, long needed) {
-    long reached = view.reachedBy(poll.bookmark(), build.id());
+    Need need = view.needOf(poll.bookmark(), build.id());
+    long reached = need.after();
     boolean isDue = shop.nowMs() >= poll.deadlineMs();
-    Edition edition = editions.continuing(poll.chain(), reached);
+    Edition edition = editions.continuing(poll.chain(), need);
     if (edition == null && reached >= build.lastSequence()) {
       if (isDue) {
         poll.sendNothing(view.position(), crowd);
@@ -76,11 +85,17 @@ final class Turn {
       }
       return isDue;
     }
+    if (edition == null
+        && poll.isBesideAPack()
+        && view.pulledBytes(build.id(), reached) > LAG_BYTES) {
+      poll.reply().answer(LAGGED);
+      return true;
+    }
     if (edition == null) {
       Edition pack = editions.current();
       boolean startsOver = (poll.chain() == 0 || reached == 0) && !poll.isBesideAPack();
-      boolean packWillDo = startsOver && pack != null && pack.hasAllAfter(reached);
-      edition = packWillDo ? pack : editions.startingBy(reached);
+      boolean packWillDo = startsOver && need.gaps().isEmpty() && pack != null && pack.meets(need);
+      edition = packWillDo ? pack : editions.meeting(need);
     }
     if (edition == null) {
       return false;

@@ -8,15 +8,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /** The changes that will share one fsync, and who waits for it. */
 final class Commit {
+  /** New entries that get a record of their own, and who is told its number. */
+  record Apart(BuildId build, List<Hash> names, LongConsumer onLogged) {}
+
   final Batch batch = new Batch();
   final Map<Item, byte[]> items = new HashMap<>();
   final List<Runnable> waiters = new ArrayList<>();
 
-  /** The builds that changed, each with the names of its new entries. */
+  /** The builds that changed, each with the names of its new entries that are not apart. */
   final Map<BuildId, List<Hash>> names = new LinkedHashMap<>();
+
+  final List<Apart> apart = new ArrayList<>();
 
   /** Which build each new record of the log is of; filled when the commit starts. */
   final Map<Long, BuildId> records = new LinkedHashMap<>();

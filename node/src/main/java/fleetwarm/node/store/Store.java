@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,15 +156,35 @@ public final class Store {
 
   /** The build must be current, and no chunk of the entries missing. */
   public void putEntries(BuildId build, List<Entry> entries) {
+    List<Hash> names = putNew(build, entries);
+    if (!names.isEmpty()) {
+      open.namesOf(build).addAll(names);
+    }
+  }
+
+  /**
+   * The same, but those that are new share no record with others. {@code onLogged} gets the number
+   * of each such record, before it is durable.
+   */
+  public void putApart(BuildId build, List<Entry> entries, LongConsumer onLogged) {
+    List<Hash> names = putNew(build, entries);
+    if (!names.isEmpty()) {
+      open.apart.add(new Commit.Apart(build, names, onLogged));
+    }
+  }
+
+  private List<Hash> putNew(BuildId build, List<Entry> entries) {
+    List<Hash> names = new ArrayList<>();
     for (Entry entry : entries) {
       Item item = new Item(build, true, entry.name());
       if (!has(item)) {
         Listing listing = Listing.of(entry, build(build.fingerprint()).entries());
         open.batch.put(Keys.listing(build, entry.label().routine(), item.hash()), listing.encode());
         put(item, entry.encoded());
-        open.namesOf(build).add(entry.name());
+        names.add(entry.name());
       }
     }
+    return names;
   }
 
   private void put(Item item, byte[] value) {
@@ -280,22 +301,38 @@ public final class Store {
 
   /** Logs what a commit adds to a build: at least one record, which carries the epoch. */
   private Holding log(Commit commit, BuildId id, List<Hash> names) {
-    int from = 0;
-    do {
-      int to = Math.min(names.size(), from + NAMES_PER_RECORD);
-      ByteWriter record = new ByteWriter();
-      new LogRecord(id, names.subList(from, to)).write(record);
-      commit.batch.put(Keys.log(++lastSequence), record.toByteArray());
-      commit.batch.put(Keys.record(id, lastSequence), new byte[0]);
-      commit.records.put(lastSequence, id);
-      from = to;
-    } while (from < names.size());
+    long before = lastSequence;
+    for (Commit.Apart apart : commit.apart) {
+      if (apart.build().equals(id)) {
+        logNames(commit, id, apart.names(), apart.onLogged());
+      }
+    }
+    logNames(commit, id, names, sequence -> {});
+    if (lastSequence == before) {
+      logRecord(commit, new LogRecord(id, List.of()));
+    }
     Holding build = build(id.fingerprint()).loggedAt(lastSequence);
     builds.put(id.fingerprint(), build);
     ByteWriter summary = new ByteWriter();
     build.write(summary);
     commit.batch.put(Keys.build(id.fingerprint()), summary.toByteArray());
     return build;
+  }
+
+  private void logNames(Commit commit, BuildId id, List<Hash> names, LongConsumer onLogged) {
+    for (int from = 0; from < names.size(); from += NAMES_PER_RECORD) {
+      int to = Math.min(names.size(), from + NAMES_PER_RECORD);
+      logRecord(commit, new LogRecord(id, names.subList(from, to)));
+      onLogged.accept(lastSequence);
+    }
+  }
+
+  private void logRecord(Commit commit, LogRecord record) {
+    ByteWriter out = new ByteWriter();
+    record.write(out);
+    commit.batch.put(Keys.log(++lastSequence), out.toByteArray());
+    commit.batch.put(Keys.record(record.build(), lastSequence), new byte[0]);
+    commit.records.put(lastSequence, record.build());
   }
 
   private void onDurable(Commit commit, List<Holding> changed) {

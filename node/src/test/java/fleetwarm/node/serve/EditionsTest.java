@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.node.disk.RocksDisk;
 import fleetwarm.node.replica.Host;
 import fleetwarm.node.replica.Members;
+import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.View;
@@ -94,7 +95,7 @@ class EditionsTest {
   }
 
   private Edition installAPack() {
-    Edition pack = new Edition(shop, BUILD, 0);
+    Edition pack = new Edition(shop, BUILD, Need.allAfter(0));
     assertThat(pack.extendTo(view)).isEqualTo(Edition.Progress.DONE);
     editions.install(pack);
     return pack;

@@ -1,6 +1,7 @@
 package fleetwarm.node.sim;
 
 import fleetwarm.node.replica.Bookmark;
+import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Shelf;
@@ -54,8 +55,11 @@ final class Readers {
 
   private void follow(Shelf shelf, View view, Bookmark bookmark) {
     BuildId build = shelf.build(followed).id();
-    for (Hash name : shelf.namesBetween(build, view.reachedBy(bookmark, build), view.end())) {
-      sent.add(new Promises.Item(build, name));
+    Need need = view.needOf(bookmark, build);
+    for (long record : shelf.sequences(build, need.after(), view.end(), Integer.MAX_VALUE)) {
+      if (!need.gaps().contains(record)) {
+        shelf.namesAt(record).forEach(name -> sent.add(new Promises.Item(build, name)));
+      }
     }
     position = view.position();
   }

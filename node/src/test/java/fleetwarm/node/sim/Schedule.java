@@ -4,6 +4,7 @@ import static fleetwarm.node.sim.Promises.check;
 
 import fleetwarm.client.PublishAttempt;
 import fleetwarm.node.replica.Members;
+import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -78,8 +79,9 @@ final class Schedule {
       retireIntoAPartition();
     }
     calm();
-    awaitRetires();
     world.runFor(5_000 - world.random.nextInt(500));
+    converge();
+    awaitRetires();
     converge();
     if (world.chance(0.3)) {
       serveOverSlowLinks();
@@ -155,7 +157,7 @@ final class Schedule {
   }
 
   private void awaitRetires() {
-    while (writers.mayBeRetiring()) {
+    while (Writers.BUILDS.stream().anyMatch(writers::mayBeRetiring)) {
       world.runFor(100);
     }
   }
@@ -266,14 +268,18 @@ final class Schedule {
     writers.onAcknowledged = each -> strikeSoon(each, 0.03);
   }
 
-  /** Every node has every entry 1.5 s after the last message of a client. */
+  /**
+   * Every node has every entry 1.5 s after the last message of a client, unless a retire is open.
+   */
   private void converge() {
     writers.rough = false;
     while (writers.hasMessagesUnderWay()) {
       world.runFor(10);
     }
+    List<Hash> settled =
+        Writers.BUILDS.stream().filter(build -> !writers.mayBeRetiring(build)).toList();
     world.runFor(1_500);
-    Writers.BUILDS.forEach(promises::checkConvergence);
+    settled.forEach(promises::checkConvergence);
   }
 
   /**

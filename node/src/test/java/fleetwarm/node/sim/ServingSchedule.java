@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  */
 final class ServingSchedule implements AutoCloseable {
   private static final long PATIENCE_MS = 30_000;
+  private static final long RETIRE_STEP_MS = 200;
 
   /** What happened, to show that the schedules are not idle. */
   record Totals(long saved, long segments, long completeAnswers, long heartbeats) {
@@ -90,7 +91,8 @@ final class ServingSchedule implements AutoCloseable {
     addFollower();
     await("a follower lacks routines", this::haveAllEverything);
     checkIdleFeed();
-    await("a retirement fails", this::retires);
+    canary.isCalm = true;
+    await("a retirement fails, or a step of it is late,", this::retires);
     await("a retired build still holds files or memory", () -> gauges().allMatch(this::isEmpty));
     return new Totals(
         canary.saved.size(),
@@ -157,7 +159,8 @@ final class ServingSchedule implements AutoCloseable {
   private boolean retires() {
     SimRetirer retirer = canary.retire();
     await("a retirement goes on", retirer::hasEnded);
-    return retirer.attempt.state() == RetireAttempt.State.RETIRED;
+    return retirer.attempt.state() == RetireAttempt.State.RETIRED
+        && retirer.longestStepMs <= RETIRE_STEP_MS;
   }
 
   private Stream<Gauges> gauges() {

@@ -37,6 +37,9 @@ final class SimCanary {
   /** The last epoch that every member has acknowledged. */
   long retiredTo;
 
+  /** Once set, no request is lost, and a retire repeats its steps as often as the real tool. */
+  boolean isCalm;
+
   private long epoch;
 
   /** Made before some retire came to its vote. */
@@ -106,6 +109,9 @@ final class SimCanary {
             epoch = Math.max(epoch, retiredTo);
           }
         };
+    if (isCalm) {
+      retirer.repeatMs = 25;
+    }
     retirer.start(4_000);
     return retirer;
   }
@@ -118,7 +124,7 @@ final class SimCanary {
   private void sendToAll(Request request, Consumer<Answer> hear) {
     for (SimService to : services.get()) {
       SimReply reply = new SimReply(0, (answer, none) -> hear.accept(answer));
-      if (world.chance(0.9)) {
+      if (world.chance(0.9) || isCalm) {
         to.node.after(world.skewed(50), () -> to.service.handle(request, reply));
       }
     }

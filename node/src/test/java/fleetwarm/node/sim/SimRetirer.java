@@ -11,8 +11,6 @@ import java.util.function.Consumer;
 
 /** A tool that makes one attempt to retire a build, and gives up or dies at some time. */
 final class SimRetirer {
-  private static final long REPEAT_MS = 150;
-
   final RetireAttempt attempt;
 
   /** Told before the first vote is sent. */
@@ -21,8 +19,14 @@ final class SimRetirer {
   /** Told once the attempt has an outcome. */
   Consumer<State> onOutcome = state -> {};
 
+  long repeatMs = 150;
+
+  /** Of the steps that have ended. */
+  long longestStepMs;
+
   private final World world;
   private final BiConsumer<Retire, Consumer<Answer>> sendToAll;
+  private long stepBeganMs;
   private boolean hasEnded;
 
   SimRetirer(World world, Hash build, BiConsumer<Retire, Consumer<Answer>> sendToAll) {
@@ -32,6 +36,7 @@ final class SimRetirer {
   }
 
   void start(long patienceMs) {
+    stepBeganMs = world.nowMs();
     world.after(patienceMs, this::end);
     repeat();
   }
@@ -43,7 +48,7 @@ final class SimRetirer {
   private void repeat() {
     if (!hasEnded) {
       send();
-      world.after(REPEAT_MS, this::repeat);
+      world.after(repeatMs, this::repeat);
     }
   }
 
@@ -58,6 +63,9 @@ final class SimRetirer {
     }
     Step before = attempt.step();
     attempt.answered(asked, answer);
+    if (attempt.state() != State.PENDING || attempt.step() != before) {
+      endStep();
+    }
     if (attempt.state() != State.PENDING) {
       onOutcome.accept(attempt.state());
       end();
@@ -70,9 +78,15 @@ final class SimRetirer {
     }
   }
 
+  private void endStep() {
+    longestStepMs = Math.max(longestStepMs, world.nowMs() - stepBeganMs);
+    stepBeganMs = world.nowMs();
+  }
+
   private void end() {
     if (!hasEnded) {
       hasEnded = true;
+      endStep();
       world.trace("the retire ends as " + attempt.state() + " at " + attempt.step());
       if (attempt.state() != State.RETIRED && world.chance(0.7)) {
         sendToAll.accept(attempt.release(), answer -> {});

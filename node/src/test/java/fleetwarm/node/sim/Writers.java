@@ -47,8 +47,8 @@ final class Writers {
   private final List<Entry> made = new ArrayList<>();
   private final Map<Hash, Long> epochs = new HashMap<>();
   private final List<Request.Retire> recordedRetires = new ArrayList<>();
+  private final Map<Hash, Long> lastRetireEndMs = new HashMap<>();
   private long lastArrivalMs;
-  private long lastRetireEndMs = -RETIRE_SETTLES_MS;
 
   Writers(World world, List<SimNode> nodes, Promises promises) {
     this.world = world;
@@ -106,8 +106,9 @@ final class Writers {
   /** The same, for a step of a retire. */
   void replayRetire() {
     if (!recordedRetires.isEmpty()) {
-      lastRetireEndMs = Math.max(lastRetireEndMs, world.nowMs());
-      sendToAll(world.anyOf(recordedRetires), node -> true, answer -> {});
+      Request.Retire request = world.anyOf(recordedRetires);
+      lastRetireEndMs.merge(request.fingerprint(), world.nowMs(), Math::max);
+      sendToAll(request, node -> true, answer -> {});
     }
   }
 
@@ -204,13 +205,14 @@ final class Writers {
           }
         };
     long patienceMs = world.chance(0.5) ? world.random.nextLong(1_000) : 4_000;
-    lastRetireEndMs = Math.max(lastRetireEndMs, world.nowMs() + patienceMs);
+    lastRetireEndMs.merge(build, world.nowMs() + patienceMs, Math::max);
     retirer.start(patienceMs);
   }
 
   /** Whether a hold or a vote may be open, though all nodes have been in touch. */
-  boolean mayBeRetiring() {
-    return world.nowMs() < lastRetireEndMs + RETIRE_SETTLES_MS;
+  boolean mayBeRetiring(Hash build) {
+    return world.nowMs()
+        < lastRetireEndMs.getOrDefault(build, -RETIRE_SETTLES_MS) + RETIRE_SETTLES_MS;
   }
 
   private void sendToAll(

@@ -8,6 +8,7 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Traits;
 import fleetwarm.protocol.Variables;
 import java.io.IOException;
@@ -141,7 +142,7 @@ public final class CacheOptions {
   public CacheClient.Config onlookerConfig(Hash fingerprint) throws IOException {
     FleetKey key = key();
     return new CacheClient.Config(
-        addresses, key.mayPublish() ? key.forReaders() : key, fingerprint, cohort);
+        addresses, key.mayPublish() ? key.forReaders() : key, fingerprint, Onlooker.mark(cohort));
   }
 
   /** For a tool, which cannot do without the cache. */
