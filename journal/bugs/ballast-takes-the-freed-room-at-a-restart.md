@@ -1,11 +1,13 @@
-# After a restart the ballast takes the room that a retire freed
+# After a restart the ballast took the room that a retire had freed
 
-**Found by** a model tester, trying to break [an earlier fix](ballast-takes-the-freed-room.md). Open.
+**Found by** a model tester, trying to break [an earlier fix](ballast-takes-the-freed-room.md).
 
 **Showed as.** A node with a short ballast had 538 MiB free after a retire. It restarted, and was full again after 2 MB of publishes.
 
-**Cause.** `Ballast.hasMetAFullDisk` lives only in memory.
+**Cause.** That the ballast had met a full disk was known only in memory.
 
-**Fix.** Not tried. The mark could lie in the data folder.
+**Fix.** The empty file `ballast.short` says so until the ballast is whole.
 
-**Test.** `faults/ballast-takes-the-freed-room-at-a-restart`, an expected failure.
+**Cost.** A restart no longer lets a short ballast grow below 768 MiB free.
+
+**Test.** `faults/ballast-takes-the-freed-room-at-a-restart`.

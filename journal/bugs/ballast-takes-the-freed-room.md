@@ -8,6 +8,6 @@
 
 **Fix.** Once it has met a full disk, and until it is whole, it takes new room only above 768 MiB free.
 
-**Cost.** On such a disk it stays short until there is that much room, or the node restarts. A start may still take up to its 192 MiB.
+**Cost.** On such a disk it stays short until there is that much room.
 
 **Test.** `faults/ballast-takes-the-freed-room`.

@@ -1,11 +1,14 @@
-# A follower rereads all that a crashed node missed
+# A follower reread all that a crashed or lagging node had missed
 
-**Found by** a model tester, trying to break [an earlier fix](follower-rereads-the-build.md). Open.
+**Found by** a model tester, trying to break [an earlier fix](follower-rereads-the-build.md).
 
-**Showed as.** A follower moved to a node that had crashed during a publish, read 100 MB again, and got a new entry after 4.5 s.
+**Showed as.** A follower moved to a node that had crashed during a publish, read 100 MB again, and got a new entry after 4.5 s. So did one at a node that had only lagged.
 
-**Cause.** The peers had not read the last records of that node's old run, so `Origins.extend` gives up on all marks.
+**Cause.** A node could skip only the start of its run's log, up to its first publish. One unread record before that, as after a crash, and it skipped nothing.
 
-**Fix.** Not tried. The node could send those few records, and then skip to the mark.
+**Fix.** Each pulled batch is a record of its own, and `Origins` keeps its place in the peer's log. A follower's `Need` has a gap for each record that its bookmark covers there, wherever that stands.
+An edition leaves out the gaps of the follower that it was made for, and serves only those who have them too.
 
-**Test.** `faults/follower-rereads-after-a-busy-crash`, an expected failure.
+**Cost.** The origins of the last 16,384 pulled records, in memory. A follower still gets again what the node pulled from a peer that has itself started since the follower's last answer.
+
+**Test.** `faults/follower-rereads-after-a-busy-crash`, and `LateFollowersTest` for a node that lagged. Both simulations check that nothing is left out.

@@ -11,4 +11,6 @@ Pullers now keep a page's latest entries for last, so that one missed entry does
 
 **Cost.** Up to 256 marks for each build, in memory. A follower still gets again what the node pulled from a peer that has itself restarted since the follower's last answer.
 
+[A later fix](follower-rereads-after-a-busy-crash.md) has replaced the marks.
+
 **Test.** `faults/follower-rereads-the-build` and `LateFollowersTest`. The simulation's readers check that nothing is skipped.

@@ -12,5 +12,6 @@
 
 **No bug:** that a reader can change which builds go. Most instances hold a reader's key, so their boots are the uses that `--keep-last` is to go by, and the fix above depends on it.
 A node cannot tell them from another holder of that key. A reader drops nothing itself; a pin, or `--unused-for` for a build that runs, is safe from it.
+The promise is that `--keep-last` goes by the last use, and a reader's boot is one. [`inspect`](inspect-counts-as-use.md) is not, and no longer counts.
 
 **Test.** `faults/keep-last-drops-build-in-use`.

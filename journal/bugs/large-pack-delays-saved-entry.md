@@ -13,6 +13,6 @@ The follower's own feed still goes on from the pack, so the clock decides only h
 
 **What failed.** The first version ended with the pack, though the first poll after a stale pack can be as large, and shared the receiver through an unfair monitor.
 With both mended, its unit test still timed out in two of nine runs on overloaded cores. The likely cause is a node that lagged: what it is still pulling is new to it, and comes before the late entry.
-The test now waits for all nodes first. That cause is inferred, and the delay remains for such a node's followers.
+That is [a bug of its own](side-feed-rereads-at-a-lagging-node.md).
 
 **Test.** `faults/large-pack-delays-saved-entry` and `LateFollowersTest`.

@@ -1,11 +1,13 @@
-# `CacheAdmin.retire` believes a node with the wrong peers
+# `CacheAdmin.retire` believed a node with the wrong peers
 
-**Found by** a model, while mending [the tool](lone-replacement-passes-a-retire.md). Open.
+**Found by** a model, while mending [the tool](lone-replacement-passes-a-retire.md).
 
-**Showed as.** With the two real nodes down, the call succeeds, and the real cluster keeps the build.
+**Showed as.** With the two real nodes down, the call succeeded, and the real cluster kept the build.
 
 **Cause.** `RetireAttempt` takes the cluster's size from the answers.
 
-**Fix.** Not tried. It could apply `PublishAttempt.isTheCluster`.
+**Fix.** `Retirer` passes on only the answers of a cluster that `PublishAttempt.isTheCluster` accepts, and names the others in its error.
 
-**Test.** `faults/library-retire-believes-a-lone-node`, an expected failure.
+**Cost.** None.
+
+**Test.** `faults/library-retire-believes-a-lone-node` and `MembershipTest`.

@@ -7,7 +7,7 @@
 **Cause.** The tools took the size of the cluster from that node's answer.
 
 **Fix.** `Survey` applies the rule that publishes have: a cluster counts only if it is large enough to have most of the addresses, or has answered at most of them.
-A program that calls `CacheAdmin.retire` itself makes no survey, and lacks this check.
+`CacheAdmin.retire` has [its own check](library-retire-believes-a-lone-node.md).
 
 **Cost.** None.
 

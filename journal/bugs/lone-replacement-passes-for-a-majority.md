@@ -8,6 +8,6 @@
 
 **Fix.** A cluster counts only if it has more members than half of the client's addresses, or has answered at most of them. The client says why it saves nothing.
 
-**Cost.** A client whose list is half made of dead addresses, beyond its cluster's size, no longer saves.
+**Cost.** A client whose list has [more dead addresses than nodes](three-dead-addresses-stop-saves.md) no longer saves.
 
 **Test.** `faults/lone-replacement-passes-for-a-majority` and `PublishAttemptTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** That case, which meets the race only now and then. No test forces it.
+**Test.** `faults/options-file-stops-a-full-node`, in which only the next few of those files find no room.

@@ -6,6 +6,7 @@
 
 **Cause.** A read needs a round between a majority's nodes, and each step of it waits for a core. The run with the slow disk was not repeated or traced.
 
-**Why no fix is possible.** A process that does not run meets no deadline, and a node that skipped the round could call a saved entry absent. A start does not wait for these answers.
+**Why no fix is possible.** A process that does not run meets no deadline, and a node that skipped the round could call a saved entry absent. One that skipped it only for entries that it has would, as [a replaced process](replaced-process-serves-retired-pack.md), hand out retired ones, and would still need a core.
+A start does not wait for these answers.
 
 **Test.** `faults/starved-nodes-answer-late`, expected to fail.
