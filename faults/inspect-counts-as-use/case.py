@@ -1,24 +1,24 @@
-from rig import Clients, Rig, case, could_not_run, fingerprint
+import sys
+import time
 
+from rig import Rig, broken
 
-def main():
-    r = Rig(1)
-    c = Clients(r, "128m")
-    for build in "old", "new":
-        assert c("publish", build, "routine", 1, 100)
+r = Rig(sys.argv[1])
+r.up()
+for version in 1, 2, 3:
+    if r.seed(version, f"shop-{version}")[0]:
+        broken("a seeder failed")
+time.sleep(1)
 
-    def keeps_the_newer(title):
-        said = r.admin("retire", "--keep-last", 1, "--dry-run").stdout
-        dropped = [build for build in ("old", "new") if fingerprint(build) in said]
-        print(f"{title}: expected --keep-last 1 to drop ['old'], got {dropped}")
-        return dropped == ["old"]
+said = r.run("retire", "--keep-last", "2", "--dry-run")[1]
+print("control, without inspect:", said)
+if "shop-1" not in said or "shop-2" in said:
+    broken("the control failed")
 
-    if not keeps_the_newer("control"):
-        could_not_run("the control failed")
-    # With no routine of that name, it fetches first and then reads the pack.
-    said = r.admin("inspect", "--build", fingerprint("old"), "no-such-routine").stderr
-    assert "the cache has no entry for" in said, said
-    return not keeps_the_newer("after an inspect of the old build")
-
-
-case(main)
+if r.run("inspect", "--name", "shop-1", "basket")[0]:
+    broken("inspect failed")
+print("after inspect --name shop-1:", r.run("retire", "--keep-last", "2")[1])
+left = sorted(r.names())
+print("expected: ['shop-2', 'shop-3'] are left")
+print("got:     ", left)
+sys.exit(0 if left == ["shop-2", "shop-3"] else 1)

@@ -1,4 +1,4 @@
 #!/bin/sh
-# After an operator has inspected an old build, retire --keep-last drops a newer one in its place.
+# Looking at an old build with inspect makes retire --keep-last keep that one, and drop the release that ran last.
 here=$(cd "$(dirname "$0")" && pwd)
-PYTHONPATH=$here/../lib-cluster exec python3 -B "$here/case.py" "${1:?usage: run.sh FLEETWARM_LAUNCHER}"
+PYTHONPATH=$here/../lib-operator exec python3 -B "$here/case.py" "${1:?usage: run.sh FLEETWARM_LAUNCHER}"

@@ -80,7 +80,12 @@ public final class Node implements AutoCloseable {
     ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
     spool =
         new Spool(
-            settings.data(), settings.quotas(), descriptors.packs(), disk::freeBytes, Node::nowMs);
+            settings.data(),
+            settings.quotas(),
+            descriptors.packs(),
+            disk::freeBytes,
+            Node::nowMs,
+            disk.waits());
     Storeroom room = new Storeroom(settings.quotas(), Budgets.STANDARD, spool);
     Workshop shop =
         new Workshop(

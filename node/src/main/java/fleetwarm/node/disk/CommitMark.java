@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,7 +64,7 @@ final class CommitMark implements AutoCloseable {
    * A file that is itself damaged says nothing of the store. Earlier releases wrote no checksum.
    */
   private static long noted(Path path) throws IOException {
-    byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    byte[] bytes = Damage.readHint(path);
     long number = bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
     return bytes.length == Long.BYTES || Arrays.equals(bytes, encode(number)) ? number : 0;
   }

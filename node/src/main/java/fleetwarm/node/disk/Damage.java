@@ -34,12 +34,32 @@ final class Damage {
       named = files.filter(file -> isNamedIn(message, file)).toList();
     }
     for (Path file : named) {
-      // The second try shows that it was not the whole disk that failed for a moment.
-      if (isUnreadable(file) && takesAWrite(store) && isUnreadable(file)) {
+      if (hasBadSector(file)) {
         return true;
       }
     }
     return lacksManifest(store);
+  }
+
+  /**
+   * Reads a file of the store that has only a hint. One with a bad sector is deleted, and like one
+   * that is missing it has no bytes.
+   */
+  static byte[] readHint(Path file) throws IOException {
+    try {
+      return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    } catch (IOException e) {
+      if (!hasBadSector(file)) {
+        throw new IOException(file + ": " + e.getMessage(), e);
+      }
+      Files.delete(file);
+      return new byte[0];
+    }
+  }
+
+  /** The second try shows that it was not the whole disk that failed for a moment. */
+  private static boolean hasBadSector(Path file) throws IOException {
+    return isUnreadable(file) && takesAWrite(file.resolveSibling("")) && isUnreadable(file);
   }
 
   static boolean isNamedIn(String message, Path file) {

@@ -37,10 +37,12 @@ final class Headroom {
 
   private final RocksDB db;
   private final Ballast ballast;
+  private final SpareFiles spares;
   private volatile boolean compacts;
   private long adjustments;
 
-  Headroom(RocksDB db, Options options, Ballast ballast) {
+  Headroom(RocksDB db, Options options, Ballast ballast, SpareFiles spares) {
+    this.spares = spares;
     compacts = !options.disableAutoCompactions();
     this.db = db;
     this.ballast = ballast;
@@ -60,12 +62,21 @@ final class Headroom {
    * enough to be rewritten, or no retirement could free anything.
    */
   boolean hasRoomFor(long bytes) throws RocksDBException {
-    return ballast.freeBytes() >= neededToWrite(bytes) + MARGIN_BYTES
+    return hasInodes()
+        && ballast.freeBytes() >= neededToWrite(bytes) + MARGIN_BYTES
         && (compacts || ballast.roomBytes() >= neededToCompact(0) + 2 * bytes + RETIRING_BYTES);
   }
 
   void lendForWriting(long bytes) throws RocksDBException, IOException {
     ballast.lend(neededToWrite(bytes));
+    if (unflushedBytes() + bytes >= FLUSH_DUE_BYTES) {
+      spares.lend();
+    }
+  }
+
+  /** Without them the disk is as good as full. Any thread may call this. */
+  boolean hasInodes() {
+    return !spares.isShort();
   }
 
   /**
@@ -75,9 +86,10 @@ final class Headroom {
    */
   boolean lendForCompacting(long deletedBytes) throws RocksDBException, IOException {
     long needed = neededToCompact(deletedBytes);
-    boolean fits = ballast.roomBytes() >= needed;
+    boolean fits = ballast.roomBytes() >= needed && hasInodes();
     if (fits) {
       ballast.lend(needed);
+      spares.lend();
     }
     return fits;
   }
@@ -95,9 +107,17 @@ final class Headroom {
     boolean fits = freeBytes >= tableBytes() + COMPACTION_BYTES || freeBytes >= neededToCompact(0);
     if (fits != compacts) {
       ballast.lend(MARGIN_BYTES);
+      spares.lend();
       db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!fits).build());
       compacts = fits;
     }
+    spares.tend(isIdle());
+  }
+
+  private boolean isIdle() throws RocksDBException {
+    return db.getLongProperty("rocksdb.num-immutable-mem-table") == 0
+        && db.getLongProperty("rocksdb.num-running-compactions") == 0
+        && (!compacts || db.getLongProperty("rocksdb.compaction-pending") == 0);
   }
 
   private long neededToWrite(long bytes) throws RocksDBException {

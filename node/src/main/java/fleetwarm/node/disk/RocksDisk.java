@@ -80,6 +80,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
     try {
       Ballast ballast = new Ballast(folder.store().resolveSibling("ballast"));
       ballast.lend(NativeLibrary.BYTES); // The temp folder may be on the same disk.
+      SpareFiles spares = new SpareFiles(folder.store().resolveSibling("spare"));
+      spares.lend();
       NativeLibrary.load();
       tuning = new Tuning();
       synced = new WriteOptions().setSync(true);
@@ -87,7 +89,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       Opened opened = openOrReplace(folder, tuning.options, scrubMs, log);
       db = opened.db();
       scrubber = opened.scrubber();
-      headroom = new Headroom(db, tuning.options, ballast);
+      headroom = new Headroom(db, tuning.options, ballast, spares);
       mark = new CommitMark(db, folder.store());
       placeId = folder.placeId();
       folder.noteStore();
@@ -308,6 +310,11 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** For the others who use this disk, so that their waits are watched too. */
+  public Waits waits() {
+    return waits;
+  }
+
   @Override
   public boolean isStalled() {
     return waits.longest() > STALL_SECONDS;
@@ -347,7 +354,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return read(folder::freeBytes);
+    return headroom.hasInodes() ? read(folder::freeBytes) : 0;
   }
 
   @Override

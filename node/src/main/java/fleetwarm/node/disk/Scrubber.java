@@ -47,7 +47,7 @@ final class Scrubber {
   /** Reads the tables in which the last run failed, and others for about so long. */
   void readAtStart(long patienceMs) throws RocksDBException, IOException {
     Path suspect = store.resolve(SUSPECT);
-    String failure = Files.exists(suspect) ? new String(Files.readAllBytes(suspect), UTF_8) : "";
+    String failure = new String(Damage.readHint(suspect), UTF_8);
     for (Path table : List.copyOf(unread)) {
       if (Damage.isNamedIn(failure, table)) {
         read(table);

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * How long each thread has been waiting for the disk. It counts ticks and not time, so a pause of
  * the whole process is no fault.
  */
-final class Waits {
+public final class Waits {
   private static final int NOT_WAITING = -1;
 
   private final List<AtomicInteger> all = new CopyOnWriteArrayList<>();
@@ -21,11 +21,11 @@ final class Waits {
   }
 
   /** This thread begins to wait, or has got on a step. */
-  void begin() {
+  public void begin() {
     own.get().set(0);
   }
 
-  void end() {
+  public void end() {
     own.get().set(NOT_WAITING);
   }
 

@@ -257,7 +257,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     send(response);
     send(Unpooled.wrappedBuffer(first));
     if (rest != null) {
-      StretchRegion region = new StretchRegion(rest, onBug::accept);
+      StretchRegion region = new StretchRegion(rest, routes.diskWaits(), onBug::accept);
       deadline.followAnswer(region::transferred);
       send(region);
     }

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 
 import fleetwarm.codec.MalformedException;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.PeerMessage;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.serve.Service;
@@ -55,6 +56,10 @@ final class Routes {
       countRefusal();
       responder.text(BAD_REQUEST, e.getMessage() + "\n");
     }
+  }
+
+  Waits diskWaits() {
+    return service.diskWaits();
   }
 
   void countRefusal() {

@@ -1,6 +1,7 @@
 package fleetwarm.node.http;
 
 import fleetwarm.node.disk.DiskException;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.serve.Stretch;
 import io.netty.channel.DefaultFileRegion;
 import java.io.IOException;
@@ -13,17 +14,20 @@ final class StretchRegion extends DefaultFileRegion {
   private static final int PROBE_BYTES = 64 << 10;
 
   private final Stretch stretch;
+  private final Waits waits;
   private final Consumer<DiskException> onUnreadable;
 
-  StretchRegion(Stretch stretch, Consumer<DiskException> onUnreadable) {
+  StretchRegion(Stretch stretch, Waits waits, Consumer<DiskException> onUnreadable) {
     super(stretch.file(), stretch.offset(), stretch.length());
     this.stretch = stretch;
+    this.waits = waits;
     this.onUnreadable = onUnreadable;
   }
 
   /** The kernel does not say whether the socket or the file has failed, so the file is tried. */
   @Override
   public long transferTo(WritableByteChannel target, long position) throws IOException {
+    waits.begin(); // The socket does not block, so only the disk can.
     try {
       return super.transferTo(target, position);
     } catch (IOException either) {
@@ -33,6 +37,8 @@ final class StretchRegion extends DefaultFileRegion {
         onUnreadable.accept(new DiskException("a read of a pack failed", unreadable));
       }
       throw either;
+    } finally {
+      waits.end();
     }
   }
 

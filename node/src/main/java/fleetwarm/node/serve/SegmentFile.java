@@ -30,7 +30,12 @@ final class SegmentFile {
 
   void append(byte[] frame) throws IOException {
     for (int at = 0; at < frame.length; ) {
-      at += file.write(ByteBuffer.wrap(frame, at, Math.min(WRITE_BYTES, frame.length - at)));
+      spool.waits.begin();
+      try {
+        at += file.write(ByteBuffer.wrap(frame, at, Math.min(WRITE_BYTES, frame.length - at)));
+      } finally {
+        spool.waits.end();
+      }
     }
     spool.charge(frame.length);
     synchronized (this) {

@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.codec.MalformedException;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
@@ -146,6 +147,7 @@ public final class Service {
           // Publishers that a full node refuses must not keep the pack that takes its room.
           if (hasCode && answer instanceof Answer.Published) {
             channels.of(publish.fingerprint(), cohort).want();
+            usage.touch(publish.fingerprint(), cohort); // A use of an empty build is not kept.
           }
           reply.answer(answer);
         };
@@ -207,6 +209,11 @@ public final class Service {
               List<SeededBuild> builds = shop.shelf().builds().stream().map(notes::seeded).toList();
               shop.workers().execute(() -> reply.answer(SeededBuild.nearest(request, builds)));
             });
+  }
+
+  /** Whoever reads a {@link Stretch} waits for the disk. */
+  public Waits diskWaits() {
+    return shop.room().spool.waits;
   }
 
   public Standing standing() {

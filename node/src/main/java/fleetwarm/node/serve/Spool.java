@@ -4,18 +4,20 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Quotas;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /**
  * The files that hold packs and feeds, and the room for them. They have no names, so they end with
- * the process however that ends, and are never synced. Any thread may call.
+ * the process however that ends, and are never synced. Any thread may call. None waits for the disk
+ * while it holds the lock, which all of the node's threads need.
  */
 public final class Spool implements AutoCloseable {
   /** A build at its quota fits under two keys, while its next pack is being pressed. */
@@ -31,19 +33,28 @@ public final class Spool implements AutoCloseable {
 
   private static final long PAUSE_AFTER_FAILURE_MS = 5_000;
 
+  final Waits waits;
+
   private final Path path;
+  private final Object pathLock = new Object();
   private final long limitBytes;
   private final int maxFiles;
   private final LongSupplier freeBytes;
   private final LongSupplier clockMs;
-  private final Set<FileChannel> files = new HashSet<>();
+  private final Set<FileChannel> files = ConcurrentHashMap.newKeySet();
   private long bytes;
   private long pausedUntilMs;
   private long starvedUntilMs;
   private long turnedAwayUntilMs;
 
   public Spool(
-      Path folder, Quotas quotas, int maxFiles, LongSupplier freeBytes, LongSupplier clockMs) {
+      Path folder,
+      Quotas quotas,
+      int maxFiles,
+      LongSupplier freeBytes,
+      LongSupplier clockMs,
+      Waits waits) {
+    this.waits = waits;
     this.maxFiles = maxFiles;
     this.freeBytes = freeBytes;
     this.clockMs = clockMs;
@@ -56,8 +67,11 @@ public final class Spool implements AutoCloseable {
   }
 
   /** Whether another slice may be written. Packs stop first, so that they cannot starve feeds. */
-  synchronized boolean hasRoom(boolean forPack) {
-    long free = freeBytes.getAsLong();
+  boolean hasRoom(boolean forPack) {
+    return hasRoom(forPack, freeBytes());
+  }
+
+  private synchronized boolean hasRoom(boolean forPack, long free) {
     long room = roomBytes(free);
     boolean isAllowed = bytes < ALLOWANCE_BYTES && free > ALLOWANCE_BYTES;
     long nowMs = clockMs.getAsLong();
@@ -69,11 +83,11 @@ public final class Spool implements AutoCloseable {
   }
 
   /** What packs may still write. */
-  synchronized long roomBytes() {
+  long roomBytes() {
     return roomBytes(freeBytes());
   }
 
-  private long roomBytes(long free) {
+  private synchronized long roomBytes(long free) {
     return Math.min(limitBytes - bytes, free - STORE_RESERVE_BYTES);
   }
 
@@ -92,11 +106,11 @@ public final class Spool implements AutoCloseable {
   }
 
   /** Whether packs that nobody wants should go: soon others, or publishes, would be refused. */
-  synchronized boolean isTight() {
-    return bytes > limitBytes / 2 || freeBytes() < Quotas.RESERVE_BYTES;
+  boolean isTight() {
+    return bytes() > limitBytes / 2 || freeBytes() < Quotas.RESERVE_BYTES;
   }
 
-  synchronized boolean isShortOfFiles() {
+  boolean isShortOfFiles() {
     return files.size() > maxFiles / 4 * 3;
   }
 
@@ -114,14 +128,21 @@ public final class Spool implements AutoCloseable {
     return bytes;
   }
 
-  synchronized FileChannel open() throws IOException {
-    if (files.size() >= maxFiles) {
-      throw new IOException("packs have all " + maxFiles + " files that ulimit -n leaves them");
+  FileChannel open() throws IOException {
+    synchronized (pathLock) {
+      if (files.size() >= maxFiles) {
+        throw new IOException("packs have all " + maxFiles + " files that ulimit -n leaves them");
+      }
+      waits.begin();
+      try {
+        FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
+        files.add(file);
+        Files.delete(path);
+        return file;
+      } finally {
+        waits.end();
+      }
     }
-    FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
-    files.add(file);
-    Files.delete(path);
-    return file;
   }
 
   synchronized void charge(long moreBytes) {
@@ -129,19 +150,20 @@ public final class Spool implements AutoCloseable {
   }
 
   void discard(FileChannel file, long itsBytes) {
-    synchronized (this) {
-      files.remove(file);
-      bytes -= itsBytes;
-    }
+    files.remove(file);
+    charge(-itsBytes);
+    waits.begin();
     try {
       file.close();
     } catch (IOException ofNoAccount) {
       // Nothing in it is needed again.
+    } finally {
+      waits.end();
     }
   }
 
   @Override
-  public synchronized void close() throws IOException {
+  public void close() throws IOException {
     for (FileChannel file : files) {
       file.close();
     }

@@ -44,7 +44,7 @@ class EditionsTest {
   void storeALargeEntry(@TempDir Path folder) throws Exception {
     BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
     disk = new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {});
-    spool = new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> nowMs);
+    spool = new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> nowMs, disk.waits());
     Store store = new Store(disk);
     SplittableRandom random = new SplittableRandom(1);
     byte[] noise = new byte[3 << 19];

@@ -42,7 +42,8 @@ class ScribeTest {
   @ValueSource(booleans = {false, true})
   void write_chunkIsGone_warnsUnlessTheBuildWasJustRetired(boolean retired) throws Exception {
     try (RocksDisk disk = new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {});
-        Spool spool = new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> 0)) {
+        Spool spool =
+            new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> 0, disk.waits())) {
       store = new Store(watched(disk));
       Chunk code = Chunk.of(new byte[] {2});
       Entry entry = Entry.of(new Label(BUILD.fingerprint(), "r", "", 1, 1), code.hash(), List.of());

@@ -1,5 +1,6 @@
 package fleetwarm.node.sim;
 
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.serve.Budgets;
@@ -34,7 +35,14 @@ final class SimService implements AutoCloseable {
     life = node.life();
     World world = setup.world();
     Replica replica = node.replica;
-    spool = new Spool(setup.folder(), Quotas.STANDARD, 4_096, node.disk::freeBytes, world::nowMs);
+    spool =
+        new Spool(
+            setup.folder(),
+            Quotas.STANDARD,
+            4_096,
+            node.disk::freeBytes,
+            world::nowMs,
+            new Waits());
     Workshop shop =
         new Workshop(
             node.store.shelf(),
