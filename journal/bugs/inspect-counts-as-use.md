@@ -1,8 +1,8 @@
 # After an `inspect`, `retire --keep-last` kept the wrong build
 
-**Found by** a model reviewer.
+**Found by** a model reviewer, and shown by a model tester.
 
-**Showed as.** An operator inspected an old build. `--keep-last 1` then kept that, and dropped a newer one.
+**Showed as.** An operator inspected an old build. `--keep-last` then kept that, and dropped a newer one.
 
 **Cause.** `inspect` fetches routines and packs as an instance does, and nodes count both as a use.
 

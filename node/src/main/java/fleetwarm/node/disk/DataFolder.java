@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -81,6 +82,18 @@ final class DataFolder implements AutoCloseable {
     Files.move(store(), aside);
     createDurably(store());
     return aside;
+  }
+
+  /** Deletes tables and logs of the damaged store until so much is free. Returns whether any. */
+  boolean shrinkAside(long wantedFreeBytes) {
+    boolean hasShrunk = false;
+    if (freeBytes() < wantedFreeBytes) {
+      File[] files = aside().toFile().listFiles((folder, name) -> name.matches(".*[.](sst|log)"));
+      for (int i = 0; files != null && i < files.length && freeBytes() < wantedFreeBytes; i++) {
+        hasShrunk |= files[i].delete();
+      }
+    }
+    return hasShrunk;
   }
 
   /** From the inodes of the store and of a file that RocksDB writes once. A rename keeps them. */

@@ -21,7 +21,7 @@ final class Headroom {
   /** What a compaction may write beyond level 0's size. */
   private static final long COMPACTION_BYTES = 128 << 20;
 
-  private static final long MAX_BALLAST_BYTES = 192 << 20;
+  static final long MAX_BALLAST_BYTES = 192 << 20;
 
   /** A new store so small, on a disk so roomy, takes room for its next start only after a while. */
   private static final long SMALL_STORE_BYTES = 4 << 20;

@@ -1,5 +1,6 @@
 package fleetwarm.node.disk;
 
+import fleetwarm.node.replica.Quotas;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   private final DataFolder folder;
   private final Executor replicaThread;
+  private final Consumer<String> log;
   private final Tuning tuning;
   private final WriteOptions synced;
   private final RocksDB db;
@@ -57,6 +59,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   /** The upkeep thread's: whether it will try again to compact deleted ranges. */
   private boolean isRetryDue;
+
+  /** Until peers have entries for this node, its damaged store may be all that is left. */
+  private volatile boolean hasPulled;
 
   private record Opened(RocksDB db, Scrubber scrubber) {}
 
@@ -76,6 +81,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   RocksDisk(Path path, Executor replicaThread, Consumer<String> log, long scrubMs)
       throws IOException {
     this.replicaThread = replicaThread;
+    this.log = log;
     folder = new DataFolder(path);
     try {
       Ballast ballast = new Ballast(folder.store().resolveSibling("ballast"));
@@ -162,6 +168,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   private void tend() throws RocksDBException, IOException {
+    if (hasPulled && folder.shrinkAside(Quotas.RESERVE_BYTES + Headroom.MAX_BALLAST_BYTES)) {
+      log.accept("deleted tables from " + folder.aside() + " to make room");
+    }
     ifThereIsRoom(headroom::adjust);
     keepUp(TENDING_INTERVAL_NS, this::tend);
   }
@@ -359,6 +368,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   @Override
   public boolean hasRoomFor(long bytes) {
+    hasPulled = true;
     return read(() -> headroom.hasRoomFor(bytes));
   }
 
