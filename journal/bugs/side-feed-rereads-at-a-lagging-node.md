@@ -10,4 +10,4 @@
 
 **Cost.** If every node that is up has lagged so, new entries come only after the pack.
 
-**Test.** `LateFollowersTest`, whose follower again starts without waiting for a node that lags.
+**Test.** `LateFollowersTest`.
