@@ -9,6 +9,6 @@
 **Fix.** Claims hold a SHA-256. A member is found by its name's bytes. A name whose id another name has taken stands for nothing, so its entries stay out.
 An older entry's 64-bit number is still read and shown, and matches nothing; no instance of this release has such an entry's build.
 
-**Cost.** The pack of payments grew from 6.1 to 6.5 MB, and checking its claims took 1,225 ms of CPU time beside 623, on a loaded machine.
+**Cost.** The pack of payments grew from 6.1 to 6.5 MB, and checking its claims took 798, 934 and 960 ms of CPU time, beside 412, 642 and 706, in three pairs on a loaded machine. An instance keeps each name's bytes while it keeps what the name stands for.
 
 **Tests.** `faults/forged-class-passes-anothers-digest`, `WorldTest` and `JvmClaimsTest`.

@@ -17,13 +17,25 @@ import fleetwarm.hotspot.vm.VmProcedure;
 /** Takes optimized code out of use. Frames that run it go on to their end. */
 public final class Discards {
   private static final String MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE";
-  private static final long DISCARD = discard();
+  private static final long DISCARD = procedure(false);
+  private static final long DEMOTE = procedure(true);
+
+  /** The level of C1's code that collects no profile, and that the VM leaves alone. */
+  private static final int PLAIN_LEVEL = 1;
 
   private Discards() {}
 
   /** Discards a method's code if it is of C2's level, and its number is at most this. */
   public static void discard(VmMethod method, int compileId) {
     Native.run(DISCARD, null, null, method.address, compileId);
+  }
+
+  /**
+   * Leaves such code in use, but has the VM take it for that of a lower level. A request to C2 is
+   * then heard, and its code takes the place of this.
+   */
+  public static void demote(VmMethod method, int compileId) {
+    Native.run(DEMOTE, null, null, method.address, compileId);
   }
 
   /** Each update of JDK 25 so far takes the reason, which is for its logs, in another form. */
@@ -44,7 +56,7 @@ public final class Discards {
     throw new UnsupportedJvm("it takes code out of use in an unknown way");
   }
 
-  private static long discard() {
+  private static long procedure(boolean demotes) {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label keep = p.label();
@@ -52,7 +64,11 @@ public final class Discards {
     p.jumpIfZero(code, keep);
     p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), keep);
     p.jumpIf(vm.b, Test.BELOW, p.load(code, Header.COMPILE_ID, 4), keep);
-    makeNotEntrant(p, code);
+    if (demotes) {
+      p.store(code, Header.LEVEL, Word.of(PLAIN_LEVEL), 1);
+    } else {
+      makeNotEntrant(p, code);
+    }
     p.mark(keep);
     return vm.finish();
   }

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
-import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
@@ -56,6 +55,7 @@ final class Reader implements Runnable {
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
   private final Loaders loaders = new Loaders();
   private final OwnCode ownCode = new OwnCode();
+  private final Replacements replacements = new Replacements();
   private LongMap<Integer> recompiles = new LongMap<>();
   private volatile boolean finishing;
   private volatile long finishByNs;
@@ -144,17 +144,18 @@ final class Reader implements Runnable {
           // A compile that was past its parsing when the hooks went in ends unheard, a little
           // later.
           if (sweeps == 0 || (sweeps == 1 && System.nanoTime() - startNs > SWEEP_NS)) {
-            sweep.replaceUpTo(untraced, session.vm);
+            sweep.replaceUpTo(untraced, replacements, session.vm);
             sweeps++;
           }
           if (finishes && isQuiet(lastNs)) {
-            sweep.replaceUpTo(untraced, session.vm);
-            if (!sweep.compileHot(session.vm) && !isC2Busy()) {
+            sweep.replaceUpTo(untraced, replacements, session.vm);
+            if (!sweep.compileHot(session.vm) && replacements.isEmpty() && !isC2Busy()) {
               complete = true;
               return;
             }
             lastNs = System.nanoTime();
           }
+          replacements.askAgain(session.vm);
           ownCode.leaveToC1(session.vm);
           session.vm.release();
           if (tap.await(finishing ? 10 : IDLE_MS)) {
@@ -219,8 +220,7 @@ final class Reader implements Runnable {
       return false;
     }
     recompiles.put(compilation.method().address, tries + 1);
-    Discards.discard(compilation.method(), compilation.id());
-    Steering.compile(compilation.method());
+    replacements.add(compilation.method(), compilation.id());
     return true;
   }
 }

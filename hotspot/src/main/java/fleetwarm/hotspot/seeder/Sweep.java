@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.seeder;
 
-import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.record.Steering;
@@ -27,11 +26,10 @@ final class Sweep {
   private final LongMap<Boolean> asked = new LongMap<>();
 
   /** Replaces all of C2's code whose number is at most this. */
-  void replaceUpTo(int compileId, Vm vm) {
+  void replaceUpTo(int compileId, Replacements replacements, Vm vm) {
     for (VmMethod method : compiledOrCalled(vm, Long.MAX_VALUE)) {
       if (MethodState.of(method).isOptimized()) {
-        Discards.discard(method, compileId);
-        Steering.compile(method);
+        replacements.add(method, compileId);
       }
     }
   }
