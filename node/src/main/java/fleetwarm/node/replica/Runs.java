@@ -28,6 +28,11 @@ record Runs(List<Position> past, int unverified, long current) {
     return new Runs(kept, Math.min(unverified + 1, kept.size()), run);
   }
 
+  /** Whether that run was the one just before the current. */
+  boolean follows(long run) {
+    return !past.isEmpty() && past.get(past.size() - 1).run() == run;
+  }
+
   Runs verified() {
     return new Runs(past, 0, current);
   }

@@ -48,7 +48,7 @@ final class Self {
       store.writeNote(DAMAGE_NOTE, new byte[] {1});
     }
     register = new Register(members, wasFormed, store, host.random());
-    stakes = new Stakes(store);
+    stakes = new Stakes(store, identity.runs());
     byte[] place = store.shelf().note(PLACE_NOTE);
     inDoubt = wasFormed && place != null && !Arrays.equals(place, place());
     if (inDoubt) {

@@ -11,20 +11,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's votes on the disk. Peers are told of a vote, or its end, once it is durable.
+ *
+ * <p>Each run signs the votes that it keeps. An earlier release does not, and acknowledges
+ * publishes in spite of them. So after a run of one they are forgotten, as if with the disk.
  */
 final class Stakes {
   private static final String NOTE = "votes";
 
   private final Store store;
+  private final long run;
   private final Map<Long, Stake> latest = new LinkedHashMap<>();
   private final Map<Long, Stake> told = new LinkedHashMap<>();
 
-  Stakes(Store store) {
+  /** The current run must go to the disk in the same commit. */
+  Stakes(Store store, Runs runs) {
     this.store = store;
+    run = runs.current();
     byte[] saved = store.shelf().note(NOTE);
     if (saved != null) {
-      Lists.read(new ByteReader(saved), Stake::read)
-          .forEach(vote -> latest.put(vote.attempt(), vote));
+      ByteReader in = new ByteReader(saved);
+      List<Stake> votes = Lists.read(in, Stake::read);
+      if (in.remaining() == 0 || runs.follows(in.unsigned())) {
+        votes.forEach(vote -> latest.put(vote.attempt(), vote));
+      }
+      if (!votes.isEmpty()) {
+        writeNote();
+      }
     }
     told.putAll(latest);
   }
@@ -61,9 +73,13 @@ final class Stakes {
   }
 
   private void write(Runnable whenDurable) {
+    writeNote();
+    store.whenDurable(whenDurable);
+  }
+
+  private void writeNote() {
     ByteWriter out = new ByteWriter();
     Lists.write(out, latest.values().stream().filter(Stake::isVote).toList(), Stake::write);
-    store.writeNote(NOTE, out.toByteArray());
-    store.whenDurable(whenDurable);
+    store.writeNote(NOTE, out.unsigned(run).toByteArray());
   }
 }

@@ -1,0 +1,71 @@
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+
+from rig import WORK, Clients, Rig, case, could_not_run, fingerprint
+
+
+def old_launcher():
+    """OLD_LAUNCHER, or else one that is built from the history of the launcher's checkout."""
+    old = os.environ.get("OLD_LAUNCHER")
+    if not old:
+        old, top = WORK / "old/fleetwarm", os.path.dirname(os.path.abspath(sys.argv[1]))
+        if os.system(f"mkdir {WORK}/old && git -C '{top}' archive e0f0cbc | tar -xC {WORK}/old"):
+            could_not_run("name e0f0cbc's launcher in OLD_LAUNCHER")
+    subprocess.run([old, "--help"], check=True, stdout=subprocess.DEVNULL)
+    return old
+
+
+def trial(r, c, old, build, retire):
+    """Rolls back, saves and pins, and upgrades again. Returns whether all went well."""
+    new = r.cli
+    assert c("publish", build, "first", 1, 100)
+    time.sleep(3)
+    r.disk(2, write_errno=-1)
+    if retire:
+        done = r.admin("retire", fingerprint(build))
+        print("  retire, as node 2's disk hangs:", done.returncode, done.stderr.strip().partition("); ")[2])
+        if "may yet be retired" not in done.stderr:
+            could_not_run("the retire did not come to its vote")
+    r.kill(*r.members)
+    r.disk(2)
+    r.cli = old
+    r.restart(*r.members)
+    r.cli = new
+    (digest,) = c("publish", build, "later", 1, 100)
+    assert r.admin("pin", fingerprint(build)).returncode == 0
+    print("  on e0f0cbc, an entry is saved and the build is pinned")
+
+    readies = []
+    for slot in r.members:
+        r.kill(slot, how=signal.SIGTERM)
+        r.start(slot)
+        end = time.time() + 60
+        while r.get(slot, "/live")[0] != 200 and time.time() < end:
+            time.sleep(0.1)
+        with contextlib.suppress(TimeoutError):
+            r.ready(slot, seconds=10 if retire else 60)
+        readies.append(r.get(slot, "/ready")[1].strip())
+    r.ready(*r.members)
+    time.sleep(2)
+    kept = digest in c("fetch", build, digest, 10_000)
+    print("  expected: each upgraded node gets ready, and the entry is there")
+    print(f"  got:      {readies}, {kept}")
+    return kept and readies == ["ready"] * 3
+
+
+def main():
+    old = old_launcher()
+    r = Rig(3, disks=True)
+    c = Clients(r, "128m")
+    print("control, with no retire:")
+    if not trial(r, c, old, "control", False):
+        could_not_run("the control failed")
+    print("after a retire that failed:")
+    return not trial(r, c, old, "pay", True)
+
+
+case(main)
