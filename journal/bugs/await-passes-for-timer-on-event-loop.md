@@ -7,11 +7,12 @@
 **Cause.** The loop waits for its next timer in `epoll_wait`, as it does for input, and so was awake at every look.
 
 **Fix.** A thread that waits in the kernel counts only if input came before six of a spell's eight looks. Input is a read by one of the service's threads, other than an event loop's
-8-byte wake-up, or data on one of its TCP or UDP sockets, which shows `recv` and io_uring too.
+8-byte wake-up, or data on one of its TCP or UDP sockets, which shows `recv` and io_uring too. For connections that come and go between two looks, it is enough that the service listens
+and has written, and its network namespace has accepted one.
 
 **Cost.** Four times a second a seeder asks each descriptor, and reads up to two files in `/proc` for each thread. Fewer than about five requests a second count only if they keep half a core busy.
-A connection that opens and closes between two looks is missed, if a native library or a short-lived thread serves it. Where the kernel keeps no counts of reads, any thread that ran is taken to have read.
+Where the kernel keeps no counts of reads, any thread that ran is taken to have read.
 
-**Not taken.** The network namespace's count of accepted connections: outside a container it counts other programs' too.
+**What failed.** Asking only the open sockets. Netty's native transport, with a connection for each request, then stayed at 0%: `faults/await-counts-short-connections`.
 
 **Tests.** `faults/await-passes-for-timer-on-event-loop`, `TrafficTest`, and `faults/await-counts-each-way-of-input` for servers on virtual threads, NIO2 and UDP, which passed before too.

@@ -10,7 +10,7 @@ public final class ProcFiles {
   private static final int OPEN = 2;
   private static final int PREAD = 17;
   private static final int O_CLOEXEC = 0x80000;
-  private static final int MOST_BYTES = 512;
+  private static final int MOST_BYTES = 4096;
 
   private final long buffer = Raw.allocate(MOST_BYTES);
 
@@ -33,7 +33,11 @@ public final class ProcFiles {
     long number = 0;
     for (at += label.length(); at < text.length() && text.charAt(at) != '\n'; at++) {
       char next = text.charAt(at);
-      number = next >= '0' && next <= '9' ? 10 * number + next - '0' : number;
+      if (next >= '0' && next <= '9') {
+        number = 10 * number + next - '0';
+      } else if (text.charAt(at - 1) >= '0' && text.charAt(at - 1) <= '9') {
+        break;
+      }
     }
     return number;
   }

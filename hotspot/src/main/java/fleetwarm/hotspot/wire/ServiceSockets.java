@@ -10,6 +10,7 @@ import fleetwarm.hotspot.machine.Raw;
  */
 public final class ServiceSockets {
   private static final int IOCTL = 16;
+  private static final int SO_ACCEPTCONN = 30;
   private static final int SO_PROTOCOL = 38;
   private static final int TCP = 6;
   private static final int UDP = 17;
@@ -21,21 +22,29 @@ public final class ServiceSockets {
   private static final int BYTES_RECEIVED = 128;
   private static final int INFO_BYTES = 136;
 
+  /** Its column in the kernel's line of TCP counters. */
+  private static final int PASSIVE_OPENS = 6;
+
   private final ProcFiles files = new ProcFiles();
   private final long answer = Raw.allocate(INFO_BYTES + Integer.BYTES);
   private long askedNs = System.nanoTime();
   private long datagramStamps;
+  private long accepted;
+  private long writes;
 
   /** Whether any has had data since the last call. */
   public boolean hadInput() {
     long nowNs = System.nanoTime();
     long sinceMs = (nowNs - askedNs) / 1_000_000;
     askedNs = nowNs;
+    boolean mayHaveAccepted = mayHaveAccepted();
     long stamps = 0;
     long descriptors = ProcFiles.number(files.text("status"), "FDSize:");
     for (int number = 0; number < descriptors; number++) {
       int protocol = ask(number, SystemSocket.SOL_SOCKET, SO_PROTOCOL) ? Raw.i4(answer) : 0;
-      if (protocol == TCP && hadData(number, sinceMs) && !Descriptor.isOurs(number)) {
+      if (protocol == TCP
+          && (hadData(number, sinceMs) || (mayHaveAccepted && isListener(number)))
+          && !Descriptor.isOurs(number)) {
         return true;
       } else if (protocol == UDP
           && !Descriptor.isOurs(number)
@@ -46,6 +55,27 @@ public final class ServiceSockets {
     boolean hadDatagram = stamps != datagramStamps;
     datagramStamps = stamps;
     return hadDatagram;
+  }
+
+  /**
+   * A connection may come and go between two calls. The kernel counts those only for a whole
+   * network namespace, so this process must have written too: an answer, or a worker's wake-up.
+   */
+  private boolean mayHaveAccepted() {
+    long acceptedBefore = accepted;
+    long writesBefore = writes;
+    String counters = files.text("net/snmp");
+    int at = counters.lastIndexOf("Tcp:");
+    for (int column = 0; column < PASSIVE_OPENS && at >= 0; column++) {
+      at = counters.indexOf(' ', at + 1);
+    }
+    accepted = at < 0 ? 0 : ProcFiles.number(counters.substring(at), " ");
+    writes = ProcFiles.number(files.text("io"), "syscw:");
+    return accepted != acceptedBefore && writes != writesBefore;
+  }
+
+  private boolean isListener(int number) {
+    return ask(number, SystemSocket.SOL_SOCKET, SO_ACCEPTCONN) && Raw.i4(answer) != 0;
   }
 
   private boolean hadData(int number, long sinceMs) {
