@@ -16,7 +16,7 @@ That is one reason why entries are now C2's own code. The full account is in thi
 | Settings made in `main` came too late, as the client started the JDK's networking and security | Fixed. The client uses neither (`LateSettingsIT`). |
 | Identity hashes differ from plain java's | Still so. They differ between two runs of plain java with other flags too. |
 | A private enum constant gave away its ordinal, and a choice among literals which it was | Fixed: the field is hidden from C2. A private boolean, a private object's class, and whether a number has its default still show. |
-| Finals that `Unsafe` or JNI change are folded early | Still so. Code can arrive after two calls, where C2 would take thousands. |
+| Finals that `Unsafe` or JNI change are folded early | Still so for [what is folded at all](bugs/final-of-a-public-object-is-trusted.md). Code can arrive after two calls, where C2 would take thousands. |
 | Classes that entries name stayed loaded | Fixed. Names hold their classes weakly (`UnloadingIT`). |
 
 | It left as unproven | Now |

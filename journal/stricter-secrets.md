@@ -34,3 +34,6 @@ Then shared code came to [load most of the JDK's finals](bugs/final-of-a-jdk-obj
 | --- | --- | --- |
 | A seeder's `published_saved` | 3,903 and 3,962 | 3,951 and 3,975 |
 | An instance's `installed_from_cache` | 3,893 and 3,951 | 3,964 and 3,980 |
+
+Steady speed fell by 3 to 4%. A warm instance of each version shared one core, and after 130 s their answers per CPU-second were counted for 90 s. On four cores the ratios were
+0.96, 0.96, 0.96 and 0.97. Each version had one seeder, so the luck of its profile is in all four. The other samples were not measured.

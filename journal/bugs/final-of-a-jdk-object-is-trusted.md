@@ -10,7 +10,7 @@ and an object's first field is always at 12, so the service need not ask the VM 
 **Fix.** Shared code loads these values. A hook on the seeder's compilers (`Folding`) takes each static of the JDK's for one that can change, but for handles, offsets and the JDK's internal packages. No path then leads to
 its other objects. The fields of `String` and `Enum`, which literals and a service's enums lead to, are hidden by name, and `EliminateAutoBox` is off. `String`'s statics are no longer exempt from anything.
 
-**Cost.** A load where there was a constant, and boxes that C2 no longer removes. [The samples](../stricter-secrets.md#the-jdks-finals) get as many entries as before.
+**Cost.** A load where there was a constant, and boxes that C2 no longer removes. [Payments](../stricter-secrets.md#the-jdks-finals) gets as many entries as before, and runs 3 to 4% slower.
 
 **What failed.** At first a static was hidden when a record showed it folded, and its method was compiled again. The first code could trap meanwhile, and the second was then refused for
 [an unchecked copy](copy-fault-lacks-its-frames.md), as `OrdinaryJavaIT` showed.
