@@ -29,22 +29,13 @@ final class Corrections {
   }
 
   void install() {
-    throwAfresh();
+    if (VmFlags.isOn("OmitStackTraceInFastThrow")) {
+      new Faults(detours, key).install();
+    }
     checkReceivers();
     if (VmFlags.isOn("UseCompactObjectHeaders")) {
       loadHeaders();
     }
-  }
-
-  /** C2 leaves each fault to the interpreter, which gives its exception a message and a trace. */
-  private void throwAfresh() {
-    Procedure p = new Procedure();
-    p.give(Word.ZERO);
-    detours.redirectIn(
-        Libjvm.symbol("_ZNK8ciMethod20can_omit_stack_traceEv"),
-        p.finish(),
-        "_ZN8GraphKit13builtin_throw",
-        "_ZN8GraphKit28builtin_throw_too_many_traps");
   }
 
   /**
