@@ -3,6 +3,7 @@ package fleetwarm.hotspot.receiver;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.Slot;
 import java.util.ArrayList;
@@ -107,15 +108,30 @@ final class Losses {
   }
 
   private Slot.Loss judge(Lost lost, World world) {
-    VmMethod method = (states[lost.number] & OPAQUE) == 0 ? null : world.vm.methodWith(lost.method);
-    if (method != null) {
+    VmMethod method = world.vm.methodWith(lost.method);
+    if (method != null && (states[lost.number] & OPAQUE) != 0) {
       method.removeFlags(VmMethod.DONT_INLINE);
     }
     states[lost.number] &= (byte) ~OPAQUE;
     if ((states[lost.number] & USED_CHANCES) <= CHANCES) {
-      return Slot.Loss.MAY_RETURN;
+      return method != null && mayRecurse(method) ? Slot.Loss.FOR_GOOD : Slot.Loss.MAY_RETURN;
     }
     totals.wrongGuesses++;
     return Slot.Loss.WRONG_GUESS;
+  }
+
+  /**
+   * An install displaces C1's code, so after the next loss all the frames of a recursion would be
+   * the interpreter's, which are larger.
+   */
+  private static boolean mayRecurse(VmMethod method) {
+    for (VmSite site : method.bytecode().sites()) {
+      if (site.isCall()
+          && site.memberName().equals(method.name())
+          && site.descriptor().equals(method.descriptor())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

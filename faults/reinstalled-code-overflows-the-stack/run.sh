@@ -1,0 +1,15 @@
+#!/bin/sh
+# Shared code that has just been dropped is put back over C1's, and sends a deep recursion into the interpreter, where it overflows.
+. "$(dirname "$0")/../common.sh"
+. "$here/../lib-claims/claims.sh"
+compile classes "$here/Ledger.java"
+seed -cp classes Ledger 1 100000
+plain -cp classes Ledger 1 150
+warm Ledger.total -cp classes Ledger 1 150
+control "with the seeder's kind of traffic"
+
+plain -cp classes Ledger -1 150
+grep -q total expected || broken "plain java overflows too"
+warm Ledger.total -cp classes Ledger -1 150
+compare "with refunds, which the seeder never saw"
+finish
