@@ -100,7 +100,10 @@ final class WarmStartIT {
         List.of(),
         Duration.ofSeconds(800));
 
-    Outcome same = run(withLatePlugin(sample, guest.withShard(10_007)), SERIAL, INSTALLS);
+    Checked shard = withLatePlugin(sample, guest.withShard(10_007));
+    // Before the pack comes, C2 takes up to a sixth of the 600 methods: more on a busier machine.
+    Outcome same = run(shard, SERIAL, SEEDED_ENTRIES / 4);
+    run(shard, SERIAL, INSTALLS, true);
     Outcome other = run(withLatePlugin(sample, guest.withBuild(2)), SERIAL, 0);
 
     assertThat(same.statistic("installed_from_cache")).isGreaterThan(SEEDED_ENTRIES / 4.0);
@@ -125,13 +128,23 @@ final class WarmStartIT {
     assertThat(seeder.messages()).doesNotContain("fleetwarm:");
   }
 
-  /** Runs a few cycles, waits for so many installs, and then runs all of its requests twice. */
   private Outcome run(Checked work, String collector, int installs) throws Exception {
+    return run(work, collector, installs, false);
+  }
+
+  /** Runs a few cycles, waits for so many installs, and then runs all of its requests twice. */
+  private Outcome run(Checked work, String collector, int installs, boolean packFirst)
+      throws Exception {
     Path log = scratch.newFile(".log");
     Instance warm =
         jvm.withOptions(
                 "-Xmx300m", collector, "-Xlog:nmethod+install:file=" + log + ":none:filecount=0")
             .cached(work, cache, List.of());
+    if (packFirst) {
+      warm.pause();
+      await(warm, () -> Files.exists(log) && installsIn(log) > 0);
+      warm.resume();
+    }
     List<Script> scripts = work.job().requests();
     int cycle = scripts.stream().mapToInt(Script::cycleLines).sum();
     await(warm, () -> warm.answers() >= (long) CYCLES * cycle);
