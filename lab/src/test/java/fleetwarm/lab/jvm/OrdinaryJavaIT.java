@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The language's features and the library's intrinsics, on code that a seeder compiled. */
 class OrdinaryJavaIT {
   private static final String EXCEPTIONS = "Language.exceptions";
+  private static final String LATE_EXCEPTIONS = "Language.lateExceptions";
 
   /**
    * The methods that a seeder may refuse, each for just this reason. Their answers still count. A
@@ -84,6 +85,9 @@ class OrdinaryJavaIT {
     for (String method : methods) {
       instance.call(method, CALLS);
     }
+    instance.awaitCachedCode(LATE_EXCEPTIONS);
+    instance.call("Language.overrun", 1);
+    instance.call(LATE_EXCEPTIONS, CALLS);
 
     guest.assertSameAsPlain(instance);
     assertThat(instance.stat("installed_from_cache")).isGreaterThan(500);
