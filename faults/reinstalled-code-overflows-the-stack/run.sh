@@ -10,6 +10,10 @@ control "with the seeder's kind of traffic"
 
 plain -cp classes Ledger -1 150
 grep -q total expected || broken "plain java overflows too"
-warm Ledger.total -cp classes Ledger -1 150
+# On a busy machine C1 may catch up with the descent.
+for _ in 1 2 3 4 5; do
+  warm Ledger.total -cp classes Ledger -1 150
+  cmp -s expected got || break
+done
 compare "with refunds, which the seeder never saw"
 finish
