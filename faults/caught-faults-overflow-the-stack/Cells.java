@@ -15,7 +15,8 @@ public class Cells {
 
   static Cell list(int length, boolean withTexts) {
     Cell head = null;
-    for (int i = 0; i < length; i++) head = new Cell(withTexts && i % 2 == 0 ? "x" : (Object) 2, head);
+    for (int i = 0; i < length; i++)
+      head = new Cell(withTexts && i % 2 == 0 ? "x" : (Object) 2, head);
     return head;
   }
 
