@@ -103,7 +103,9 @@ class UnclaimedIT {
   @Test
   @Execution(CONCURRENT)
   void seed_eventOfTheFlightRecorder_isNotShared() throws Exception {
-    Jvm seeder = guest.withFlags("-XX:+PreserveFramePointer").seeder();
+    // The recorder generates the event's methods, which would else be refused for that alone.
+    Jvm seeder =
+        guest.withFlags("-XX:+PreserveFramePointer").withOptions("--public", "Unclaimed*").seeder();
     seeder.awaitPublished("Unclaimed.early");
 
     Sandbox.await(
