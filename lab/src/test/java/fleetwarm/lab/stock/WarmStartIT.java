@@ -47,6 +47,18 @@ final class WarmStartIT {
   private static final String SERIAL = "-XX:+UseSerialGC";
   private static final String G1 = "-XX:+UseG1GC";
 
+  /**
+   * Of the local C2, until the pack comes. It takes up to a sixth of Lanternpay's 600 methods, and
+   * more on a busier machine.
+   */
+  private enum HeadStart {
+    IGNORED,
+    /** What C2 compiled before the first install counts as installed. */
+    CREDITED,
+    /** The requests wait for the first install. */
+    NONE
+  }
+
   private Scratch scratch;
   private Jvm jvm;
   private Workspace workspace;
@@ -101,9 +113,8 @@ final class WarmStartIT {
         Duration.ofSeconds(800));
 
     Checked shard = withLatePlugin(sample, guest.withShard(10_007));
-    // Before the pack comes, C2 takes up to a sixth of the 600 methods: more on a busier machine.
-    Outcome same = run(shard, SERIAL, SEEDED_ENTRIES / 4);
-    run(shard, SERIAL, INSTALLS, true);
+    Outcome same = run(shard, SERIAL, INSTALLS, HeadStart.CREDITED);
+    run(shard, SERIAL, INSTALLS, HeadStart.NONE);
     Outcome other = run(withLatePlugin(sample, guest.withBuild(2)), SERIAL, 0);
 
     assertThat(same.statistic("installed_from_cache")).isGreaterThan(SEEDED_ENTRIES / 4.0);
@@ -129,18 +140,18 @@ final class WarmStartIT {
   }
 
   private Outcome run(Checked work, String collector, int installs) throws Exception {
-    return run(work, collector, installs, false);
+    return run(work, collector, installs, HeadStart.IGNORED);
   }
 
   /** Runs a few cycles, waits for so many installs, and then runs all of its requests twice. */
-  private Outcome run(Checked work, String collector, int installs, boolean packFirst)
+  private Outcome run(Checked work, String collector, int installs, HeadStart headStart)
       throws Exception {
     Path log = scratch.newFile(".log");
     Instance warm =
         jvm.withOptions(
                 "-Xmx300m", collector, "-Xlog:nmethod+install:file=" + log + ":none:filecount=0")
             .cached(work, cache, List.of());
-    if (packFirst) {
+    if (headStart == HeadStart.NONE) {
       warm.pause();
       await(warm, () -> Files.exists(log) && installsIn(log) > 0);
       warm.resume();
@@ -149,11 +160,12 @@ final class WarmStartIT {
     int cycle = scripts.stream().mapToInt(Script::cycleLines).sum();
     await(warm, () -> warm.answers() >= (long) CYCLES * cycle);
     warm.pause();
+    long due = installs - (headStart == HeadStart.CREDITED ? compilesBeforeInstallsIn(log) : 0);
     // Installs come in the pause, but only for methods that are in use by then.
-    for (int i = 0; i < PAUSE_POLLS && installsIn(log) < installs; i++) {
+    for (int i = 0; i < PAUSE_POLLS && installsIn(log) < due; i++) {
       Thread.sleep(100);
     }
-    assertThat(installsIn(log)).isGreaterThanOrEqualTo(installs);
+    assertThat(installsIn(log)).isGreaterThanOrEqualTo(due);
     long goal = warm.answers() + 2L * scripts.stream().mapToInt(Script::linesToRecord).sum();
     warm.resume();
     await(warm, () -> warm.answers() >= goal);
@@ -167,6 +179,13 @@ final class WarmStartIT {
   private static long installsIn(Path log) throws Exception {
     return Files.readAllLines(log, ISO_8859_1).stream()
         .filter(line -> line.contains("entry point"))
+        .count();
+  }
+
+  private static long compilesBeforeInstallsIn(Path log) throws Exception {
+    return Files.readAllLines(log, ISO_8859_1).stream()
+        .takeWhile(line -> !line.contains("entry point"))
+        .filter(line -> line.startsWith("Installing method (4)"))
         .count();
   }
 
