@@ -12,6 +12,7 @@ import fleetwarm.hotspot.vm.Suspension;
  */
 final class LastHook extends Thread {
   private static final int NAP_MICROS = 5_000;
+  private static final int RETRY_MICROS = 200;
   private static final int NAPS_BETWEEN_LOOKS = 20;
 
   /** For so many looks a thread of ours may wait for a lock, which a suspended one may hold. */
@@ -68,13 +69,15 @@ final class LastHook extends Thread {
   private void waitAlone() {
     long nap = Native.function("usleep");
     Object halting = ofShutdown("haltLock");
+    Object cleaning = cleanersLock();
     for (int blocked = 0; exit.isAlive() && blocked < MOST_BLOCKED_LOOKS; ) {
       try {
         Thread[] threads = threads();
         // A thread that was suspended with this lock would keep the JVM from halting.
         synchronized (halting) {
-          if (suspendOthers(threads)) {
-            continue; // It may have started another.
+          if (suspendOthers(threads, cleaning)) {
+            Native.call(nap, RETRY_MICROS, 0, 0);
+            continue; // It may still run, or have started another.
           }
         }
         blocked = isOneOfOursBlocked(threads) ? blocked + 1 : 0;
@@ -88,10 +91,10 @@ final class LastHook extends Thread {
   }
 
   /** Returns whether any was still running. */
-  private boolean suspendOthers(Thread[] threads) {
+  private boolean suspendOthers(Thread[] threads, Object lock) {
     boolean any = false;
     for (Thread thread : threads) {
-      any |= thread != null && !isNeeded(thread) && Suspension.suspend(thread);
+      any |= thread != null && !isNeeded(thread) && Suspension.suspend(thread, lock);
     }
     return any;
   }
@@ -120,8 +123,19 @@ final class LastHook extends Thread {
     return threads;
   }
 
+  /** Our threads take it for each file and inflater. */
+  private static Object cleanersLock() {
+    Object cleaner = readStatic("jdk.internal.ref.CleanerFactory", "commonCleaner");
+    Object inner = ClassPath.read(cleaner, cleaner.getClass(), "impl");
+    return ClassPath.read(inner, inner.getClass(), "activeList");
+  }
+
   private static Object ofShutdown(String field) {
-    Class<?> shutdown = Class.forName(Object.class.getModule(), "java.lang.Shutdown");
-    return ClassPath.read(shutdown, shutdown, field);
+    return readStatic("java.lang.Shutdown", field);
+  }
+
+  private static Object readStatic(String className, String field) {
+    Class<?> holder = Class.forName(Object.class.getModule(), className);
+    return ClassPath.read(holder, holder, field);
   }
 }

@@ -21,6 +21,9 @@ public final class Suspension {
   /** Some tens of milliseconds. */
   private static final int MOST_SPINS = 10_000_000;
 
+  private static final String HOLDS_LOCK =
+      "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
+
   private static final long SUSPEND = suspend();
 
   private Suspension() {}
@@ -28,10 +31,10 @@ public final class Suspension {
   /**
    * Returns whether it ran until this call. It spares the caller's own carrier and native agents'
    * threads. One in a critical region of JNI would hold up collections, so it runs until it is
-   * caught outside, which may take more calls.
+   * caught outside, which may take more calls. So does one that holds the given lock.
    */
-  public static boolean suspend(Thread thread) {
-    return Native.run(SUSPEND, thread, null, 0, 0) != 0;
+  public static boolean suspend(Thread thread, Object lock) {
+    return Native.run(SUSPEND, thread, lock, 0, 0) != 0;
   }
 
   private static long suspend() {
@@ -59,9 +62,11 @@ public final class Suspension {
     Word spins = p.variable(Word.of(MOST_SPINS));
     Label again = p.here();
     p.set(ran, p.or(ran, p.low(p.call(method("12java_suspend"), target, Word.ZERO), 1)));
-    p.jumpIfZero(p.load(target, regions, 4), done);
+    Word holds = p.low(p.call(Libjvm.symbol(HOLDS_LOCK), target, vm.other), 1);
+    p.jumpIfZero(p.or(holds, p.load(target, regions, 4)), done);
     p.call(method("11java_resume"), target, Word.ZERO);
     p.set(ran, Word.ONE);
+    p.jumpUnlessZero(holds, done);
     p.jumpIfZero(spins, done);
 
     Label look = p.label();
