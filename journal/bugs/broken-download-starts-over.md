@@ -8,4 +8,7 @@
 
 **Why it stays.** The follower would have to tell which entries it has, and the node to build a pack for each such follower, just when a herd has lost a node. That is another protocol, and was not tried.
 
+**What failed.** Packs in the order of arrival, so that a build which grows keeps its pack's beginning. The case then passed. But a pack must bring [the hottest routines first](../../docs/guarantees.md),
+and nodes get entries in different orders, so a follower that moves would always start over.
+
 **Test.** `faults/broken-download-starts-over`, which is expected to fail.
