@@ -10,4 +10,7 @@
 
 **Cost.** If every node that is up has lagged so, new entries come only after the pack.
 
-**Test.** `LateFollowersTest`.
+**What failed.** The test without a wait for lagging nodes still timed out in two of six runs on cores with about ten times their load. In runs traced at such a load the late entry came early,
+and the time went to [starved nodes](starved-nodes-answer-late.md) that stalled in the pack, which then began again.
+
+**Test.** `LateFollowersTest`, whose follower starts without waiting for a node that lags.

@@ -106,8 +106,6 @@ class LateFollowersTest {
   @Test
   void follow_whileALargePackIsBeingRead_bringsANewEntryBeforeItsEnd() throws Exception {
     saveLargeEntries();
-    // What a node that lags still pulls is new to it, and would come before the late entry.
-    LocalCluster.await("every node to have them", () -> hasAll(0) && hasAll(1) && hasAll(2));
     List<String> routines = new CopyOnWriteArrayList<>();
     Receiver slow =
         entries -> {

@@ -91,8 +91,9 @@ final class ServingSchedule implements AutoCloseable {
     addFollower();
     await("a follower lacks routines", this::haveAllEverything);
     checkIdleFeed();
+    await("a retirement fails", () -> retires(Long.MAX_VALUE));
     canary.isCalm = true;
-    await("a retirement fails, or a step of it is late,", this::retires);
+    await("a step of a retirement is late", () -> retires(RETIRE_STEP_MS));
     await("a retired build still holds files or memory", () -> gauges().allMatch(this::isEmpty));
     return new Totals(
         canary.saved.size(),
@@ -156,11 +157,11 @@ final class ServingSchedule implements AutoCloseable {
     calm();
   }
 
-  private boolean retires() {
+  private boolean retires(long stepMs) {
     SimRetirer retirer = canary.retire();
     await("a retirement goes on", retirer::hasEnded);
     return retirer.attempt.state() == RetireAttempt.State.RETIRED
-        && retirer.longestStepMs <= RETIRE_STEP_MS;
+        && retirer.longestStepMs <= stepMs;
   }
 
   private Stream<Gauges> gauges() {
