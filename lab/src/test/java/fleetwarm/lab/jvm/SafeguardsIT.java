@@ -147,7 +147,7 @@ class SafeguardsIT {
   @Execution(CONCURRENT)
   void sameAsTheSeeder_runsEveryEntry() throws Exception {
     Jvm instance = seeded.instance();
-    for (Probe probe : ALL) {
+    for (Probe probe : join(ALL, List.of(BOXES))) {
       warm(instance, probe);
       instance.call(probe.run(), 1000);
       assertThat(instance.runsCachedCode(probe.compiled())).as(probe.name).isTrue();
