@@ -1,6 +1,7 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
@@ -82,11 +83,16 @@ final class Courier {
     Request report = new Request.Report(config.fingerprint(), config.cohort(), outcomes);
     Broadcast broadcast = new Broadcast(links, report, patience.begin());
     Set<Integer> heard = new HashSet<>();
+    Member[] members = new Member[links.size()];
     long highest = 0;
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof Answer.Acknowledged ack) {
         diagnosis.heard(event.call().link, ack);
+        members[event.call().link.index] = ack.member();
+        if (!PublishAttempt.isTheCluster(ack.member(), members)) {
+          continue;
+        }
         heard.add(ack.member().index());
         highest = Math.max(highest, ack.epoch());
         if (heard.size() >= ack.member().majority()) {
@@ -104,11 +110,16 @@ final class Courier {
   List<NodeStatus> survey() throws InterruptedException {
     Broadcast broadcast = new Broadcast(links, new Request.Status(), patience.begin());
     Set<Integer> heard = new HashSet<>();
+    Member[] members = new Member[links.size()];
     List<NodeStatus> statuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof NodeStatus status
           && status.ready()) {
+        members[event.call().link.index] = status.member();
+        if (!PublishAttempt.isTheCluster(status.member(), members)) {
+          continue;
+        }
         statuses.add(status);
         heard.add(status.member().index());
         if (heard.size() >= status.member().majority()) {

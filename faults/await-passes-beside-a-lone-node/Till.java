@@ -1,0 +1,11 @@
+public class Till {
+  static int step(int sum, int i) {
+    return sum * 31 + i;
+  }
+
+  public static String handle(String request) {
+    int sum = 0;
+    for (int i = 0; i < 200; i++) sum = step(sum, i + request.length());
+    return "" + sum;
+  }
+}
