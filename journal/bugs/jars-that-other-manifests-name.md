@@ -8,6 +8,6 @@
 
 **Fix.** Both are followed. What a tree's jars name is summed, since a folder lists them in any order.
 
-**Cost.** The index of a jar that another in its tree names is read twice.
+**Cost.** Those jars are read.
 
 **Test.** `faults/jars-that-other-manifests-name`, and `FingerprintTest.jarsThatATreeNames_countInAnyOrder`.

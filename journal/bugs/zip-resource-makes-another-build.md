@@ -6,7 +6,7 @@
 
 **Cause.** Every nested archive counted with its checksum.
 
-**Fix.** `NestedZip` reads the index of a nested `.zip`, and one with no class and no archive in it does not count. In doubt it counts: over 64 MB, with a comment, or with an index of over 128 kB.
+**Fix.** `NestedZip` reads the index of a nested `.zip`, and one with no class and no archive in it does not count. In doubt it counts: over 64 MB, or with an index of over 128 kB.
 
 **Cost.** A compressed one is inflated, on the agent's thread and in under 1 MB of memory; not timed. Builds that have one get a new fingerprint.
 

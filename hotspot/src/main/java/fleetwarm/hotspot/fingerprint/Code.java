@@ -56,6 +56,7 @@ final class Code implements Roots {
   /** What the manifests in the tree that is being walked name. */
   private final Set<File> namedInTree = new HashSet<>();
 
+  private final Set<Inode> jarsInTrees = new HashSet<>();
   private boolean orderCounts = true;
   private int keptJars;
   private long digest;
@@ -93,7 +94,10 @@ final class Code implements Roots {
 
   private void addEntry(File entry, boolean onClassPath) throws IOException {
     Inode inode = Inode.of(entry);
-    if (inode == null || !entry.canRead() || !entries.add(inode)) {
+    if (inode == null
+        || (!orderCounts && jarsInTrees.contains(inode))
+        || !entry.canRead()
+        || !entries.add(inode)) {
       return;
     }
     if (inode.isFolder()) {
@@ -261,6 +265,7 @@ final class Code implements Roots {
       if (jar == null) {
         return 0;
       }
+      jarsInTrees.add(inode);
       for (File named : jar.files("Class-Path")) {
         if (named.exists()) {
           namedInTree.add(named);

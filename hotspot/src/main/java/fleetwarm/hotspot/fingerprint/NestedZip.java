@@ -14,7 +14,7 @@ final class NestedZip {
 
   /**
    * Takes its entry in the outer index, and where its bytes start. Gives no bytes unless it is a
-   * plain archive, with no comment and an index that fits into the tail.
+   * plain archive, whose index and comment fit into the tail.
    */
   static byte[] indexOf(CodeFile outer, Bytes entry, long start) throws IOException {
     long packedBytes = entry.u4(20);
@@ -27,11 +27,14 @@ final class NestedZip {
             ? Bytes.read(outer, start + packedBytes - stored, stored)
             : new Bytes(inflateTail(outer, start, start + packedBytes));
     int end = tail.length() - Jar.END_BYTES;
+    while (end >= 0
+        && (tail.u4(end) != Jar.END || end + Jar.END_BYTES + tail.u2(end + 20) != tail.length())) {
+      end--;
+    }
     boolean isPlain =
         end >= 0
-            && tail.u4(end) == Jar.END
             && tail.u4(end + 12) <= end
-            && tail.u4(end + 16) + tail.u4(end + 12) + Jar.END_BYTES == entry.u4(24);
+            && tail.u4(end + 16) + tail.u4(end + 12) + tail.length() - end == entry.u4(24);
     return isPlain
         ? Arrays.copyOfRange(tail.array(), end - (int) tail.u4(end + 12), end)
         : new byte[0];

@@ -28,6 +28,8 @@ final class TomcatContexts {
   /** Each {@code docBase}, by the folder that Tomcat would unpack it into. */
   private final Map<File, File> docBases = new LinkedHashMap<>();
 
+  private final List<File> resources = new ArrayList<>();
+
   private TomcatContexts(Launch launch) throws IOException {
     this.launch = launch;
     base = new File(launch.property("catalina.base"));
@@ -51,7 +53,9 @@ final class TomcatContexts {
     for (Map.Entry<File, File> context : docBases.entrySet()) {
       File named = context.getValue();
       boolean isElsewhere = !isInAnAppBase(named);
-      File war = isElsewhere && !named.exists() ? new File(named + ".war") : named;
+      // In an appBase, the folder of that name may have been unpacked by now.
+      boolean mayLackSuffix = isElsewhere ? !named.exists() : !named.isFile();
+      File war = mayLackSuffix ? new File(named + ".war") : named;
       if (war.isFile()) {
         code.expectUnpacked(war, context.getKey());
         trees.add(war);
@@ -60,6 +64,7 @@ final class TomcatContexts {
         trees.add(new File(named, "WEB-INF"));
       }
     }
+    trees.addAll(resources);
     return trees;
   }
 
@@ -72,6 +77,8 @@ final class TomcatContexts {
         String path = attribute(tag, "path");
         String name = (path.startsWith("/") ? path.substring(1) : path).replace('/', '#');
         addContext(tag, appBase, name.isEmpty() ? "ROOT" : name);
+      } else {
+        addResources(tag);
       }
     }
   }
@@ -85,6 +92,8 @@ final class TomcatContexts {
           for (String tag : name.endsWith(".xml") ? tags(file) : List.<String>of()) {
             if (tag.startsWith("<Context ")) {
               addContext(tag, appBase, name.substring(0, name.lastIndexOf('.')));
+            } else {
+              addResources(tag);
             }
           }
         }
@@ -107,6 +116,22 @@ final class TomcatContexts {
   /** Of two with one name, Tomcat runs that of server.xml. */
   private void addContext(String tag, File appBase, String name) {
     docBases.putIfAbsent(new File(appBase, name), resolve(appBase, attribute(tag, "docBase")));
+  }
+
+  /** Those of {@code PreResources} and its like count if they can hold classes. */
+  private void addResources(String tag) {
+    String path = attribute(tag, "base");
+    if (tag.contains("Resources ") && !path.isEmpty()) {
+      File named = new File(launch.expand(path));
+      String mount = attribute(tag, "webAppMount");
+      if (mount.equals("/WEB-INF")
+          || mount.startsWith("/WEB-INF/classes")
+          || mount.startsWith("/WEB-INF/lib")) {
+        resources.add(named);
+      } else if (mount.length() <= 1) {
+        resources.add(named.isFile() ? named : new File(named, "WEB-INF"));
+      }
+    }
   }
 
   private File resolve(File folder, String path) {

@@ -38,7 +38,7 @@ final class AddedOptions {
     }
     try {
       joinOnCommandLine();
-      takeOutOfRecord(first, end);
+      takeOutOfRecord(end - first, options.size() - end);
       if (haveOtherAgent(options)) {
         dropCopyOfRecord(instrumentation);
       }
@@ -59,18 +59,27 @@ final class AddedOptions {
 
   /** Makes one word of many, also for a shell. */
   static String joined(String words) {
-    return words.replace('\0', ',').replace(' ', ',').replace(';', ',');
+    char[] letters = words.toCharArray();
+    for (int i = 0; i < letters.length; i++) {
+      if (letters[i] <= ' ' || "\"#$&'()*;<>?[\\]`{|}".indexOf(letters[i]) >= 0) {
+        letters[i] = ',';
+      }
+    }
+    return new String(letters);
   }
 
-  /** The record is what {@code getInputArguments} gives. */
-  private static void takeOutOfRecord(int first, int end) {
-    long options = Raw.word(VmTables.offset("Arguments::_jvm_args_array"));
+  /**
+   * The record is what {@code getInputArguments} gives, behind the flags of {@code -XX:Flags}. So
+   * ours are found by the number of options that follow them.
+   */
+  private static void takeOutOfRecord(int ours, int following) {
     long countAt = VmTables.offset("Arguments::_num_jvm_args");
     int count = Raw.i4(countAt);
-    Raw.put(
-        options + (long) first * Long.BYTES,
-        Raw.bytes(options + (long) end * Long.BYTES, (count - end) * Long.BYTES));
-    Raw.UNSAFE.putIntVolatile(null, countAt, count - (end - first));
+    long rest =
+        Raw.word(VmTables.offset("Arguments::_jvm_args_array"))
+            + (long) (count - following) * Long.BYTES;
+    Raw.put(rest - (long) ours * Long.BYTES, Raw.bytes(rest, following * Long.BYTES));
+    Raw.UNSAFE.putIntVolatile(null, countAt, count - ours);
   }
 
   /** The JDK keeps its first answer, which an earlier agent may have asked for. */

@@ -1,0 +1,13 @@
+# Classes in a Tomcat context's resources did not count
+
+**Found by** a model tester.
+
+**Showed as.** Two builds that differed in a folder of `PostResources` had one fingerprint.
+
+**Cause.** Only `docBase` was read.
+
+**Fix.** The `base` of each set of resources counts, if it is mounted where classes are loaded from. A web application's own `META-INF/context.xml` is not read, so what that names needs `--code`.
+
+**Cost.** Those files are read.
+
+**Test.** `faults/tomcat-resources-are-not-counted`.
