@@ -18,7 +18,11 @@ import java.lang.reflect.Modifier;
  */
 final class Folding {
   private static final String[] INTERNAL_PACKAGES = {
-    "java/lang/invoke/", "java/lang/foreign/", "sun/invoke/", "jdk/internal/"
+    "java/lang/invoke/",
+    "java/lang/foreign/",
+    "sun/invoke/",
+    "jdk/internal/",
+    "jdk/incubator/vector/"
   };
 
   /** Handles, the internals' own objects, and offsets. */
@@ -35,6 +39,16 @@ final class Folding {
 
   /** Its classes also keep an {@code int} for where an array's elements lie. */
   private static final String[] WITH_SCALES = {"java/util/concurrent/"};
+
+  /** {@code byte.class} is a static there. C2's vector intrinsics crash unless it is a constant. */
+  private static final String[] WITH_PRIMITIVE_CLASSES = {
+    "java/lang/Byte",
+    "java/lang/Short",
+    "java/lang/Integer",
+    "java/lang/Long",
+    "java/lang/Float",
+    "java/lang/Double"
+  };
 
   private Folding() {}
 
@@ -59,9 +73,16 @@ final class Folding {
     Word descriptor =
         p.load(p.load(field, Unpublished.CI_FIELD_DESCRIPTOR), Unpublished.CI_SUBJECT);
     Label isInt = p.label();
+    Label isClass = p.label();
     jumpIfStarts(p, name, INTERNAL_PACKAGES, done);
     jumpIfStarts(p, descriptor, DESCRIPTORS, done);
     jumpIfStarts(p, descriptor, new String[] {"I"}, isInt);
+    jumpIfStarts(p, descriptor, new String[] {"Ljava/lang/Class;"}, isClass);
+    p.jump(hide);
+    p.mark(isClass);
+    if (hasVectors()) {
+      jumpIfStarts(p, name, WITH_PRIMITIVE_CLASSES, done);
+    }
     p.jump(hide);
     p.mark(isInt);
     jumpIfStarts(p, name, WITH_SCALES, done);
@@ -71,6 +92,16 @@ final class Folding {
     p.mark(done);
     p.give(Word.ZERO);
     new Detours().redirectIn(original, p.finish(), "_ZN7ciFieldC1E", "_ZN7ciFieldC2E");
+  }
+
+  /** {@code findModule} would load the JDK's classes for streams on our thread. */
+  private static boolean hasVectors() {
+    for (Module module : ModuleLayer.boot().modules()) {
+      if (module.getName().equals("jdk.incubator.vector")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void jumpIfStarts(Procedure p, Word symbol, String[] prefixes, Label target) {
