@@ -50,6 +50,7 @@ final class Traffic {
   private Map<Long, Long> cpuAtStartNs = Map.of();
   private final Map<Long, Marks> marks = new HashMap<>();
   private int inputLooks;
+  private int socketLooks;
   private int looks;
   private long startNs;
   private long processAtStartNs;
@@ -63,7 +64,8 @@ final class Traffic {
   /** Takes a look at all of the service's threads. Returns whether that ended a spell. */
   boolean look(List<Reading> threads, boolean socketsHadInput, long nowNs, long processCpuNs) {
     int look = 1 << looks;
-    inputLooks |= socketsHadInput ? look : 0;
+    socketLooks |= socketsHadInput ? look : 0;
+    inputLooks |= socketLooks;
     for (Reading thread : threads) {
       Marks its = marksOf(thread);
       its.awake |= thread.state != State.ASLEEP ? look : 0;
@@ -98,6 +100,7 @@ final class Traffic {
 
   private boolean endSpell(List<Reading> threads, long lengthNs) {
     boolean keepsGettingInput = Integer.bitCount(inputLooks) >= LEAST_LOOKS_WITH_INPUT;
+    boolean keepsGettingRequests = Integer.bitCount(socketLooks) >= LEAST_LOOKS_WITH_INPUT;
     boolean hadInput = inputLooks != 0;
     Map<Long, Long> cpuAtEndNs = new HashMap<>();
     long workNs = 0;
@@ -109,6 +112,8 @@ final class Traffic {
         workNs += usedNs;
         hadInput |= its.read != 0;
         int awake = keepsGettingInput ? its.awake : its.running;
+        // Of a large pool a look finds only one awake, which has done little of the work.
+        awake |= keepsGettingRequests ? its.read : 0;
         for (int look = 0; look < looks; look++) {
           awakeWorkByLookNs[look] += (awake >> look & 1) * usedNs;
         }
@@ -122,6 +127,7 @@ final class Traffic {
     cpuAtStartNs = cpuAtEndNs;
     marks.clear();
     inputLooks = 0;
+    socketLooks = 0;
     looks = 0;
     return (hadInput && workNs >= BUSY * lengthNs)
         || (workNs >= LEAST_WORK * lengthNs && awakeWorkNs >= LEAST_AWAKE_WORK * lengthNs);
