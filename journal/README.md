@@ -89,4 +89,4 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## Bugs
 
-[`bugs/`](bugs) has a file for each bug that was fixed or looked into. [Stricter claims](stricter-claims.md) and [stricter secrets](stricter-secrets.md) have what those fixes cost.
+[`bugs/`](bugs) has a file for each bug that was fixed or looked into. [Stricter claims](stricter-claims.md) and [stricter secrets](stricter-secrets.md) have what those fixes cost, and [one page](cost-of-the-fixes.md) has the cost of all.

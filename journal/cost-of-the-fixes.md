@@ -1,0 +1,35 @@
+# What the fixes cost
+
+Each commit ran alternately with e0f0cbc, three times each, on an AMD EPYC virtual machine of 32 cores. A run was five warm starts on one core each, with the serial collector,
+and the three services ran side by side. Each commit had one seeder for a service, and two seeders of one build can differ by several points. A cell has each run's figure.
+
+```sh
+fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-2 --warm-starts 1   # shop: once so, and then with --quick --seconds 120
+```
+
+## abf27df
+
+Shared code loads the JDK's finals here, and claims use SHA-256. This machine was about a third slower than the next table's, so shop's runs outlasted their limit on both commits.
+
+| | Payments, e0f0cbc | Payments | Documents, e0f0cbc | Documents |
+| --- | --- | --- | --- | --- |
+| Installed | 2,120; 2,120; 2,124 | 2,151; 2,146; 2,154 | 3,887; 3,874; 3,896 | 3,798; 3,825; 3,864 |
+| Plain loses, median (s) | 44.7; 48.6; 50.2 | 47.6; 47.0; 46.9 | 67.3; 65.9; 65.6 | 71.6; 70.8; 69.4 |
+| Warm loses, median (s) | 5.1; 5.7; 5.3 | **infinite** | 6.9; 5.7; infinite | **infinite** |
+| Starts that stayed below 90%, of 15 | 0 | **13** | 6 | **15** |
+| Warm loses by its own steady speed, median (s) | 5.0; 5.5; 5.2 | **9.6; 8.8; 7.7** | 5.3; 4.6; 5.5 | 6.1; 6.4; 6.5 |
+| Steady speed, mean (%) | 96.6; 97.5; 95.8 | **88.3; 87.6; 90.0** | 92.6; 92.8; 90.6 | **87.4; 89.5; 89.1** |
+
+## Before those two fixes
+
+This is 38bbf9d with the fixes for [caught faults](bugs/caught-faults-overflow-the-stack.md) and [reinstalled code](bugs/reinstalled-code-overflows-the-stack.md).
+
+| | Payments, e0f0cbc | Payments | Documents, e0f0cbc | Documents | Shop, e0f0cbc | Shop |
+| --- | --- | --- | --- | --- | --- | --- |
+| Installed | 2,062; 2,054; 2,057 | 2,123; 2,126; 2,116 | 3,885; 3,928; 3,946 | 3,920; 3,918; 3,858 | 5,465; 5,461; 5,459 | 5,474; 5,479; 5,476 |
+| Plain loses, median (s) | 33.3; 28.8; 33.5 | 34.3; 29.2; 29.5 | 51.2; 49.2; 48.4 | 52.8; 46.3; 45.5 | 191, once | 199, once |
+| Warm loses, median (s) | 4.7; 4.5; 3.5 | 5.3; 5.7; 4.4 | 3.5; 4.1; 3.7 | 5.3; 4.8; 5.3 | 12.9; 12.3; 11.3 | 21.1; 18.5; 15.0 |
+| The worst warm start (s) | 4.9; 5.6; 3.7 | 5.8; 6.1; 5.7 | 3.9; 4.8; 4.0 | **infinite**; 5.4; **infinite** | 13.3; 13.3; 12.4 | 25.0; 27.4; 15.7 |
+| Steady speed, mean (%) | 95.6; 96.9; 97.6 | 95.1; 95.1; 97.5 | 98.9; 95.7; 98.5 | 92.6; 92.8; 92.5 | 98.9, once | 97.5, once |
+
+In that one full run, shop's warm starts lost 15.4 s at e0f0cbc, and 19.4 s with the fixes.
