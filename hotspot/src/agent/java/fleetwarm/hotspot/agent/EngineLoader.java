@@ -74,11 +74,17 @@ final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer
             || name.startsWith("org.bouncycastle.");
     int before = hide(ours ? 1 : 0);
     try {
-      Class<?> loaded = ours ? findLoadedClass(name) : getParent().loadClass(name);
+      Class<?> loaded = ours ? findLoadedClass(name) : findInJdk(name);
       return loaded != null ? loaded : findClass(name);
     } finally {
       hide(before);
     }
+  }
+
+  /** The parent would note each name in a map, and race there with the service's threads. */
+  private Class<?> findInJdk(String name) throws ClassNotFoundException {
+    Class<?> inBase = Class.forName(Object.class.getModule(), name);
+    return inBase != null ? inBase : getParent().loadClass(name);
   }
 
   @Override

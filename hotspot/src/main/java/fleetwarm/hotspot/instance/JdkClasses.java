@@ -1,13 +1,16 @@
 package fleetwarm.hotspot.instance;
 
+import jdk.internal.misc.VM;
+
 /**
  * The JDK's classes that our threads need and that a JVM may not have started by itself. They start
  * before main, for two reasons. One whose initializer meets a full heap is broken for good, for the
  * service too. And one that our thread loads runs other agents' transformers there, which may then
  * deadlock with main, or meet a class that they need themselves, which the VM fails for good.
  *
- * <p>{@code faults/agent-threads-start-jdk-classes} names those that are missing. None may read a
- * setting: see {@code LateSettingsIT}.
+ * <p>Some are needed only after a lost race or an error. {@code
+ * faults/agent-threads-start-jdk-classes} and {@code faults/lost-race-starts-a-jdk-class} name
+ * those that are missing. None may read a setting: see {@code LateSettingsIT}.
  */
 final class JdkClasses {
   private static final String[] NAMES = {
@@ -20,11 +23,18 @@ final class JdkClasses {
     "java.io.FileSystem$CurrentWorkingDirectoryHolder",
     "java.lang.Byte$ByteCache",
     "java.lang.Character$CharacterCache",
+    "java.lang.CharacterData00",
+    "java.lang.ClassNotFoundException",
+    "java.lang.ExceptionInInitializerError",
     "java.lang.Integer$IntegerCache",
     "java.lang.Long$LongCache",
     "java.lang.Short$ShortCache",
+    "java.lang.StackTraceElement$HashedModules",
+    "java.lang.StringBuffer",
     "java.lang.StringUTF16",
     "java.lang.reflect.Modifier",
+    "java.nio.BufferMismatch",
+    "java.nio.ByteBufferAsCharBufferB",
     "java.nio.ByteBufferAsLongBufferL",
     "java.nio.CharBuffer",
     "java.nio.HeapCharBuffer",
@@ -32,11 +42,13 @@ final class JdkClasses {
     "java.nio.charset.CoderResult",
     "java.util.BitSet",
     "java.util.HashMap$TreeNode",
+    "java.util.ImmutableCollections$SubList",
     "java.util.LinkedHashSet",
     "java.util.Locale",
     "java.util.Random",
     "java.util.TreeMap",
     "java.util.TreeSet",
+    "java.util.concurrent.ConcurrentHashMap$TreeBin",
     "java.util.concurrent.ConcurrentLinkedQueue",
     "java.util.concurrent.CountDownLatch",
     "java.util.concurrent.FutureTask",
@@ -50,18 +62,21 @@ final class JdkClasses {
     "java.util.zip.Inflater",
     "java.util.zip.Inflater$InflaterZStreamRef",
     "jdk.internal.math.DoubleToDecimal",
+    "jdk.internal.math.FloatToDecimal",
     "jdk.internal.math.MathUtils",
     "jdk.internal.util.ByteArray",
     "jdk.internal.util.HexDigits",
     "jdk.internal.util.random.RandomSupport",
     "sun.nio.cs.ISO_8859_1$Decoder",
-    "sun.nio.cs.StreamDecoder"
+    "sun.nio.cs.StreamDecoder",
+    "sun.nio.cs.UTF_8$Decoder"
   };
 
   /** These need only be loaded, also with no other agent in sight: one may be attached later. */
   private static final String LOADED =
       """
       java.io.BufferedReader
+      java.io.ByteArrayOutputStream
       java.io.EOFException
       java.io.FileInputStream$1
       java.io.FileOutputStream$1
@@ -71,6 +86,7 @@ final class JdkClasses {
       java.io.RandomAccessFile$1
       java.io.Reader
       java.io.StringWriter
+      java.io.UTFDataFormatException
       java.lang.AssertionError
       java.lang.ClassValue
       java.lang.IllegalStateException
@@ -81,14 +97,19 @@ final class JdkClasses {
       java.lang.NumberFormatException
       java.lang.Readable
       java.lang.ScopedValue
+      java.lang.StringIndexOutOfBoundsException
+      java.lang.Throwable$WrappedPrintWriter
       java.lang.UnsupportedOperationException
       java.lang.classfile.constantpool.InterfaceMethodRefEntry
       java.lang.foreign.MemorySegment
+      java.lang.reflect.InvocationTargetException
       java.lang.reflect.Proxy
       java.net.ConnectException
       java.net.SocketException
       java.net.SocketTimeoutException
       java.net.UnknownHostException
+      java.nio.BufferUnderflowException
+      java.nio.charset.CharacterCodingException
       java.nio.file.FileAlreadyExistsException
       java.nio.file.FileSystemException
       java.security.GeneralSecurityException
@@ -101,11 +122,13 @@ final class JdkClasses {
       java.util.Arrays$ArrayList
       java.util.Collections$UnmodifiableCollection$1
       java.util.Collections$UnmodifiableRandomAccessList
+      java.util.ConcurrentModificationException
       java.util.DualPivotQuicksort
       java.util.DualPivotQuicksort$PartitionOperation
       java.util.DualPivotQuicksort$SortOperation
       java.util.HashMap$ValueIterator
       java.util.HashMap$Values
+      java.util.LinkedHashMap
       java.util.LinkedHashMap$LinkedEntryIterator
       java.util.LinkedHashMap$LinkedEntrySet
       java.util.LinkedHashMap$LinkedHashIterator
@@ -123,15 +146,18 @@ final class JdkClasses {
       java.util.TreeMap$KeyIterator
       java.util.TreeMap$KeySet
       java.util.TreeMap$PrivateEntryIterator
+      java.util.concurrent.CancellationException
       java.util.concurrent.ConcurrentHashMap$CounterCell
+      java.util.concurrent.ConcurrentHashMap$ForwardingNode
       java.util.concurrent.ConcurrentHashMap$KeyIterator
+      java.util.concurrent.ConcurrentHashMap$TableStack
+      java.util.concurrent.ConcurrentHashMap$TreeNode
       java.util.concurrent.ConcurrentLinkedQueue$Node
       java.util.concurrent.CopyOnWriteArrayList$COWIterator
       java.util.concurrent.CountDownLatch$Sync
       java.util.concurrent.ExecutionException
       java.util.concurrent.ForkJoinPool$ManagedBlocker
       java.util.concurrent.LinkedBlockingQueue$Node
-      java.util.concurrent.ThreadLocalRandom
       java.util.concurrent.locks.AbstractQueuedSynchronizer$ConditionNode
       java.util.concurrent.locks.AbstractQueuedSynchronizer$ConditionObject
       java.util.concurrent.locks.AbstractQueuedSynchronizer$ExclusiveNode
@@ -144,7 +170,10 @@ final class JdkClasses {
       jdk.internal.classfile.impl.AbstractPoolEntry$InterfaceMethodRefEntryImpl
       jdk.internal.event.Event
       jdk.internal.event.ThreadSleepEvent
+      jdk.internal.foreign.MemorySessionImpl
+      jdk.internal.misc.ScopedMemoryAccess$ScopedAccessError
       jdk.internal.ref.Cleaner
+      jdk.internal.ref.CleanerImpl$PhantomCleanableRef
       """;
 
   /** What those need of {@code java.lang.invoke}. No lambda may need the first. */
@@ -181,6 +210,10 @@ final class JdkClasses {
       load(name, true);
     }
     loadAll(LOADED);
+    // Whoever loses a race in a ConcurrentHashMap needs it. With this property it starts Security.
+    load(
+        "java.util.concurrent.ThreadLocalRandom",
+        !Boolean.parseBoolean(VM.getSavedProperty("java.util.secureRandomSeed")));
   }
 
   private static void loadAll(String lines) {
