@@ -140,9 +140,7 @@ final class Connection {
 
   /** Turns away the request that is arriving, to free its memory. */
   void shed() throws IOException {
-    if (unsent != null) {
-      close();
-    } else if (parser != null) {
+    if (unsent == null && parser != null) {
       respond(Response.NO_ROOM, false, true);
     }
   }
@@ -181,12 +179,16 @@ final class Connection {
   }
 
   boolean overdue(long nowNs) {
-    return nowNs - deadlineNs > 0;
+    return heldBack == null && nowNs - deadlineNs > 0;
+  }
+
+  int unsentBytes() {
+    return unsent == null ? 0 : unsent.capacity();
   }
 
   int heldBytes() {
     return (parser == null ? 0 : parser.heldBytes())
-        + (unsent == null ? 0 : unsent.capacity())
+        + unsentBytes()
         + (unparsed == null ? 0 : unparsed.capacity());
   }
 
