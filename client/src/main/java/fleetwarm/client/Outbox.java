@@ -42,16 +42,21 @@ final class Outbox {
     this.budgetBytes = budgetBytes;
   }
 
-  /** Queues a publish, or refuses it if there is no room. */
+  /**
+   * Queues a publish, or refuses it if there is no room. A burst can outrun a healthy cache, so
+   * what is past the budget then waits in heap that the program does not need.
+   */
   synchronized void add(Publication publication) {
     State outcome = shutAs;
     if (outcome != null) {
       abandoned += outcome == State.ABANDONED ? 1 : 0;
       publication.end(outcome, 0);
       return;
-    } else if (queue.size() == MAX_PUBLISHES || bytes > budgetBytes) {
-      overflowed++;
-      end(publication, State.REFUSED, 0);
+    }
+    publication.isPastBudget = bytes > budgetBytes;
+    if (queue.size() == MAX_PUBLISHES
+        || (publication.isPastBudget && (meters.away || !publication.holdSoftly()))) {
+      overflow(publication);
       return;
     }
     publication.number = ++added;
@@ -62,6 +67,11 @@ final class Outbox {
     meters.queued = queue.size();
   }
 
+  private void overflow(Publication publication) {
+    overflowed++;
+    end(publication, State.REFUSED, 0);
+  }
+
   synchronized void move(Publication publication, long dueNs) {
     if (shutAs == null && queue.remove(publication)) {
       publication.dueNs = dueNs;
@@ -69,9 +79,11 @@ final class Outbox {
     }
   }
 
-  /** Lets all others that are due go first. */
+  /** Lets all others that are due go first. One past the budget cannot wait, now it is encoded. */
   synchronized void putLast(Publication publication) {
-    if (shutAs == null && queue.remove(publication)) {
+    if (publication.isPastBudget && publication.state() == State.QUEUED) {
+      overflow(publication);
+    } else if (shutAs == null && queue.remove(publication)) {
       publication.dueNs = System.nanoTime();
       publication.number = ++added;
       enqueue(publication);

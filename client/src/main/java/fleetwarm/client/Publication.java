@@ -8,6 +8,7 @@ import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.PartChunk;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -45,12 +46,34 @@ public final class Publication {
   /** An entry, and every chunk that it names. */
   record Encoded(Entry entry, List<Chunk> chunks) {}
 
+  /** Content that the collector takes before it lets the program run out of heap. */
+  private record SoftContent(SoftReference<Content> content) implements Content {
+    @Override
+    public byte[] code() {
+      return get().code();
+    }
+
+    @Override
+    public List<List<byte[]>> parts() {
+      return get().parts();
+    }
+
+    private Content get() {
+      Content kept = content.get();
+      if (kept == null) {
+        throw new MalformedException("the outbox was full, and the heap had no room to spare");
+      }
+      return kept;
+    }
+  }
+
   // The outbox's, under its lock.
   long dueNs;
   long number;
   int place = Schedule.ABSENT;
   List<Chunk> charged = List.of();
   int chargedUnencoded;
+  boolean isPastBudget;
   boolean metFullCache;
 
   /** The loan of its routine that there was when it was made. Once saved, it takes its place. */
@@ -139,6 +162,15 @@ public final class Publication {
   int unencodedBytes() {
     Content source = content;
     return source == null ? 0 : source.heldBytes();
+  }
+
+  /** Lets the collector take its {@link #unencodedBytes}. Returns false if it has none. */
+  boolean holdSoftly() {
+    if (unencodedBytes() == 0) {
+      return false;
+    }
+    content = new SoftContent(new SoftReference<>(content));
+    return true;
   }
 
   /** Every chunk that the entry names; none before it is encoded, or once the state is final. */
