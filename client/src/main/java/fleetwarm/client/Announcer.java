@@ -19,6 +19,12 @@ final class Announcer {
   private static final int PERCENT_STEP = 5;
   private static final long UNKNOWN = -1;
 
+  /**
+   * Rounds come in series of so many. The last of a series is for a seeder that has ended well: no
+   * failed run's round passes it, and the next seeder's begins another series.
+   */
+  private static final long SERIES = 1_000_000_000;
+
   private String name = "";
   private long seedingSinceS;
   private boolean nameStored;
@@ -33,6 +39,7 @@ final class Announcer {
   private int percent;
   private boolean toldShare;
   private boolean withdrewShare;
+  private boolean keepsShare;
   private long round;
 
   /** In that round; unknown while a seeder has yet to open it. */
@@ -68,11 +75,23 @@ final class Announcer {
   synchronized void withdrawShare() {
     withdrewShare = true;
     percent = 0;
-    if (toldShare) {
+    if (toldShare && round != lastOfSeries()) {
       toldShare = false;
       round++;
       storedPercent = UNKNOWN;
     }
+  }
+
+  synchronized void keepShare() {
+    keepsShare = true;
+  }
+
+  private long lastOfSeries() {
+    return round - round % SERIES + SERIES - 1;
+  }
+
+  private long roundOfShare() {
+    return keepsShare && percent >= Note.SEEDED_PERCENT ? lastOfSeries() : round;
   }
 
   synchronized void savedCode() {
@@ -170,7 +189,7 @@ final class Announcer {
       notes.add(new Note(Note.Kind.NAME, name, atS));
     }
     if (withShare && owesShare()) {
-      notes.add(Note.seeded(name, percent, round));
+      notes.add(Note.seeded(name, percent, roundOfShare()));
       toldShare = true;
     } else if (storedPercent == UNKNOWN) {
       notes.add(Note.seeded(name, 0, round));
@@ -190,6 +209,8 @@ final class Announcer {
   }
 
   synchronized boolean owesShare() {
-    return !name.isEmpty() && percent > Math.max(0, storedPercent) && epoch == firstEpoch;
+    return !name.isEmpty()
+        && (percent > Math.max(0, storedPercent) || roundOfShare() != round)
+        && epoch == firstEpoch;
   }
 }

@@ -277,6 +277,14 @@ public final class CacheClient implements AutoCloseable {
   }
 
   /**
+   * For a seeder that has ended well, before its {@link #save}: a share of 95% or more then
+   * outlasts the {@link #withdrawSeeded} of other runs.
+   */
+  public void keepSeeded() {
+    desk.announcer.keepShare();
+  }
+
+  /**
    * Tells whether the build has been retired since this last said so. No share counts after a
    * retire, until a caller that will publish all its code again has heard of it here. From the
    * first call on, the client asks the nodes every few seconds.

@@ -69,6 +69,11 @@ public final class ClientTransport implements Transport {
   }
 
   @Override
+  public void keepSeeded() {
+    client().keepSeeded();
+  }
+
+  @Override
   public boolean startOverIfRetired() {
     return client().startOverIfRetired();
   }

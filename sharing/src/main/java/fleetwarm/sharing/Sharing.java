@@ -324,6 +324,11 @@ public final class Sharing<W> {
     transport.withdrawSeeded();
   }
 
+  /** For a seeder at its end, before {@link #save}: no other run's failure undoes its share. */
+  public void keepSeeded() {
+    transport.keepSeeded();
+  }
+
   /**
    * For a seeder that can publish all its code again: tells once after each retire that it must.
    */

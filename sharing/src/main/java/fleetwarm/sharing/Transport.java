@@ -48,6 +48,9 @@ public interface Transport {
   /** Takes back all that {@link #reportSeeded} has told or will tell. */
   default void withdrawSeeded() {}
 
+  /** Lets its share outlast the failure of other runs. */
+  default void keepSeeded() {}
+
   /** Tells once after each retire that what was saved is gone. Shares then count from 0 again. */
   default boolean startOverIfRetired() {
     return false;

@@ -282,6 +282,7 @@ public final class Tiering implements Tier {
     long startNs = System.nanoTime();
     boolean settled = settle();
     isOver = true;
+    sharing.keepSeeded();
     String problem = sharing.save(timeoutMs);
     if (!settled) {
       return problem;

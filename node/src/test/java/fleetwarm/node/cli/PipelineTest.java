@@ -149,6 +149,29 @@ class PipelineTest {
   }
 
   @Test
+  void await_runThatFailsAfterASeederEndedWell_passesUntilTheNextSeeder() throws Exception {
+    cluster.startAll();
+    try (CacheClient failing = startSeeder(BUILD, 1)) {
+      work(failing, 0.99);
+      try (CacheClient good = startSeeder(BUILD, 1)) {
+        good.keepSeeded();
+        work(good, 0.96);
+      }
+      failing.withdrawSeeded();
+      work(failing, 0.99);
+    }
+    assertThat(run("await", "--name=main", "--timeout=0s").out()).contains("is seeded");
+
+    try (CacheClient next = startSeeder(BUILD, 1)) {
+      work(next, 0.99);
+      next.withdrawSeeded();
+      next.keepSeeded();
+      work(next, 0.99);
+    }
+    assertNotSeeded("main", "its seeded share is 0%");
+  }
+
+  @Test
   void await_laterSeederWithASlowClock_waitsForItsBuild() throws Exception {
     cluster.startAll();
     long nowS = System.currentTimeMillis() / 1_000;
