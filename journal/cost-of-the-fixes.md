@@ -7,6 +7,21 @@ and the three services ran side by side. Each commit had one seeder for a servic
 fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-2 --warm-starts 1   # shop: once so, and then with --quick --seconds 120
 ```
 
+## b2832a6
+
+Shop alone. One full run of each commit, side by side, gave plain `java`'s full speed and the paired steady speed. Three alternating runs with `--quick` followed.
+
+| | Shop, e0f0cbc | Shop |
+| --- | --- | --- |
+| Installed | 5,463; 5,461; 5,433 | 5,095; 5,065; 5,139 |
+| Warm loses, median (s) | 22.3; 27.3; 22.7 | **33.4; 34.2; 26.9** |
+| The worst warm start (s) | 25.2; 29.8; 24.0 | **50.4; 36.4; 27.9** |
+| The full run: plain loses, median (s) | 327 | 330 |
+| The full run: warm loses, median (s) | 27.2 | **infinite**, in all five starts |
+| The full run: steady speed, mean (%) | 97.5 | **89.8** |
+
+`--quick` has no twins. Its gauge put the steady speed at 94 to 114% on both commits, as the machine's speed drifted, so its losses are the less certain figures.
+
 ## abf27df
 
 Shared code loads the JDK's finals here, and claims use SHA-256. This machine was about a third slower than the next table's, so shop's runs outlasted their limit on both commits.

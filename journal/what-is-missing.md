@@ -1,15 +1,20 @@
 # What is missing
 
-[The README](../README.md#known-issues) lists the open bugs, and [the figures](../docs/figures.md#goals) have each goal with its number. This is the rest, for whoever goes on.
+[The README](../README.md#known-issues) lists the open bugs, each with a script and a file in [`bugs/`](bugs) that says what was tried. This is the rest, for whoever goes on.
 
-**The cost of the fixes.** Installs were counted [once for each sample](stricter-secrets.md), and [the delay of a bad cache](bugs/bad-cache-delays-a-start.md) was timed against e0f0cbc.
-Lost capacity and steady speed [were measured](stricter-claims.md#e054201-against-e0f0cbc) for payments and documents at e054201, but not since statics outside the JDK became private, and not for shop.
+**More bugs.** Every group of model testers has found new ones, several in an hour, and some were made by fixes. Most lay in three places:
 
-**C2's code.** Steady speed was 93 to 102%, not 97% throughout, and depends on the seeder. A seeder loses 151% of what plain `java` does: its C2 works a quarter longer and our threads 5 s.
-With G1, resident memory is 131 and 138% on two samples; we did not find out why. The hour under load ran on 4194626, before many changes. Two seeders' code differs in 1 to 2% of pairs with equal claims.
+- `await` guesses from CPU time and input whether a seeder has served. Each rule that shut out one idle program has let in another, or shut out a real server. A signal from the service would settle it.
+- The fingerprint and `--aot` must know every way in which a JVM finds its classes.
+- A seeder and the agent live inside the service's JVM, on its heap and among its threads.
 
-**The floor.** Payments loses 7.1 and 7.9 times less, not 8. Shop runs at 91% on an AOT cache, which the example image uses. Starts lose 2.8 to 4.2 times the floor. Documents was not timed with an AOT cache, nor Lanternpay's plain start.
+**Speed.** The fixes [cost](cost-of-the-fixes.md) 3 to 9 points of steady speed, so a warm instance stays about a tenth slower than plain `java`. Most of that came with the commit after which shared code loads the JDK's finals,
+but that change was not timed alone. Nothing hands a slow method back to the local C2. No sample reaches [the goal](../docs/figures.md#goals) of 15 times less lost capacity.
 
-**The deploy.** No rollout of 800 JVMs has run; the largest had 16. Seeders do not learn what the fleet's traffic lacks, and a seeder downloads its own feed.
+**Figures.** Only the serial collector on one core was timed after the fixes, with one seeder for each service. G1, `--aot`, latency, memory, a seeder's own loss and the hour under load are from before them.
+With G1, resident memory was 131 and 138% on two samples, and we did not find out why.
 
-**The checks.** The figures are not all from one commit. [The review](hotspot-review.md#unproven) lists what is unproven on the stock JVM.
+**The deploy.** No rollout of 800 stock JVMs has run; the largest had 16. The images, the pods and the systemd unit have run only as commands in namespaces. This release's cluster was tested on one machine.
+Seeders do not learn what the fleet's traffic lacks.
+
+**Proof.** [The review](hotspot-review.md#unproven) lists what is unproven on the stock JVM. Intel processors have run only under emulation.
