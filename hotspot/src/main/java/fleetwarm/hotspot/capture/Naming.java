@@ -177,17 +177,10 @@ final class Naming {
     VmClass type = vm.classOf(mirror);
     claim(new ClassShape(name, type.shape()));
     named.add(mirror);
-    noteLoaders(type);
-    return name;
-  }
-
-  private void noteLoaders(VmClass type) throws Refusal {
-    if (!type.loader().isBuiltIn()) {
-      of(type.loader());
-      for (VmClass supertype : type.supertypes()) {
-        noteLoaders(supertype);
-      }
+    for (VmClass ancestor : type.lineage(/* withBuiltIn= */ false)) {
+      of(ancestor.loader());
     }
+    return name;
   }
 
   /** A handle may have changed its form since C2 looked at it. It does so twice at most. */

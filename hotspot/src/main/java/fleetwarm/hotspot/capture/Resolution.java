@@ -155,9 +155,11 @@ final class Resolution {
   private VmClass declarerOf(VmSite site, Class<?> type) throws Refusal {
     String name = site.memberName();
     VmClass named = naming.vm.classOf(type);
-    VmClass declarer = declarerOf(named, name, site.descriptor(), site.isFieldAccess());
+    List<VmClass> searched = new ArrayList<>();
+    VmClass declarer = declarerOf(named, name, site.descriptor(), site.isFieldAccess(), searched);
     if (declarer == null && site.isCall() && type.isInterface()) {
-      declarer = declarerOf(naming.vm.classOf(Object.class), name, site.descriptor(), false);
+      declarer =
+          declarerOf(naming.vm.classOf(Object.class), name, site.descriptor(), false, searched);
     }
     if (declarer != null) {
       return declarer;
@@ -171,7 +173,11 @@ final class Resolution {
 
   /** A field is looked for in interfaces before the superclass, and a method after it. */
   private static @Nullable VmClass declarerOf(
-      VmClass type, String name, String descriptor, boolean isField) {
+      VmClass type, String name, String descriptor, boolean isField, List<VmClass> searched) {
+    if (type.isAmong(searched)) {
+      return null;
+    }
+    searched.add(type);
     if (isField ? type.field(name, descriptor) != null : type.method(name, descriptor) != null) {
       return type;
     }
@@ -180,7 +186,7 @@ final class Resolution {
       supertypes.add(supertypes.removeFirst());
     }
     for (VmClass supertype : supertypes) {
-      VmClass declarer = declarerOf(supertype, name, descriptor, isField);
+      VmClass declarer = declarerOf(supertype, name, descriptor, isField, searched);
       if (declarer != null) {
         return declarer;
       }

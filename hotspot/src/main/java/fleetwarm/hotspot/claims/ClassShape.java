@@ -29,16 +29,13 @@ public final class ClassShape extends NameClaim {
 
   /** A supertype from a twin loader has the right shape, but is not what its name stands for. */
   private static boolean hasNamedSupertypes(VmClass type, World world) {
-    VmLoader loader = type.loader();
-    if (loader.isBuiltIn()) {
-      return true;
-    }
-    for (VmClass supertype : type.supertypes()) {
-      if (!hasNamedSupertypes(supertype, world)) {
+    for (VmClass ancestor : type.lineage(/* withBuiltIn= */ false)) {
+      VmLoader loader = ancestor.loader();
+      if (world.loader(loader.label) != loader) {
         return false;
       }
     }
-    return world.loader(loader.label) == loader;
+    return true;
   }
 
   @Override

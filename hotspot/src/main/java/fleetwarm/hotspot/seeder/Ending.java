@@ -63,15 +63,12 @@ final class Ending {
 
   /** An instance's {@code main} may be inherited. */
   private static boolean wasMainCalled(VmClass type) {
-    for (String descriptor : List.of("([Ljava/lang/String;)V", "()V")) {
-      VmMethod main = type.method("main", descriptor);
-      if (main != null && MethodState.callsOf(main) > 0) {
-        return true;
-      }
-    }
-    for (VmClass supertype : type.supertypes()) {
-      if (wasMainCalled(supertype)) {
-        return true;
+    for (VmClass ancestor : type.lineage(/* withBuiltIn= */ true)) {
+      for (String descriptor : List.of("([Ljava/lang/String;)V", "()V")) {
+        VmMethod main = ancestor.method("main", descriptor);
+        if (main != null && MethodState.callsOf(main) > 0) {
+          return true;
+        }
       }
     }
     return false;

@@ -141,6 +141,36 @@ public final class VmClass extends WeakReference<Class<?>> {
     return supertypes;
   }
 
+  /**
+   * It and all its supertypes, depth first. Each comes once, though the paths to it may be
+   * exponentially many.
+   *
+   * @param withBuiltIn whether to enter the classes of the JDK's own loaders
+   */
+  public List<VmClass> lineage(boolean withBuiltIn) {
+    List<VmClass> lineage = new ArrayList<>();
+    addLineage(lineage, withBuiltIn);
+    return lineage;
+  }
+
+  private void addLineage(List<VmClass> lineage, boolean withBuiltIn) {
+    if ((withBuiltIn || !loader().isBuiltIn()) && !isAmong(lineage)) {
+      lineage.add(this);
+      for (VmClass supertype : supertypes()) {
+        supertype.addLineage(lineage, withBuiltIn);
+      }
+    }
+  }
+
+  public boolean isAmong(List<VmClass> types) {
+    for (int i = 0; i < types.size(); i++) {
+      if (types.get(i).klass == klass) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The address of its nest's host, or 0 until the VM has needed that. It then never changes. */
   public long nestHost() {
     return Raw.UNSAFE.getLongVolatile(null, klass + Unpublished.CLASS_NEST_HOST);
