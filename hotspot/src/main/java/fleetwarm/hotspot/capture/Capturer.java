@@ -65,6 +65,9 @@ public final class Capturer {
     if (routine == null) {
       throw origins.refusalOf(compilation.method().holder.mirror(), false);
     }
+    if (usesVectorApi(compilation)) {
+      throw new Refusal(Reason.INTRINSIC, "it uses the Vector API");
+    }
     Naming naming = new Naming(compilation, vm, origins);
     try {
       return capture(compilation, routine, naming);
@@ -74,6 +77,21 @@ public final class Capturer {
           ? new Refusal(refusal.reason, String.valueOf(refusal.getMessage()), true)
           : refusal;
     }
+  }
+
+  /**
+   * Its intrinsics cannot be claimed, and need their species and operators as constants. So such
+   * code is refused before any field that leads to one can be hidden from C2.
+   */
+  private static boolean usesVectorApi(Compilation compilation) {
+    for (Compilation.Constant constant : compilation.constants()) {
+      Object object = constant.object;
+      Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
+      if ("jdk.incubator.vector".equals(type.getModule().getName())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
