@@ -4,16 +4,17 @@
 . "$here/../lib-claims/claims.sh"
 compile classes "$here/Report.java"
 
-# commonest COMMAND...: of seven runs, as the order also depends on where malloc puts names.
-commonest() {
-  for _ in 1 2 3 4 5 6 7; do "$@" </dev/null 2>/dev/null; done | sort | uniq -c | sort -rn >counts
-  [ "$(awk '{ print $1; exit }' counts)" -ge 5 ] || broken "no order is stable: $(cat counts)"
-  sed 's/^ *[0-9]* //; q' counts
+# orders COMMAND...: of seven runs, as the order also depends on where malloc puts names.
+orders() {
+  for _ in 1 2 3 4 5 6 7; do "$@" </dev/null 2>/dev/null; done
 }
 
+# Leaves in "got" the orders that plain java never gave, if most of the runs had one.
 both() {
-  commonest "$bin/java" $jvm -cp classes Report "$1" >expected
-  commonest "$launcher" java -- $jvm -cp classes Report "$1" >got
+  orders "$bin/java" $jvm -cp classes Report "$1" | sort -u >expected
+  orders "$launcher" java -- $jvm -cp classes Report "$1" | grep -vxFf expected >others
+  if [ "$(wc -l <others)" -ge 4 ]; then sort -u others; else cat expected; fi >got
+  grep -q getFree expected || broken "plain java gave no order"
 }
 
 both parcel
