@@ -24,6 +24,9 @@ public final class Suspension {
   private static final String HOLDS_LOCK =
       "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
 
+  private static final String TAKE_LIST = "_ZN17ThreadsListHandleC1EP6Thread";
+  private static final String RELEASE_LIST = "_ZN17ThreadsListHandleD1Ev";
+
   private static final long SUSPEND = suspend();
 
   private Suspension() {}
@@ -31,7 +34,8 @@ public final class Suspension {
   /**
    * Returns whether it ran until this call. It spares the caller's own carrier and native agents'
    * threads. One in a critical region of JNI would hold up collections, so it runs until it is
-   * caught outside, which may take more calls. So does one that holds the given lock.
+   * caught outside, which may take more calls. So does one that holds the given lock, or the VM's
+   * list of threads, for which the JVM's exit would wait.
    */
   public static boolean suspend(Thread thread, Object lock) {
     return Native.run(SUSPEND, thread, lock, 0, 0) != 0;
@@ -44,7 +48,7 @@ public final class Suspension {
     Word ran = p.variable(Word.ZERO);
     Word list = p.buffer(LIST_BYTES);
     Word found = p.buffer(Long.BYTES);
-    p.call(Libjvm.symbol("_ZN17ThreadsListHandleC1EP6Thread"), list, vm.thread);
+    p.call(Libjvm.symbol(TAKE_LIST), list, vm.thread);
     Word lives =
         p.call(
             Libjvm.symbol(
@@ -62,7 +66,8 @@ public final class Suspension {
     Word spins = p.variable(Word.of(MOST_SPINS));
     Label again = p.here();
     p.set(ran, p.or(ran, p.low(p.call(method("12java_suspend"), target, Word.ZERO), 1)));
-    Word holds = p.low(p.call(Libjvm.symbol(HOLDS_LOCK), target, vm.other), 1);
+    Word locks = p.low(p.call(Libjvm.symbol(HOLDS_LOCK), target, vm.other), 1);
+    Word holds = p.or(locks, p.load(target, heldList()));
     p.jumpIfZero(p.or(holds, p.load(target, regions, 4)), done);
     p.call(method("11java_resume"), target, Word.ZERO);
     p.set(ran, Word.ONE);
@@ -79,7 +84,7 @@ public final class Suspension {
     VmProcedure.enterVm(p, vm.thread);
     p.jump(again);
     p.mark(done);
-    p.call(Libjvm.symbol("_ZN17ThreadsListHandleD1Ev"), list);
+    p.call(Libjvm.symbol(RELEASE_LIST), list);
     vm.give(ran);
     return vm.finish();
   }
@@ -92,6 +97,28 @@ public final class Suspension {
       }
     }
     throw new UnsupportedJvm("it suspends threads in an unknown way");
+  }
+
+  /** Where a thread points to the list that it holds. It takes one, and looks for the pointer. */
+  private static int heldList() {
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Label done = p.label();
+    Word list = p.buffer(LIST_BYTES);
+    Word offset = p.variable(Word.ZERO);
+    p.call(Libjvm.symbol(TAKE_LIST), list, vm.thread);
+    Label next = p.here();
+    p.set(offset, p.add(offset, Long.BYTES));
+    p.jumpIf(offset, Test.NOT_BELOW, Word.of(Unpublished.THREAD_BYTES), done);
+    p.jumpIf(p.load(p.add(vm.thread, offset), 0), Test.UNEQUAL, list, next);
+    p.mark(done);
+    p.call(Libjvm.symbol(RELEASE_LIST), list);
+    vm.give(offset);
+    long found = Native.run(vm.finish(), null, null, 0, 0);
+    if (found >= Unpublished.THREAD_BYTES) {
+      throw new UnsupportedJvm("its threads have another layout");
+    }
+    return (int) found;
   }
 
   /** Where a thread counts them. The serial collector's function starts by reading that. */
