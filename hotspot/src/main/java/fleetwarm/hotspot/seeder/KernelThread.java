@@ -10,7 +10,7 @@ final class KernelThread {
   private static final long OS_THREAD = VmTables.offset("Thread::_osthread");
   private static final long ID = VmTables.offset("OSThread::_thread_id");
 
-  /** What a read of an event or a timer gives, by which an event loop is woken. */
+  /** What a read or write of an event or a timer moves, by which an event loop is woken. */
   private static final int WAKE_BYTES = 8;
 
   private final ProcFiles files;
@@ -18,6 +18,9 @@ final class KernelThread {
   private long cpuNs;
   private long bytesRead;
   private long reads;
+  private long bytesWritten;
+  private long writes;
+  private boolean hasWokenLoop;
 
   /** The thread may end meanwhile, and the VM free its record. */
   KernelThread(Thread thread, ProcFiles files) {
@@ -34,6 +37,7 @@ final class KernelThread {
 
   /** Whether it has read data since the last call. If the kernel does not say, it has if it ran. */
   boolean hasRead(long cpuNowNs) {
+    hasWokenLoop = false;
     if (cpuNowNs == cpuNs) {
       return false;
     }
@@ -43,6 +47,16 @@ final class KernelThread {
     long moreReads = ProcFiles.number(io, "syscr:") - reads;
     bytesRead += moreBytes;
     reads += moreReads;
+    long moreWritten = ProcFiles.number(io, "wchar:") - bytesWritten;
+    long moreWrites = ProcFiles.number(io, "syscw:") - writes;
+    bytesWritten += moreWritten;
+    writes += moreWrites;
+    hasWokenLoop = moreWrites > 0 && moreWritten == WAKE_BYTES * moreWrites;
     return io.isEmpty() || (moreBytes > 0 && moreBytes != WAKE_BYTES * moreReads);
+  }
+
+  /** Whether it wrote wake-ups and nothing else, in the time of the last {@link #hasRead}. */
+  boolean hasWokenLoop() {
+    return hasWokenLoop;
   }
 }

@@ -121,14 +121,17 @@ public final class Seeder implements Role {
 
   /** Compiles also cease when the code cache is full, and go unheard when the reader has ended. */
   private void measure(long nowNs) {
-    if (thread.isAlive()
-        && !reader.startsOver
-        && !Steering.isStopped()
-        && traffic.look(threads.read(), sockets.hadInput(), nowNs, maturity.cpuNs())) {
+    if (thread.isAlive() && !reader.startsOver && !Steering.isStopped() && lookAtTraffic(nowNs)) {
       long servedNs = traffic.servedNs() - servedBeforeNs;
       maturity.compiled(VmCompilers.busyTicks() - ticksBefore, servedNs);
       matureShare = maturity.share(Reader.isC2Busy(), servedNs);
     }
+  }
+
+  private boolean lookAtTraffic(long nowNs) {
+    List<Traffic.Reading> readings = threads.read();
+    boolean hadInput = sockets.hadInput(threads.passedInput(), threads.startedOne());
+    return traffic.look(readings, hadInput, nowNs, maturity.cpuNs());
   }
 
   private void report(double compiledShare) {

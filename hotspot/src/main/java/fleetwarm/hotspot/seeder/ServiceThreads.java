@@ -23,10 +23,16 @@ final class ServiceThreads {
   /** JVMTI's bit for a thread that sleeps, waits or is parked. */
   private static final int WAITING = 0x80;
 
+  /** In jmm.h. */
+  private static final int THREAD_TOTAL_COUNT = 3;
+
   private static final long CPU_TIME = cpuTime();
+  private static final long STARTED_COUNT = startedCount();
 
   private final ProcFiles files = new ProcFiles();
   private Map<Long, KernelThread> known = Map.of();
+  private long started;
+  private boolean passedInput;
 
   /** Call it on one of our threads, whose group lies right below the root. */
   List<Traffic.Reading> read() {
@@ -35,6 +41,7 @@ final class ServiceThreads {
     Thread[] threads = new Thread[2 * root.activeCount()];
     List<Traffic.Reading> readings = new ArrayList<>();
     Map<Long, KernelThread> living = new HashMap<>();
+    passedInput = false;
     for (int i = root.enumerate(threads) - 1; i >= 0; i--) {
       Thread thread = threads[i];
       long cpuNs =
@@ -45,11 +52,25 @@ final class ServiceThreads {
         KernelThread task = known.get(thread.threadId());
         task = task == null ? new KernelThread(thread, files) : task;
         living.put(thread.threadId(), task);
-        readings.add(read(thread, task, cpuNs));
+        Traffic.Reading reading = read(thread, task, cpuNs);
+        passedInput |= !reading.isTimer() && (reading.hasRead() || task.hasWokenLoop());
+        readings.add(reading);
       }
     }
     known = living;
     return readings;
+  }
+
+  /** Whether the last {@link #read} found that a thread, and no timer, had read or woken a loop. */
+  boolean passedInput() {
+    return passedInput;
+  }
+
+  /** Whether a platform thread has started since the last call. It may have ended too. */
+  boolean startedOne() {
+    long before = started;
+    started = Native.run(STARTED_COUNT, null, null, 0, 0);
+    return started != before;
   }
 
   private static Traffic.Reading read(Thread thread, KernelThread task, long cpuNs) {
@@ -94,6 +115,15 @@ final class ServiceThreads {
   private static long cpuTime() {
     Procedure p = new Procedure();
     p.give(p.call(Libjvm.symbol("jmm_GetThreadCpuTime"), p.argument(0), p.argument(5)));
+    return p.finish();
+  }
+
+  private static long startedCount() {
+    Procedure p = new Procedure();
+    long function = Libjvm.symbol("jmm_GetLongAttribute");
+    p.give(
+        p.call(
+            function, p.argument(0), Procedure.Word.of(0), Procedure.Word.of(THREAD_TOTAL_COUNT)));
     return p.finish();
   }
 }

@@ -113,7 +113,8 @@ final class Traffic {
         hadInput |= its.read != 0;
         int awake = keepsGettingInput ? its.awake : its.running;
         // Of a large pool a look finds only one awake, which has done little of the work.
-        awake |= keepsGettingRequests ? its.read : 0;
+        // Virtual threads leave none awake at a look that falls between two requests.
+        awake |= keepsGettingRequests && its.read != 0 ? its.read | ~socketLooks : 0;
         for (int look = 0; look < looks; look++) {
           awakeWorkByLookNs[look] += (awake >> look & 1) * usedNs;
         }

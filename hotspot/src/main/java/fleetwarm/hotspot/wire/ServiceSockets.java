@@ -5,13 +5,14 @@ import static fleetwarm.hotspot.machine.Raw.UNSAFE;
 import fleetwarm.hotspot.machine.Raw;
 
 /**
- * Asks the kernel when the service's own TCP and UDP sockets last had data. Its counts of a
- * thread's reads miss {@code recv} and io_uring. It belongs to one thread.
+ * Asks the kernel when the service's own sockets last had data. Its counts of a thread's reads miss
+ * {@code recv} and io_uring. It belongs to one thread.
  */
 public final class ServiceSockets {
   private static final int IOCTL = 16;
   private static final int SO_ACCEPTCONN = 30;
   private static final int SO_PROTOCOL = 38;
+  private static final int UNIX = 0;
   private static final int TCP = 6;
   private static final int UDP = 17;
   private static final int TCP_INFO = 11;
@@ -32,18 +33,32 @@ public final class ServiceSockets {
   private long accepted;
   private long writes;
 
-  /** Whether any has had data since the last call. */
-  public boolean hadInput() {
+  /**
+   * Whether any has had data since the last call. A connection may come and go between two calls,
+   * and the kernel counts those only for TCP and a whole network namespace. So this process must
+   * have written too, and done what the arguments tell of, which a timer that logs does not.
+   *
+   * @param passedInput whether one of the service's threads has read, or woken an event loop
+   */
+  public boolean hadInput(boolean passedInput, boolean startedThread) {
     long nowNs = System.nanoTime();
     long sinceMs = (nowNs - askedNs) / 1_000_000;
     askedNs = nowNs;
-    boolean mayHaveAccepted = mayHaveAccepted();
+    boolean hasWritten = hasWritten();
+    boolean mayHaveAccepted =
+        namespaceHasAccepted() && hasWritten && (passedInput || startedThread);
     long stamps = 0;
     long descriptors = ProcFiles.number(files.text("status"), "FDSize:");
     for (int number = 0; number < descriptors; number++) {
-      int protocol = ask(number, SystemSocket.SOL_SOCKET, SO_PROTOCOL) ? Raw.i4(answer) : 0;
+      int protocol = ask(number, SystemSocket.SOL_SOCKET, SO_PROTOCOL) ? Raw.i4(answer) : -1;
       if (protocol == TCP
           && (hadData(number, sinceMs) || (mayHaveAccepted && isListener(number)))
+          && !Descriptor.isOurs(number)) {
+        return true;
+      } else if (protocol == UNIX
+          && hasWritten
+          && startedThread
+          && isListener(number)
           && !Descriptor.isOurs(number)) {
         return true;
       } else if (protocol == UDP
@@ -57,21 +72,21 @@ public final class ServiceSockets {
     return hadDatagram;
   }
 
-  /**
-   * A connection may come and go between two calls. The kernel counts those only for a whole
-   * network namespace, so this process must have written too: an answer, or a worker's wake-up.
-   */
-  private boolean mayHaveAccepted() {
-    long acceptedBefore = accepted;
-    long writesBefore = writes;
+  private boolean hasWritten() {
+    long before = writes;
+    writes = ProcFiles.number(files.text("io"), "syscw:");
+    return writes != before;
+  }
+
+  private boolean namespaceHasAccepted() {
+    long before = accepted;
     String counters = files.text("net/snmp");
     int at = counters.lastIndexOf("Tcp:");
     for (int column = 0; column < PASSIVE_OPENS && at >= 0; column++) {
       at = counters.indexOf(' ', at + 1);
     }
     accepted = at < 0 ? 0 : ProcFiles.number(counters.substring(at), " ");
-    writes = ProcFiles.number(files.text("io"), "syscw:");
-    return accepted != acceptedBefore && writes != writesBefore;
+    return accepted != before;
   }
 
   private boolean isListener(int number) {

@@ -63,6 +63,20 @@ class TrafficTest {
   }
 
   @Test
+  void carrier_withALookBetweenItsRequests_counts() {
+    runCarrier(1);
+
+    assertThat(traffic.servedNs()).isPositive();
+  }
+
+  @Test
+  void carrier_withRequestsAtFiveLooksOfEight_neverCounts() {
+    runCarrier(3);
+
+    assertThat(traffic.servedNs()).isZero();
+  }
+
+  @Test
   void eventLoop_withATimerAndTwoHealthChecksASecond_neverCounts() {
     runAlone(State.LISTENING, false, 2);
 
@@ -103,6 +117,17 @@ class TrafficTest {
       long cpuNs = look * LOOK_NS / 10;
       Reading thread = new Reading(1, state, isTimer, look % looksToARead == 0, cpuNs);
       traffic.look(List.of(thread), false, look * LOOK_NS, cpuNs);
+    }
+  }
+
+  /** One thread with a tenth of a core, asleep at so many looks of a spell, which find no input. */
+  private void runCarrier(int emptyLooks) {
+    for (int look = 1; look <= 5 * Traffic.LOOKS_IN_A_SPELL; look++) {
+      long cpuNs = look * LOOK_NS / 10;
+      boolean hasRead = look % Traffic.LOOKS_IN_A_SPELL >= emptyLooks;
+      State state = hasRead ? State.LISTENING : State.ASLEEP;
+      traffic.look(
+          List.of(new Reading(1, state, false, hasRead, cpuNs)), hasRead, look * LOOK_NS, cpuNs);
     }
   }
 
