@@ -6,6 +6,11 @@
 
 **Cause.** The client's buffers, and the names and claims of all that it has received, are on the guest's heap.
 
-**What failed.** Dropping all received code at a full heap, which is that fix, does not free these. To close the client for good, or keep its tables off the heap as the agent does, was not tried.
+**What failed.** Dropping all received code at a full heap, which is that fix, does not free these.
+In the case's guest, 10.7 MB were live after the failure with a seeded cache, and 8.1 MB with none. A scratch build kept all tables and entries in direct buffers, which left 8.6 MB.
+Closing the client at a full heap as well left the same. That narrows the gap to half a megabyte of classes, names and threads, and does not close it. It is not in: its memory was never freed,
+and would lie outside the heap's limit in a container.
+
+**Left to try.** A limit on the guest's own objects that the runtime counts, so that the host's heap never decides.
 
 **Test.** `faults/client-takes-the-guests-last-heap`, which is expected to fail.
