@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Writes args[1] levels of two interfaces that extend both of the level below, and a class Leaf on
- * top, which calls a method that only its last interface declares. None has a default method, as the
- * VM would then walk each path too.
+ * top, which calls a method that only its last interface declares. None has a default method, as
+ * the VM would then walk each path too.
  */
 public class Diamonds {
   static final int INTERFACE = ClassFile.ACC_INTERFACE | ClassFile.ACC_ABSTRACT;
@@ -29,7 +29,9 @@ public class Diamonds {
         ClassFile.of()
             .build(
                 type,
-                out -> body.accept(out.withFlags(flags | ClassFile.ACC_PUBLIC).withInterfaceSymbols(faces))));
+                out ->
+                    body.accept(
+                        out.withFlags(flags | ClassFile.ACC_PUBLIC).withInterfaceSymbols(faces))));
     return type;
   }
 
@@ -43,18 +45,33 @@ public class Diamonds {
               write("Right" + level, INTERFACE, below, out -> {}));
     }
     ClassDesc step =
-        write("Step", INTERFACE, List.of(), out -> out.withMethod("step", OPERATOR, ClassFile.ACC_PUBLIC | ClassFile.ACC_ABSTRACT, method -> {}));
+        write(
+            "Step",
+            INTERFACE,
+            List.of(),
+            out ->
+                out.withMethod(
+                    "step", OPERATOR, ClassFile.ACC_PUBLIC | ClassFile.ACC_ABSTRACT, method -> {}));
     ClassDesc top = write("Top", INTERFACE, List.of(below.get(0), below.get(1), step), out -> {});
     write(
         "Leaf",
         0,
         List.of(top, ClassDesc.of("java.util.function.IntBinaryOperator")),
         out -> {
-          out.withMethodBody("<init>", MTD_void, ClassFile.ACC_PUBLIC,
+          out.withMethodBody(
+              "<init>",
+              MTD_void,
+              ClassFile.ACC_PUBLIC,
               code -> code.aload(0).invokespecial(CD_Object, "<init>", MTD_void).return_());
-          out.withMethodBody("step", OPERATOR, ClassFile.ACC_PUBLIC,
+          out.withMethodBody(
+              "step",
+              OPERATOR,
+              ClassFile.ACC_PUBLIC,
               code -> code.iload(1).iconst_3().imul().ireturn());
-          out.withMethodBody("applyAsInt", MethodTypeDesc.of(CD_int, CD_int, CD_int), ClassFile.ACC_PUBLIC,
+          out.withMethodBody(
+              "applyAsInt",
+              MethodTypeDesc.of(CD_int, CD_int, CD_int),
+              ClassFile.ACC_PUBLIC,
               code -> code.aload(0).iload(1).invokeinterface(top, "step", OPERATOR).ireturn());
         });
   }
