@@ -38,3 +38,22 @@ tomcat() {
   build=$(statistic fingerprint stats.json | cut -c1-12) fee=$(grep '^fee' tomcat.log)
   [ -n "$build" ] && [ -n "$fee" ] || broken "$(cat tomcat.log)"
 }
+
+# two_releases TITLE DEPLOY: "DEPLOY FEE" puts a release in place. Each is started twice, the second time unpacked.
+two_releases() {
+  builds=''
+  for release in 1 2; do
+    rm -rf shop t/webapps/* t/work/*
+    $2 $release
+    tomcat :
+    builds="$builds $build"
+    case $fee in "fee $release"*) ;; *) broken "release $release prints $fee" ;; esac
+    tomcat :
+    builds="$builds $build"
+  done
+  echo "== $1"
+  echo "expected: two fingerprints, each twice"
+  echo "got:     $builds"
+  set -- $builds
+  [ "$1" = "$2" ] && [ "$2" != "$3" ] && [ "$3" = "$4" ]
+}

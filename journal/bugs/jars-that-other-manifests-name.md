@@ -6,8 +6,8 @@
 
 **Cause.** The walk of a tree followed no manifest, and only agents of the command line were known.
 
-**Fix.** Both are followed. What a tree's jars name is summed, since a folder lists them in any order.
+**Fix.** Both are followed. What a tree's jars name was summed at first, which [was not enough](class-path-in-a-tree-is-miscounted.md).
 
 **Cost.** Those jars are read.
 
-**Test.** `faults/jars-that-other-manifests-name`, and `FingerprintTest.jarsThatATreeNames_countInAnyOrder`.
+**Test.** `faults/jars-that-other-manifests-name`, and `FingerprintTest.jarsThatATreeNames_countInTheirOrder`.

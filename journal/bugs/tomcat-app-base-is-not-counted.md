@@ -8,6 +8,6 @@
 
 **Fix.** `TomcatContexts` reads each host's `appBase`, and takes `WEB-INF` of a folder outside those. A link on the way to any tree that settings name is checked for a swap, as those of options were.
 
-**Cost.** An `appBase` that holds Tomcat's own folder is left out, since generated classes appear there. Only its contexts count, and the rest needs `--code`.
+**Cost.** Those files are read. An `appBase` that holds Tomcat's own folder [came later](tomcat-in-its-app-base-is-not-counted.md).
 
 **Test.** `faults/tomcat-app-base-is-not-counted`, and `FingerprintTest`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only `docBase` was read.
 
-**Fix.** The `base` of each set of resources counts, if it is mounted where classes are loaded from. A web application's own `META-INF/context.xml` is not read, so what that names needs `--code`.
+**Fix.** The `base` of each set of resources counts, if it is mounted where classes are loaded from. An application's own file of settings [came later](tomcat-own-context-is-not-counted.md).
 
 **Cost.** Those files are read.
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class Code implements Roots {
     /** On a class path, a folder such as {@code .} also holds logs, data and other jars. */
     CLASSES(".class"),
     SOURCES(".java"),
-    TREE(".class .classdata " + Jar.ARCHIVES);
+    TREE(".class .classdata");
 
     private final String suffixes;
 
@@ -33,7 +34,8 @@ final class Code implements Roots {
 
     boolean counts(String name) {
       int dot = name.lastIndexOf('.');
-      return dot >= 0 && suffixes.contains(name.substring(dot) + " ");
+      return (dot >= 0 && suffixes.contains(name.substring(dot) + " "))
+          || (this == TREE && Jar.isArchive(name));
     }
   }
 
@@ -53,11 +55,14 @@ final class Code implements Roots {
   /** The folder of a web archive that is being walked. */
   private @Nullable Unpacked unpacked;
 
-  /** What the manifests in the tree that is being walked name. */
-  private final Set<File> namedInTree = new HashSet<>();
+  /** The digests of the archives and applications in the tree that is being walked, by place. */
+  private final Map<String, Long> partsOfTree = new TreeMap<>();
+
+  /** What the manifests in that tree name, by their jars' places. */
+  private final Map<String, List<File>> namedInTree = new TreeMap<>();
 
   private final Set<Inode> jarsInTrees = new HashSet<>();
-  private boolean orderCounts = true;
+  private boolean followsTree;
   private int keptJars;
   private long digest;
   private boolean hasChanged;
@@ -89,27 +94,41 @@ final class Code implements Roots {
 
   @Override
   public void addEntry(File entry) throws IOException {
-    addEntry(entry, /* onClassPath= */ true);
+    Jar jar = addAlone(entry, /* onClassPath= */ true);
+    if (jar != null) {
+      addNamed(jar, "Class-Path");
+    }
   }
 
-  private void addEntry(File entry, boolean onClassPath) throws IOException {
+  /** For an entry that a loader may know by the name of a link. */
+  private void addAsNamed(File entry, boolean onClassPath) throws IOException {
+    Jar jar = addAlone(entry, onClassPath);
+    if (jar != null) {
+      for (File named : jar.classPathOfAnyLoader()) {
+        addNamed(named);
+      }
+    }
+  }
+
+  /** Null unless the entry is a jar that has not counted yet. */
+  private @Nullable Jar addAlone(File entry, boolean onClassPath) throws IOException {
     Inode inode = Inode.of(entry);
     if (inode == null
-        || (!orderCounts && jarsInTrees.contains(inode))
+        || (followsTree && jarsInTrees.contains(inode))
         || !entry.canRead()
         || !entries.add(inode)) {
-      return;
+      return null;
     }
     if (inode.isFolder()) {
       addFolder(entry, inode, Walk.CLASSES);
-      return;
+      return null;
     }
     Jar jar =
-        inode.isFile() ? read(entry, inode, orderCounts && keptJars-- > 0, onClassPath) : null;
+        inode.isFile() ? read(entry, inode, !followsTree && keptJars-- > 0, onClassPath) : null;
     if (jar != null) {
       add(jar.digest);
-      addNamed(jar, "Class-Path");
     }
+    return jar;
   }
 
   /** Adds the entries that an attribute of a manifest names. */
@@ -121,7 +140,7 @@ final class Code implements Roots {
 
   private void addNamed(File named) throws IOException {
     noteMove(named.getParentFile());
-    addEntry(named);
+    addAsNamed(named, /* onClassPath= */ true);
   }
 
   @Override
@@ -131,26 +150,44 @@ final class Code implements Roots {
       start.checkWayTo(root);
     }
     if (inode == null || !inode.isFolder()) {
-      addEntry(root, /* onClassPath= */ false);
+      addAsNamed(root, /* onClassPath= */ false);
     } else if (root.canRead() && trees.add(inode)) {
       addFolder(root, inode, Walk.TREE);
-      addNamedInTree();
+      finishTree();
     }
   }
 
-  /** A folder lists its jars in any order, so what they name is only summed. */
-  private void addNamedInTree() throws IOException {
-    long before = digest;
-    digest = 0;
-    orderCounts = false;
-    for (File named : namedInTree) {
-      addNamed(named);
+  /** Adds a tree that has only these children of its root. */
+  void addPartOfTree(File root, List<File> children) throws IOException {
+    Inode inode = Inode.of(root);
+    if (inode != null) {
+      start.checkWayTo(root);
+      linked.clear();
+      ancestors.add(inode);
+      for (File child : children) {
+        add(ofChild(child, Walk.TREE, child.getName()));
+      }
+      ancestors.removeLast();
+      finishTree();
+    }
+  }
+
+  /** Names choose which application answers and which jar wins, so their order counts. */
+  private void finishTree() throws IOException {
+    if (partsOfTree.size() > 1) {
+      for (long part : partsOfTree.values()) {
+        add(part);
+      }
+    }
+    partsOfTree.clear();
+    followsTree = true;
+    for (List<File> classPath : namedInTree.values()) {
+      for (File named : classPath) {
+        addNamed(named);
+      }
     }
     namedInTree.clear();
-    orderCounts = true;
-    long sum = digest;
-    digest = before;
-    add(sum);
+    followsTree = false;
   }
 
   /** Adds the file that {@code java Main.java} compiles, and those that it may use. */
@@ -174,7 +211,7 @@ final class Code implements Roots {
 
   private void add(long part) {
     if (part != 0) {
-      digest = orderCounts ? Digest.mix(digest, part) : digest + part;
+      digest = Digest.mix(digest, part);
     }
   }
 
@@ -221,6 +258,11 @@ final class Code implements Roots {
               : ofFolder(file, inode, walk, place + "/");
     }
     hasChanged |= sum != 0 && !named.isFile() && start.isNew(file, named);
+    if (walk == Walk.TREE
+        && sum != 0
+        && (Jar.isArchive(place) || file.getName().equals("WEB-INF"))) {
+      partsOfTree.put(place, sum);
+    }
     return sum;
   }
 
@@ -266,10 +308,14 @@ final class Code implements Roots {
         return 0;
       }
       jarsInTrees.add(inode);
-      for (File named : jar.files("Class-Path")) {
+      List<File> classPath = new ArrayList<>();
+      for (File named : jar.classPathOfAnyLoader()) {
         if (named.exists()) {
-          namedInTree.add(named);
+          classPath.add(named);
         }
+      }
+      if (!classPath.isEmpty()) {
+        namedInTree.put(place, classPath);
       }
       return jar.digest;
     }

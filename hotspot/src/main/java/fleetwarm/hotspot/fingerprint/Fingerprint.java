@@ -85,10 +85,10 @@ public final class Fingerprint implements Supplier<Hash> {
   private Hash compute() throws IOException {
     Code code = new Code(launch.start, coverage);
     code.keepOpen(KEPT_JARS);
-    List<File> trees = TomcatContexts.findTrees(launch, code);
-    launch.addRootsTo(code);
-    for (File tree : trees) {
-      code.addTree(tree);
+    TomcatContexts tomcat = TomcatContexts.read(launch, code);
+    launch.addRootsTo(code, launch.sortedClassPath());
+    if (tomcat != null) {
+      tomcat.addTo(code);
     }
     Jar mainJar = launch.mainJar();
     new Layouts(launch, mainJar).addTo(code);

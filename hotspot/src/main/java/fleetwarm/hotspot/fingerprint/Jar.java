@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * takes a cold JVM several times as long: see journal/starting-the-agent.md.
  */
 final class Jar {
-  /** The suffixes of archives that may hold code, each of four bytes. */
-  static final String ARCHIVES = ".jar .war .ear .rar .sar .nar .hpi .jpi .zip";
+  /** The suffixes of archives that may hold code, each of four bytes, in any case. */
+  private static final byte[] ARCHIVE_BYTES =
+      ".jar .war .ear .rar .sar .nar .hpi .jpi .zip".getBytes(US_ASCII);
 
-  private static final byte[] ARCHIVE_BYTES = ARCHIVES.getBytes(US_ASCII);
+  /** The bits that put such a suffix into lower case. */
+  private static final int LOWER_CASE = 0x20202000;
+
   static final long END = 0x06054b50;
   static final int END_BYTES = 22;
   private static final int LONGEST_COMMENT = 0xFFFF;
@@ -125,15 +128,42 @@ final class Jar {
 
   /** The files that an attribute lists as URLs, as {@code Class-Path} does. */
   List<File> files(String attribute) throws IOException {
+    return files(attribute, /* alsoAsNamed= */ false);
+  }
+
+  /** Only some loaders follow the links to a jar before they look for what it names. */
+  List<File> classPathOfAnyLoader() throws IOException {
+    return files("Class-Path", /* alsoAsNamed= */ true);
+  }
+
+  private List<File> files(String attribute, boolean alsoAsNamed) throws IOException {
     List<File> files = new ArrayList<>();
     for (String url : attribute(attribute).split(" ")) {
       File named = url.isEmpty() ? null : fileOf(url);
-      if (named != null) {
-        File folder = path.getCanonicalFile().getParentFile();
-        files.add(named.isAbsolute() ? named : new File(folder, named.getPath()));
+      if (named != null && named.isAbsolute()) {
+        files.add(named);
+      } else if (named != null) {
+        File real = path.getCanonicalFile();
+        files.add(new File(real.getParentFile(), named.getPath()));
+        if (alsoAsNamed && !real.equals(path.getAbsoluteFile())) {
+          files.add(withoutDots(new File(path.getAbsoluteFile().getParentFile(), named.getPath())));
+        }
       }
     }
     return files;
+  }
+
+  /** As in a URL, where {@code ..} takes a name away even if that is a link's. */
+  private static File withoutDots(File absolute) {
+    File file = new File("/");
+    for (String name : absolute.getPath().split("/")) {
+      if (name.equals("..")) {
+        file = file.getParent() == null ? file : file.getParentFile();
+      } else if (!name.isEmpty() && !name.equals(".")) {
+        file = new File(file, name);
+      }
+    }
+    return file;
   }
 
   /** Null if it is not that of a file. */
@@ -183,8 +213,8 @@ final class Jar {
       int suffix = int4(index, nameEnd - 4);
       if ((suffix == CLASS && int4(index, nameEnd - 6) == DOT_CLASS)
           || ((byte) suffix == '.'
-              && isArchive(suffix)
-              && !(suffix == ZIP
+              && isArchive(suffix | LOWER_CASE)
+              && !((suffix | LOWER_CASE) == ZIP
                   && file != null
                   && isData(file, new Bytes(Arrays.copyOfRange(index, at, name)))))
           || (suffix == DATA && has(index, nameEnd - HIDDEN_CLASS.length, HIDDEN_CLASS))) {
@@ -222,6 +252,11 @@ final class Jar {
     long start = prefixBytes + entry.u4(42);
     Bytes local = Bytes.read(file, start, LOCAL_BYTES);
     return start + LOCAL_BYTES + local.u2(26) + local.u2(28);
+  }
+
+  static boolean isArchive(String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    return bytes.length >= 4 && isArchive(int4(bytes, bytes.length - 4) | LOWER_CASE);
   }
 
   private static boolean isArchive(int suffix) {

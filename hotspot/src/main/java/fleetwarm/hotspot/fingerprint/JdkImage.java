@@ -19,6 +19,7 @@ public final class JdkImage {
   private static final int MOST_ATTRIBUTE_BYTES = 64;
   private static final int MOST_NAME_BYTES = 256;
   private static final int COMPRESSION_HEADER_SIZE = 29;
+  private static final int DECOMPRESSOR_NAME = 20;
 
   // The kinds of attributes.
   private static final int MODULE = 1;
@@ -71,6 +72,7 @@ public final class JdkImage {
     byte[] all = image.read(attributesStart, namesStart - attributesStart);
     Map<Long, String> names = new HashMap<>();
     long sum = 0;
+    boolean sharesTexts = false;
     for (int at = 0; at < offsets.length; at += 4) {
       long[] attributes = attributesAt(all, (int) number(offsets, at, 4));
       if (!JdkModules.has(nameAt(attributes[MODULE], names))
@@ -78,9 +80,14 @@ public final class JdkImage {
         long size = attributes[attributes[COMPRESSED_SIZE] == 0 ? SIZE : COMPRESSED_SIZE];
         Region content = image.part(contentsStart + attributes[OFFSET], size);
         sum += Coverage.ofContent(content.checksum(), size);
+        sharesTexts |=
+            attributes[COMPRESSED_SIZE] != 0
+                && !nameAt(number(content.read(DECOMPRESSOR_NAME, 4), 0, 4), names).equals("zip");
       }
     }
-    return sum;
+    // With --compress=1 a class's texts lie among the names, and it holds only their places.
+    Region texts = image.part(namesStart, contentsStart - namesStart);
+    return sharesTexts ? sum + Coverage.ofContent(texts.checksum(), texts.length) : sum;
   }
 
   private String nameAt(long offset, Map<Long, String> known) throws IOException {

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class Launch {
     this.named = named;
     start = new Start(startedAtMs);
     try {
-      addRootsTo(start);
+      addRootsTo(start, classPath());
     } catch (IOException e) {
       throw new AssertionError("the start reads no file", e);
     }
@@ -85,15 +86,15 @@ public final class Launch {
   }
 
   /** The places that options name. {@link Layouts} finds the rest. */
-  void addRootsTo(Roots roots) throws IOException {
+  void addRootsTo(Roots roots, List<File> classPath) throws IOException {
     for (String path : values("-Xbootclasspath/a:")) {
       addPath(path, roots);
     }
     for (String patch : values("--patch-module=")) {
       addPath(patch.substring(patch.indexOf('=') + 1), roots);
     }
-    for (File entry : classPath()) {
-      roots.addEntry(entry);
+    for (File entry : classPath) {
+      roots.addEntry(inUserFolder(entry));
     }
     addTrees(property("jdk.module.upgrade.path"), File.pathSeparator, roots);
     addTrees(property("jdk.module.path"), File.pathSeparator, roots);
@@ -125,6 +126,13 @@ public final class Launch {
         entries.add(new File(entry.isEmpty() ? "." : entry));
       }
     }
+    return entries;
+  }
+
+  /** The same, with the jars of each wildcard in the order of their names. */
+  List<File> sortedClassPath() throws IOException {
+    List<File> entries = classPath();
+    Wildcards.sort(entries, environment);
     return entries;
   }
 
@@ -209,9 +217,19 @@ public final class Launch {
     }
   }
 
-  private static void addTrees(String path, String separator, Roots roots) throws IOException {
+  private void addTrees(String path, String separator, Roots roots) throws IOException {
     for (String entry : path.split(separator)) {
-      roots.addTree(new File(entry.strip()));
+      roots.addTree(inUserFolder(new File(entry.strip())));
     }
+  }
+
+  /** Loaders resolve a relative path against {@code user.dir}, which an option can move. */
+  private File inUserFolder(File entry) {
+    File folder = new File(property("user.dir"));
+    if (entry.isAbsolute() || entry.getPath().isEmpty() || !folder.isAbsolute()) {
+      return entry;
+    }
+    boolean isMoved = !Objects.equals(Inode.of(folder), Inode.of(new File(".")));
+    return isMoved ? new File(folder, entry.getPath()) : entry;
   }
 }

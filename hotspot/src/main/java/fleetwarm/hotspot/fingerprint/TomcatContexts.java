@@ -10,12 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hosts and contexts in Tomcat's settings. An XML parser would read settings that main may yet
  * make.
  */
 final class TomcatContexts {
+  private static final String WAR = ".war";
+  private static final String OWN_SETTINGS = "META-INF/context.xml";
+
   private final Launch launch;
   private final File base;
   private final File webapps;
@@ -23,12 +27,16 @@ final class TomcatContexts {
   /** The folders of applications, by their real paths. */
   private final Map<File, File> appBases = new LinkedHashMap<>();
 
+  /** The same for those that hold Tomcat's own folder, and so the classes that it generates. */
+  private final Map<File, File> wideAppBases = new LinkedHashMap<>();
+
   private final Map<String, File> appBasesByHost = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   /** Each {@code docBase}, by the folder that Tomcat would unpack it into. */
   private final Map<File, File> docBases = new LinkedHashMap<>();
 
   private final List<File> resources = new ArrayList<>();
+  private final List<File> trees = new ArrayList<>();
 
   private TomcatContexts(Launch launch) throws IOException {
     this.launch = launch;
@@ -36,26 +44,39 @@ final class TomcatContexts {
     webapps = new File(base, "webapps");
     appBases.put(webapps.getCanonicalFile(), webapps);
     readServer();
-    readContextFiles();
+    addResources(tags(new File(base, "conf/context.xml")));
   }
 
-  /**
-   * Gives the trees of code that they name, and tells the code where Tomcat unpacks each archive.
-   */
-  static List<File> findTrees(Launch launch, Code code) throws IOException {
-    return launch.property("catalina.base").isEmpty()
-        ? List.of()
-        : new TomcatContexts(launch).trees(code);
+  /** Also tells the code where Tomcat unpacks each archive. Null if there is no Tomcat. */
+  static @Nullable TomcatContexts read(Launch launch, Code code) throws IOException {
+    if (launch.property("catalina.base").isEmpty()) {
+      return null;
+    }
+    TomcatContexts contexts = new TomcatContexts(launch);
+    // These come first, so that it changes nothing if Tomcat copies their settings into conf.
+    contexts.readApplications();
+    contexts.readContextFiles();
+    contexts.findTrees(code);
+    return contexts;
   }
 
-  private List<File> trees(Code code) throws IOException {
-    List<File> trees = new ArrayList<>(appBases.values());
+  void addTo(Code code) throws IOException {
+    for (File tree : trees) {
+      code.addTree(tree);
+    }
+    for (File appBase : wideAppBases.values()) {
+      code.addPartOfTree(appBase, applicationsIn(appBase));
+    }
+  }
+
+  private void findTrees(Code code) throws IOException {
+    trees.addAll(appBases.values());
     for (Map.Entry<File, File> context : docBases.entrySet()) {
       File named = context.getValue();
       boolean isElsewhere = !isInAnAppBase(named);
       // In an appBase, the folder of that name may have been unpacked by now.
       boolean mayLackSuffix = isElsewhere ? !named.exists() : !named.isFile();
-      File war = mayLackSuffix ? new File(named + ".war") : named;
+      File war = mayLackSuffix ? new File(named + WAR) : named;
       if (war.isFile()) {
         code.expectUnpacked(war, context.getKey());
         trees.add(war);
@@ -65,7 +86,44 @@ final class TomcatContexts {
       }
     }
     trees.addAll(resources);
-    return trees;
+  }
+
+  private void readApplications() throws IOException {
+    List<File> all = new ArrayList<>(appBases.values());
+    all.addAll(wideAppBases.values());
+    for (File appBase : all) {
+      List<File> applications = applicationsIn(appBase);
+      for (File war : applications) {
+        if (war.isFile()) {
+          addResources(tags(Jar.textIn(war, OWN_SETTINGS)));
+        }
+      }
+      for (File folder : applications) {
+        File war = new File(folder + WAR);
+        if (!war.isFile() || !Unpacked.isStale(folder, war)) {
+          addResources(tags(new File(folder, OWN_SETTINGS)));
+        }
+      }
+    }
+  }
+
+  /** The web archives, and the folders that have an application's settings or classes. */
+  private List<File> applicationsIn(File appBase) throws IOException {
+    List<File> applications = new ArrayList<>();
+    for (File file : filesIn(appBase)) {
+      boolean isApplication =
+          file.isFile()
+              ? file.getName().endsWith(WAR)
+              : new File(file, "WEB-INF").exists() || new File(file, OWN_SETTINGS).exists();
+      if (isApplication && file.canRead() && !holdsTomcat(file)) {
+        applications.add(file);
+      }
+    }
+    return applications;
+  }
+
+  private boolean holdsTomcat(File folder) throws IOException {
+    return isWithin(base.getCanonicalFile(), folder.getCanonicalFile());
   }
 
   private void readServer() throws IOException {
@@ -89,6 +147,9 @@ final class TomcatContexts {
         File appBase = appBasesByHost.getOrDefault(host.getName(), webapps);
         for (File file : filesIn(host)) {
           String name = file.getName();
+          if (name.equals("context.xml.default")) {
+            addResources(tags(file));
+          }
           for (String tag : name.endsWith(".xml") ? tags(file) : List.<String>of()) {
             if (tag.startsWith("<Context ")) {
               addContext(tag, appBase, name.substring(0, name.lastIndexOf('.')));
@@ -104,11 +165,9 @@ final class TomcatContexts {
   private File addHost(String tag) throws IOException {
     File named = tag.contains(" appBase") ? resolve(base, attribute(tag, "appBase")) : webapps;
     File real = named.getCanonicalFile();
-    // One that holds Tomcat's own folder also holds the classes that it generates.
-    if (!isWithin(base.getCanonicalFile(), real)) {
-      appBases.putIfAbsent(real, named);
-    }
-    File appBase = appBases.getOrDefault(real, named);
+    Map<File, File> known = holdsTomcat(real) ? wideAppBases : appBases;
+    known.putIfAbsent(real, named);
+    File appBase = known.getOrDefault(real, named);
     appBasesByHost.put(launch.expand(attribute(tag, "name")), appBase);
     return appBase;
   }
@@ -116,6 +175,12 @@ final class TomcatContexts {
   /** Of two with one name, Tomcat runs that of server.xml. */
   private void addContext(String tag, File appBase, String name) {
     docBases.putIfAbsent(new File(appBase, name), resolve(appBase, attribute(tag, "docBase")));
+  }
+
+  private void addResources(List<String> tags) {
+    for (String tag : tags) {
+      addResources(tag);
+    }
   }
 
   /** Those of {@code PreResources} and its like count if they can hold classes. */
@@ -146,7 +211,7 @@ final class TomcatContexts {
         return true;
       }
     }
-    return false;
+    return wideAppBases.containsKey(real.getParentFile()) && !holdsTomcat(real);
   }
 
   private static boolean isWithin(File file, File folder) {
@@ -167,13 +232,15 @@ final class TomcatContexts {
     return files;
   }
 
-  /** Each tag but comments, with spaces for all white space. */
   private static List<String> tags(File file) throws IOException {
+    return file.isFile() && file.canRead()
+        ? tags(new String(new Region(file).read(0, file.length()), UTF_8))
+        : List.of();
+  }
+
+  /** Each tag but comments, with spaces for all white space. */
+  private static List<String> tags(String text) {
     List<String> tags = new ArrayList<>();
-    if (!file.isFile() || !file.canRead()) {
-      return tags;
-    }
-    String text = new String(new Region(file).read(0, file.length()), UTF_8);
     for (int at = text.indexOf('<'); at >= 0; ) {
       int end = text.indexOf(text.startsWith("<!--", at) ? "-->" : ">", at);
       if (end < 0) {

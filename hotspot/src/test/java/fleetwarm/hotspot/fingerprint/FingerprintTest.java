@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
@@ -198,6 +199,25 @@ class FingerprintTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "CLASSPATH, first:lib/*:last, a b",
+    "JDK_JAVA_OPTIONS, --class-path=lib//*, a b",
+    "JDK_JAVA_OPTIONS, -ea @DIR/arguments, a b",
+    "CLASSPATH, other/lib/*:lib/*.jar:*, b a"
+  })
+  void classPath_isSortedOnlyWithinAWildcard(String variable, String value, String order)
+      throws IOException {
+    write("arguments", "-cp\n\"lib/*\"");
+    Map<String, String> environment = Map.of(variable, value.replace("DIR", folder.toString()));
+    List<File> entries = files("z.jar lib/b.jar lib/a.jar lib/0");
+
+    Wildcards.sort(entries, name -> environment.getOrDefault(name, ""));
+
+    assertThat(entries)
+        .isEqualTo(files("z.jar " + order.replaceAll("[ab]", "lib/$0.jar") + " lib/0"));
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "Class-Path: my%20lib.jar main.jar\n",
@@ -250,6 +270,15 @@ class FingerprintTest {
     jar(file, "A.class", "two");
 
     assertThat(launched(option).get()).isNotEqualTo(build);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Djava.class.path=", "-Djdk.module.path="})
+  void relativePath_startsAtUserDir(String option) throws IOException {
+    String jar = jar("a.jar", "A.class", "one");
+
+    assertThat(launched("-Duser.dir=DIR", option + "a.jar").get())
+        .isEqualTo(launched(option + jar).get());
   }
 
   @Test
@@ -350,7 +379,7 @@ class FingerprintTest {
   }
 
   @Test
-  void jarsThatATreeNames_countInAnyOrder() throws IOException {
+  void jarsThatATreeNames_countInTheirOrder() throws IOException {
     jar("x.jar", "A.class", "one");
     jar("y.jar", "B.class", "two");
     jar("tree/a.jar", MANIFEST, "Class-Path: ../x.jar ../y.jar\n");
@@ -360,7 +389,53 @@ class FingerprintTest {
 
     jar("y.jar", "A.class", "one");
 
-    assertThat(launched("--code=DIR/tree").get()).isEqualTo(build).isNotEqualTo(other);
+    Hash swapped = launched("--code=DIR/tree").get();
+    jar("tree/a.jar", MANIFEST, "Class-Path: ../y.jar ../x.jar\n");
+
+    assertThat(launched("--code=DIR/tree").get()).isEqualTo(build);
+    assertThat(List.of(build, other, swapped)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void archivesOfATree_countInTheOrderOfTheirNames() throws IOException {
+    for (int i = 0; i < 10; i++) {
+      jar("one/" + i + ".jar", "A.class", "class " + i);
+      jar("two/lib/v" + (9 - i) + ".JAR", "A.class", "class " + (9 - i));
+      jar("three/" + i + ".jar", "A.class", "class " + (9 - i));
+    }
+
+    assertThat(launched("--code=DIR/one").get())
+        .isEqualTo(launched("--code=DIR/two").get())
+        .isNotEqualTo(launched("--code=DIR/three").get());
+  }
+
+  @Test
+  void unpackedApplications_withTheirNamesSwapped_areAnotherBuild() throws IOException {
+    write("webapps/a/WEB-INF/classes/A.class", "one");
+    write("webapps/b/WEB-INF/classes/A.class", "two");
+    Hash build = launched("-Dcatalina.base=DIR").get();
+
+    write("webapps/a/WEB-INF/classes/A.class", "two");
+    write("webapps/b/WEB-INF/classes/A.class", "one");
+
+    assertThat(launched("-Dcatalina.base=DIR").get()).isNotEqualTo(build);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "conf/context.xml",
+        "conf/Catalina/localhost/context.xml.default",
+        "webapps/shop/META-INF/context.xml"
+      })
+  void resourcesOfAContext_count(String file) throws IOException {
+    write(file, "<PreResources base='${catalina.base}/more' webAppMount='/WEB-INF/lib'/>");
+    jar("more/a.jar", "A.class", "one");
+    Hash build = launched("-Dcatalina.base=DIR").get();
+
+    jar("more/a.jar", "A.class", "two");
+
+    assertThat(launched("-Dcatalina.base=DIR").get()).isNotEqualTo(build);
   }
 
   @Test
@@ -375,7 +450,7 @@ class FingerprintTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a.rar", "a.sar", "a.ear", "lib/a.zip"})
+  @ValueSource(strings = {"a.rar", "a.sar", "a.ear", "lib/a.zip", "a.JAR", "a.Zip"})
   void archiveInAnArchive_counts(String inner) throws IOException {
     assertThat(of(jar("a.ear", inner, "one"))).isNotEqualTo(of(jar("b.ear", inner, "two")));
   }
@@ -437,6 +512,10 @@ class FingerprintTest {
     assertThat(traits).containsEntry("main class", "shop.Main").containsEntry("collector", "G1");
     assertThat(traits.get("agents")).matches("Spy \\p{XDigit}+, libprobe.so");
     assertThat(traits.toString()).doesNotContain("secret", folder.toString());
+  }
+
+  private static List<File> files(String paths) {
+    return new ArrayList<>(Stream.of(paths.split(" ")).map(File::new).toList());
   }
 
   private Hash of(String classPath) {
