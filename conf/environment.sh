@@ -70,6 +70,17 @@ export_entries() {
   done
 } 2>&-
 
+# The exec of bash lowers SHLVL, or makes one. It exports no array, and complains of a constant.
+# shellcheck disable=SC2178,SC3028,SC3044
+keep_shell_level() {
+  [ "$(command -v declare)" = declare ] || return 0
+  case ${SHLVL+=}${SHLVL-} in
+  '') declare -ga SHLVL=0 ;;
+  =[0-9] | =[1-9][0-9] | =[1-9][0-9][0-9]) SHLVL=$((SHLVL + 1)) ;;
+  *) set +e && readonly SHLVL ;;
+  esac
+}
+
 # Debian's shells drop names that are not their kind. This exports such entries as number_entries
 # does, and has $references put them in place of those variables.
 number_dropped() {
@@ -126,6 +137,7 @@ become() {
     fi
     set -- "$took_options" "$hides_home" "$real_home" "$@"
     with_entries export_entries
+    keep_shell_level
   else
     set -- "$took_options" "$hides_home" "$real_home" "$@"
     unset PATH
