@@ -38,7 +38,26 @@ sum_files() {
   description=$(LC_ALL=C && export LC_ALL && describe_files "$1") && printf '%s\n' "$description" | cksum
 }
 
-# Leaves in $misfit why the folder does not fit this start.
+# Takes lines of AotSources. Prints a number that changes with any jar, as CachedJars works it out:
+# the sum of each one's last nine digits of its inode, and seconds and nanoseconds of its last change.
+stamp_jars() {
+  lines=$1 IFS=$newline
+  set -f --
+  for line in $lines; do
+    case $line in jar\ *) set -- "$@" "${line#* }" ;; esac
+  done
+  lines=$(stat -L -c '000000000%i %Z %z' -- "$@") || return
+  stamp=0
+  for line in $lines; do
+    IFS=' .'
+    # shellcheck disable=SC2086
+    set -- $line
+    stamp=$((stamp + 1${1#"${1%?????????}"} + $2 + 1$5 - 2000000000))
+  done
+  echo "$stamp"
+}
+
+# Leaves in $misfit why the folder does not fit this start, or in $stamp which jars it has checked.
 aot_fits() {
   misfit="no AOT cache is known to be right with $unfit_option"
   [ -z "$unfit_option" ] || return 1
@@ -52,6 +71,7 @@ aot_fits() {
   misfit="it was made for other options, or another runtime image"
   [ "$sum" = "$options_sum" ] || return 1
   misfit="it was made for other jars, or in another place"
+  stamp=$(stamp_jars "$files") || return 1
   sum=$(sum_files "$files") && [ "$sum" = "$files_sum" ] || return 1
   misfit="it is damaged"
   sum=$(cksum <"$aot/$aot_cache") && [ "$sum" = "$cache_sum" ]
@@ -62,12 +82,15 @@ list_sources() {
   "$java" -cp "$home/lib/hotspot/hotspot.jar" fleetwarm.hotspot.aot.AotSources "=$jar" "=$class_path" "=$module_path"
 }
 
-# Runs the service, for as long as $traffic does if there is one.
+# Runs the service, for as long as $traffic does if there is one, and leaves its process id in $service.
+# A child JVM may copy its options, so each JVM writes a cache of its own into $drafts.
 train() {
   set -- "@$home/conf/java.options" ${add_module:+"$add_module"} \
-    "@$home/conf/aot.options" "-XX:AOTCacheOutput=$aot/$aot_cache" "$@"
+    "@$home/conf/aot.options" "-XX:AOTCacheOutput=$drafts/%p.aot" "$@"
   if [ -z "$traffic" ]; then
-    (become "$java" "$@") || fail "the service ended with the status $?, so no cache was made."
+    (/bin/sh -c 'echo $PPID' >"$drafts/service" && become "$java" "$@") ||
+      fail "the service ended with the status $?, so no cache was made."
+    read -r service <"$drafts/service"
     return
   fi
   become "$java" "$@" &
@@ -103,11 +126,18 @@ prepare_aot() {
   [ -z "$unfit_option" ] || fail "no AOT cache is known to be right with $unfit_option; leave that out."
 
   files=$(list_sources) || exit
-  if ! { options_sum=$(sum_options) && files_sum=$(sum_files "$files"); }; then
-    fail "cannot sum the service's files. That takes cksum, readlink, ls and find."
+  if ! { options_sum=$(sum_options) && files_sum=$(sum_files "$files") && stamp=$(stamp_jars "$files"); }; then
+    fail "cannot sum the service's files. That takes cksum, stat, readlink, ls and find."
   fi
+  drafts=$aot/fleetwarm.drafts
+  rm -rf "$drafts" && mkdir "$drafts"
+  trap 'rm -rf "$drafts" || true' EXIT
   train "$@" >&2
-  [ -s "$aot/$aot_cache" ] || fail "the JVM made no cache; see its messages above."
+  # The JVM removes its record of the run only once the cache is whole.
+  if [ ! -s "$drafts/pid$service.aot" ] || [ -e "$drafts/pid$service.aot.config" ]; then
+    fail "the JVM made no cache; see its messages above. A script that stands for java must exec it."
+  fi
+  mv "$drafts/pid$service.aot" "$aot/$aot_cache"
   if [ "$(list_sources)" != "$files" ] || [ "$(sum_files "$files")" != "$files_sum" ]; then
     fail "the service's files changed meanwhile, so no cache was made."
   fi

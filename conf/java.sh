@@ -61,7 +61,9 @@ plan() {
   if [ -n "$aot" ]; then
     # shellcheck source=/dev/null
     . "$home/conf/aot.sh"
-    if ! aot_fits; then
+    if aot_fits; then
+      echo "stamp=$stamp"
+    else
       say "starting without the AOT cache in $aot: $misfit"
       echo "aot=''"
     fi
@@ -89,6 +91,7 @@ plain | *add_module=*) ;;
 esac
 [ "$planned" != plain ] || become "$java" "$@"
 eval "$planned"
+own_words=$# own_line="$java $*"
 
 # Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
 # saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
@@ -100,9 +103,18 @@ fi
 
 if [ -n "$aot" ]; then
   # If the JVM finds that the cache is not for it, it says so and does without.
-  set -- "-XX:AOTCache=$aot/$aot_cache" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
+  set -- "-XX:AOTCache=$aot/$aot_cache" "-Dfleetwarm.jars=$stamp" '-Xlog:aot*=off,cds*=off' -Xlog:aot=error:stderr "$@"
 fi
 if [ -n "$limits_avx" ]; then set -- "@$home/conf/seeder.options" "$@"; fi
 
 # From the first option to the agent, AddedOptions hides ours from a child JVM that copies them.
-become "$java" -Dfleetwarm.added= "@$home/conf/java.options" ${add_module:+"$add_module"} "$@"
+set -- -Dfleetwarm.added= "@$home/conf/java.options" ${add_module:+"$add_module"} "$@"
+
+# The JDK reads 4 KiB of a command line. The subshell is for bash, which would count letters.
+line="$java $*"
+if [ ${#line} -ge 1000 ] && (LC_ALL=C && [ ${#own_line} -lt 4096 ] && [ ${#line} -ge 4095 ]); then
+  obstacle="our options would take the command line past the 4 KiB that ProcessHandle reads; put some of yours in an @file"
+  run_plain
+  shift $(($# - own_words))
+fi
+become "$java" "$@"

@@ -8,7 +8,7 @@
 
 agent=$home/lib/hotspot/agent.jar aot_cache=fleetwarm.aot
 obstacle='' culprit='' runs_nothing='' add_module=''
-modular='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize='' sets_avx=''
+modular='' limit='' has_module='' has_agent='' has_archive='' has_loader='' cramped='' may_vectorize='' sets_avx=''
 
 # Where the code is: the values of -jar, -cp and -p.
 jar='' class_path=${CLASSPATH-} module_path=''
@@ -17,11 +17,13 @@ jar='' class_path=${CLASSPATH-} module_path=''
 # name of one that no cache is known to be right with.
 class_options='' unfit_option=''
 
+# shellcheck disable=SC3013
 note_option() {
   case $1 in
   -XX:VMOptionsFile=*) read_file "${1#*=}" variable note_option ;;
   -XX:Flags=*) read_file "${1#*=}" arguments note_flag ;;
-  -m | --module | --module=* | --limit-modules*) modular=yes ;;
+  -m | --module | --module=*) modular=yes ;;
+  --limit-modules=*) modular=yes limit=,${1#*=}, ;;
   -javaagent:*) has_agent=yes has_module=yes ;;
   --add-modules=*) note_modules "${1#*=}," ;;
   --class-path=* | -Djava.class.path=*) class_path=${1#*=} ;;
@@ -47,6 +49,7 @@ note_option() {
     --upgrade-module-path=* | --source=* | -Djava.system.class.loader=* | -XX:Shared*File=* | -XX:*AOT*=* | -XX:[+-]AOT*)
     unfit_option=${1%%[=/]*}
     ;;
+  -Duser.dir=*) [ "${1#*=}" -ef . ] || unfit_option=${1%%=*} ;;
   -Djava.awt.* | -Djava.io.* | -Djava.library.* | -Djava.net.* | -Djava.security.egd=* | -Djava.util.logging.*) ;;
   -Djava.* | -Djdk.* | -Dsun.* | -Djarmode*) class_options=$class_options$1$newline ;;
   -D* | -XX:* | -Xm[nsx]* | -Xss* | -Xlog* | -verbose* | -server | --class-path=* | --module-path=*) ;;
@@ -120,7 +123,10 @@ read_jvm_arguments() {
 
 check_options() {
   if [ -n "$modular" ] && [ -z "$has_module" ]; then add_module=--add-modules=java.instrument; fi
-  if [ -n "$add_module" ] && [ -n "$has_archive" ]; then
+  case $limit in *,java.instrument,* | *,java.se,*) limit='' ;; esac
+  if [ -n "$add_module" ] && [ -n "$limit" ]; then
+    obstacle="the agent needs java.instrument, which --limit-modules does not name"
+  elif [ -n "$add_module" ] && [ -n "$has_archive" ]; then
     obstacle="the agent needs $add_module, and its archive of classes was made without"
   elif [ -n "$has_loader" ] && [ -z "$has_agent" ]; then
     obstacle="the JVM would stop if its own system class loader cannot take an agent"

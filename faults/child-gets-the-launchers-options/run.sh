@@ -26,6 +26,7 @@ both() {
 set -- -cp main.jar:fees.jar Main
 both 'the options of an instance' '' "$@" options
 both 'the options of a seeder with a limit on modules' '--seed --name v1' --limit-modules java.management "$@" options
+both 'the same, if the limit admits the agent' '--seed --name v1' --limit-modules java.management,java.instrument "$@" options
 both 'the options with --aot' '--aot aot' "$@" options
 both 'an update and a restart with --aot' '--aot aot --stats stats.json --cohort a' "$@" restart
 export JAVA_TOOL_OPTIONS=-javaagent:main.jar _JAVA_OPTIONS=-Dlast=1

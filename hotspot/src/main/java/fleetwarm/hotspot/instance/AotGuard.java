@@ -87,6 +87,7 @@ final class AotGuard {
       if (jars.count() == 1 && path.getURLs().length == 1 && guard.waiting.isEmpty()) {
         // It has the main class, so plain java opens it now.
         var unused = path.getResource(JarFile.MANIFEST_NAME);
+        guard.check(0, null);
       } else {
         Raw.UNSAFE.putReferenceVolatile(loader, LOCKS, new Locks(guard));
       }

@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The files that an AOT cache stands for, as they were before main. conf/aot.sh lists them. */
 final class CachedJars {
+  private static final String STAMP = "fleetwarm.jars";
+  private static final long BILLION = 1_000_000_000;
+
   private final Map<File, @Nullable Inode> files = new HashMap<>();
   private boolean hasFolders;
 
+  /** Throws if they are not those that the launcher has checked. */
   CachedJars(File key) throws IOException {
+    String checked = System.clearProperty(STAMP);
+    long stamp = 0;
     String text;
     try (InputStream in = new FileInputStream(key)) {
       text = new String(in.readAllBytes(), Charset.forName(System.getProperty("sun.jnu.encoding")));
@@ -32,8 +38,18 @@ final class CachedJars {
         }
         files.put(file, inode);
         hasFolders |= isFolder;
+        stamp += inode == null || isFolder ? 0 : stampOf(inode);
       }
     }
+    if (checked != null && Long.parseLong(checked) != stamp) {
+      throw new IOException("a jar has changed during the start");
+    }
+  }
+
+  private static long stampOf(Inode jar) {
+    return Long.remainderUnsigned(jar.number, BILLION)
+        + jar.changedNs / BILLION
+        + jar.changedNs % BILLION;
   }
 
   int count() {
