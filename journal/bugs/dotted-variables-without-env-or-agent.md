@@ -7,7 +7,9 @@ the environment before ours starts. The launcher says so.
 
 **Cause.** The shell keeps no variable with such a name, so another program must put it back between the shell and the JVM.
 
-**Why it stays.** There is none. Of the tools of POSIX only `env` and `sh` set a variable and then become a command. Such an `env` takes the value only from its command line, where every user of the
+**What failed.** `export` refuses the name in dash and in bash. BusyBox's `awk` does not hand on what is put into `ENVIRON`. Its `xargs` reads the entry from a pipe or a file, but then puts it on a command line.
+
+**No fix is possible** with what such a machine has, short of showing the values. Of the tools of POSIX only `env` and `sh` set a variable and then become a command. Such an `env` takes the value only from its command line, where every user of the
 machine can read it, and these variables hold passwords. `JDK_JAVA_OPTIONS` needs no shell.
 
 **Test.** `faults/dotted-variables-without-env-or-agent`, an expected failure.

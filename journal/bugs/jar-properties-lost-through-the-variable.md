@@ -9,4 +9,6 @@
 **What failed.** We named `boot/agent.jar` in the variable, which cannot tell whether the command has an archive. With one, the JVM said `boot classpath is longer than expected` and ran without it, and under
 `-Xshare:on` it did not start. That is worse. Beside a native agent or another boot path [it works](jar-properties-lost-beside-a-boot-path.md).
 
+**Left to try.** Having the VM initialize `JarFile` and its helpers a second time. Compiled code and open jars would keep the first values, so it is not known to be safe.
+
 **Test.** `faults/jar-properties-lost-through-the-variable`, an expected failure.

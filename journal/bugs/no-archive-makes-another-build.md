@@ -13,4 +13,6 @@ Leaving the base out of the fingerprint. An instance with no archive then ran `E
 way round the instance crashed. A claim could keep that code out. But the archive also fixes the order of the JDK's methods, and nobody has shown that C2 relies on nothing else of it, so the
 builds stay apart. A seeder with `-Xshare:off` warms such instances.
 
+**Left to try.** That claim, after a review of what else C2 takes from the archive.
+
 **Test.** `faults/no-archive-makes-another-build`, an expected failure.

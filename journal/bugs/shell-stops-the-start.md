@@ -6,7 +6,10 @@
 
 **Cause.** dash refuses an `OPTIND` that is no number, and keeps each script on a descriptor of 10 or more.
 
-**Why it stays.** With that variable, or under 12 descriptors, dash ends before the script's first line, so no script can mend it. A first line of `env -S -u OPTIND` would take the variable from the
-service, and BusyBox has no `-S`. `JDK_JAVA_OPTIONS` needs no shell. From 12 to 14 it is the three scripts that the launcher sources within each other, which are left apart: one script would gain those three descriptors and no more.
+**What failed.** Other first lines, in a script of one `echo`. `/bin/sh`, also with `-p` or `+e`, ends in both cases. `/usr/bin/env -S OPTIND=1 sh` survives the variable but not 10 descriptors, and BusyBox's
+`env` has no `-S`, so no service would start on such an image.
+
+**No fix is possible** in a script for `/bin/sh`: with that variable, or under 12 descriptors, dash ends before the script's first line. It would take a compiled launcher. `JDK_JAVA_OPTIONS` needs no shell.
+From 12 to 14 it is the three scripts that the launcher sources within each other, which are left apart: one script would gain those three descriptors and no more.
 
 **Test.** `faults/shell-stops-the-start`, an expected failure.

@@ -1,6 +1,6 @@
 # Through JDK_JAVA_OPTIONS, some services do not start
 
-**Found by** a model tester, at e0f0cbc. **It has no fix in Java, and stays open.**
+**Found by** a model tester, at e0f0cbc. **No fix is possible** in Java, so it stays open.
 
 **Showed as.** With the agent named in the variable, the JVM stops if it is to write an archive of classes, or if its system class loader takes no agents.
 
