@@ -233,8 +233,10 @@ final class TomcatContexts {
   }
 
   private static List<String> tags(File file) throws IOException {
+    // Tomcat may be unpacking it, so its length is asked for once.
+    Region text = new Region(file);
     return file.isFile() && file.canRead()
-        ? tags(new String(new Region(file).read(0, file.length()), UTF_8))
+        ? tags(new String(text.read(0, text.length), UTF_8))
         : List.of();
   }
 
