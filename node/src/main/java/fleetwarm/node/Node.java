@@ -3,6 +3,7 @@ package fleetwarm.node;
 import fleetwarm.node.disk.Descriptors;
 import fleetwarm.node.disk.DiskException;
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.http.PeerNetwork;
 import fleetwarm.node.http.Server;
 import fleetwarm.node.replica.Host;
@@ -21,8 +22,8 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -45,10 +46,14 @@ public final class Node implements AutoCloseable {
   /**
    * Returns once the node listens; it becomes ready later.
    *
+   * @param onFailure gets the cause if the node has had to stop working, also while this call waits
+   *     for a disk that hangs. The node must then be closed.
    * @throws IllegalArgumentException if the data folder is another member's or another format's
    */
-  public static Node start(Settings settings, Logger log) throws IOException {
+  public static Node start(Settings settings, Logger log, Consumer<Throwable> onFailure)
+      throws IOException {
     Node node = new Node(log);
+    var unused = node.threads.failure.thenAccept(onFailure);
     try {
       node.open(settings);
       return node;
@@ -61,7 +66,9 @@ public final class Node implements AutoCloseable {
   private void open(Settings settings) throws IOException {
     Descriptors descriptors = Descriptors.ofThisProcess();
     Sealer sealer = new Sealer(settings.key().answeringReaders());
-    disk = new RocksDisk(settings.data(), threads.replica, log::warn);
+    Waits waits = new Waits();
+    threads.watchEvery(1_000, waits::watch);
+    disk = new RocksDisk(settings.data(), threads.replica, log::warn, waits);
     Store store = new Store(disk);
     PeerNetwork network =
         new PeerNetwork(
@@ -103,7 +110,6 @@ public final class Node implements AutoCloseable {
                 service, shop, settings.members().count(), descriptors.connections(), this::onBug)
             .listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
-    threads.watchEvery(1_000, disk::watch);
     threads.every(Service.BEAT_MS, service::beat);
   }
 
@@ -147,11 +153,6 @@ public final class Node implements AutoCloseable {
   public Standing standing() {
     RocksDisk open = disk;
     return open != null && open.isStalled() ? standing.stalled() : standing;
-  }
-
-  /** Completes with the cause if the node has had to stop working. It must then be closed. */
-  public CompletableFuture<Throwable> failure() {
-    return threads.failure;
   }
 
   /** All that the node acknowledged is durable already, so there is nothing to flush. */

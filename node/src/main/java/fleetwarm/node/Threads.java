@@ -2,6 +2,7 @@ package fleetwarm.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Members;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -21,7 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
  * it: a node that may be wrong about its disk must not answer.
  */
 final class Threads {
-  private static final long STOP_TIMEOUT_MS = 3_000;
+  private static final long STOP_TIMEOUT_MS = Waits.LIMIT_SECONDS * 1_000L;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();

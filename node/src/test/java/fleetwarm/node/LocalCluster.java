@@ -79,7 +79,9 @@ public final class LocalCluster implements AutoCloseable {
   private Node start(int port, Members members, Path data) throws IOException {
     InetSocketAddress listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     return Node.start(
-        new Settings(listen, members, data, key, acceptLoss, quotas), new ListLogger(log));
+        new Settings(listen, members, data, key, acceptLoss, quotas),
+        new ListLogger(log),
+        failure -> {});
   }
 
   /** A second node under a member's name, on an empty disk and another port. */

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Option;
       "  fleetwarm node --listen 0.0.0.0:7400 --advertise b:7400 --peers a:7400,b:7400,c:7400 --data d"
     })
 final class NodeCommand implements Callable<Integer> {
+  private static final int STOP_SECONDS = 5;
+
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
@@ -89,25 +93,32 @@ final class NodeCommand implements Callable<Integer> {
   boolean untilInputEnds;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     // A replaced member may have a new address under its old name.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Settings settings = settings();
     Logger log = LoggerFactory.getLogger("fleetwarm node " + settings.members().selfName());
-    Node node = Node.start(settings, log);
+    Node node = Node.start(settings, log, failure -> fail(failure, log));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
     if (untilInputEnds) {
       new Thread(NodeCommand::exitWhenInputEnds).start();
     }
-    Throwable failure = node.failure().join();
-    if (failure instanceof DiskException) {
-      log.error("stopping: {}", failure.getMessage());
-    } else {
-      log.error("stopping: {}", failure.getMessage(), failure);
-    }
-    Runtime.getRuntime().halt(1);
+    Thread.currentThread().join(); // A signal or a failure ends the process.
     return 1;
+  }
+
+  /** It halts even if the heap has no room for the message. */
+  private static void fail(Throwable failure, Logger log) {
+    try {
+      if (failure instanceof DiskException) {
+        log.error("stopping: {}", failure.getMessage());
+      } else {
+        log.error("stopping: {}", failure.getMessage(), failure);
+      }
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   private Settings settings() throws IOException {
@@ -129,8 +140,13 @@ final class NodeCommand implements Callable<Integer> {
     return Address.parseList(text).get(0);
   }
 
-  /** Being told to stop is no failure, so the status is 0 and not the signal's. */
+  /**
+   * Being told to stop is no failure, so the status is 0 and not the signal's. Nothing is lost by
+   * not waiting for a slow disk.
+   */
   private static void stop(Node node, Logger log) {
+    CompletableFuture.delayedExecutor(STOP_SECONDS, TimeUnit.SECONDS, Runnable::run)
+        .execute(() -> Runtime.getRuntime().halt(0));
     try {
       node.close();
     } catch (IOException e) {

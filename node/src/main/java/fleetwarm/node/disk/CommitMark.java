@@ -30,7 +30,7 @@ import org.rocksdb.WriteBatch;
  * </ul>
  */
 final class CommitMark implements AutoCloseable {
-  private static final String FILE = "last-commit";
+  static final String FILE = "last-commit";
 
   /** The marks' keys sort after all others. */
   private static final byte PREFIX = (byte) 0xFF;

@@ -35,8 +35,6 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private static final int SCRUB_PAUSES_PER_READ = 4;
   private static final long TENDING_INTERVAL_NS = 250_000_000;
   private static final long RECLAIM_RETRY_NS = 2_000_000_000;
-  private static final int STALL_SECONDS = 10;
-  private static final int WAIT_LIMIT_SECONDS = 60;
   private static final byte[] NO_ROOM = new byte[0];
 
   private final DataFolder folder;
@@ -49,7 +47,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Reclaimer reclaimer;
   private final Headroom headroom;
   private final CommitMark mark;
-  private final Waits waits = new Waits();
+  private final Presence presence;
+  private final Waits waits;
   private final long placeId;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "disk"));
@@ -75,13 +74,27 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   /** Opens the store in a data folder. One that is damaged is set aside for an empty one. */
   public RocksDisk(Path path, Executor replicaThread, Consumer<String> log) throws IOException {
-    this(path, replicaThread, log, SCRUB_AT_START_MS);
+    this(path, replicaThread, log, new Waits());
+  }
+
+  /** The caller may watch {@code waits}, also while the store opens. */
+  public RocksDisk(Path path, Executor replicaThread, Consumer<String> log, Waits waits)
+      throws IOException {
+    this(path, replicaThread, log, waits, SCRUB_AT_START_MS);
   }
 
   RocksDisk(Path path, Executor replicaThread, Consumer<String> log, long scrubMs)
       throws IOException {
+    this(path, replicaThread, log, new Waits(), scrubMs);
+  }
+
+  private RocksDisk(
+      Path path, Executor replicaThread, Consumer<String> log, Waits waits, long scrubMs)
+      throws IOException {
+    this.waits = waits;
     this.replicaThread = replicaThread;
     this.log = log;
+    waits.begin();
     folder = new DataFolder(path);
     try {
       Ballast ballast = new Ballast(folder.store().resolveSibling("ballast"));
@@ -92,16 +105,19 @@ public final class RocksDisk implements Disk, AutoCloseable {
       tuning = new Tuning();
       synced = new WriteOptions().setSync(true);
       Headroom.prepareOpening(folder.store(), tuning.options, ballast);
-      Opened opened = openOrReplace(folder, tuning.options, scrubMs, log);
+      Opened opened = openOrReplace(tuning.options, scrubMs);
       db = opened.db();
       scrubber = opened.scrubber();
       headroom = new Headroom(db, tuning.options, ballast, spares);
       mark = new CommitMark(db, folder.store());
+      presence = new Presence(db, folder.store(), folder.store().resolve(CommitMark.FILE));
       placeId = folder.placeId();
       folder.noteStore();
     } catch (RocksDBException | IOException e) {
       folder.close();
       throw new IOException("cannot open the store in " + path + ": " + e.getMessage(), e);
+    } finally {
+      waits.end();
     }
     reclaimer = new Reclaimer(db);
     upkeep.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -110,31 +126,31 @@ public final class RocksDisk implements Disk, AutoCloseable {
     keepUp(0, this::scrub);
   }
 
-  private static Opened openOrReplace(
-      DataFolder folder, Options options, long scrubMs, Consumer<String> log)
-      throws RocksDBException, IOException {
+  private Opened openOrReplace(Options options, long scrubMs) throws RocksDBException, IOException {
     if (folder.hasLostItsStore()) {
       folder.replaceLostStore();
       log.accept("the store has been deleted from " + folder.store());
     }
     try {
-      return open(folder, options, scrubMs);
+      return open(options, scrubMs);
     } catch (RocksDBException e) {
+      waits.begin();
       if (!Damage.explains(e, folder.store())) {
         throw e;
       }
       Path aside = folder.setStoreAside();
       log.accept("the store is damaged (" + e.getMessage() + "); moved it to " + aside);
-      return open(folder, options, scrubMs);
+      return open(options, scrubMs);
     }
   }
 
-  private static Opened open(DataFolder folder, Options options, long scrubMs)
-      throws RocksDBException, IOException {
+  private Opened open(Options options, long scrubMs) throws RocksDBException, IOException {
+    waits.begin();
     RocksDB db = RocksDB.open(options, folder.store().toString());
     try {
-      Scrubber scrubber = new Scrubber(db, options, folder.store());
+      Scrubber scrubber = new Scrubber(db, options, folder.store(), waits);
       scrubber.readAtStart(scrubMs);
+      waits.begin();
       CommitMark.check(db, folder.store());
       return new Opened(db, scrubber);
     } catch (RocksDBException | IOException e) {
@@ -168,6 +184,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   private void tend() throws RocksDBException, IOException {
+    presence.ensure();
     if (hasPulled && folder.shrinkAside(Quotas.RESERVE_BYTES + Headroom.MAX_BALLAST_BYTES)) {
       log.accept("deleted tables from " + folder.aside() + " to make room");
     }
@@ -304,19 +321,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
             replicaThread.execute(whenDurable);
           } catch (RocksDBException | IOException e) {
             stop(failure("a write failed", e));
+          } catch (DiskException e) {
+            stop(e);
           }
         });
-  }
-
-  /**
-   * Throws once a read or a commit has taken a minute. Call it every second, from a thread that
-   * never waits for the disk.
-   */
-  public void watch() {
-    waits.tick();
-    if (waits.longest() > WAIT_LIMIT_SECONDS) {
-      throw new DiskException("a read or write has not ended in " + WAIT_LIMIT_SECONDS + " s");
-    }
   }
 
   /** For the others who use this disk, so that their waits are watched too. */
@@ -326,7 +334,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   @Override
   public boolean isStalled() {
-    return waits.longest() > STALL_SECONDS;
+    return waits.isStalled();
   }
 
   private void write(Batch batch) throws RocksDBException, IOException {
@@ -344,6 +352,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       }
       mark.advance(rocks);
       db.write(synced, rocks);
+      presence.ensure();
       mark.note();
     }
     if (batch.changes().stream().anyMatch(Batch.DeleteRange.class::isInstance)) {
@@ -379,8 +388,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
     upkeep.shutdown();
     reclaimer.cancel();
     try {
-      if (!writer.awaitTermination(5, TimeUnit.SECONDS)
-          || !upkeep.awaitTermination(5, TimeUnit.SECONDS)) {
+      if (!writer.awaitTermination(Waits.LIMIT_SECONDS, TimeUnit.SECONDS)
+          || !upkeep.awaitTermination(Waits.LIMIT_SECONDS, TimeUnit.SECONDS)) {
         throw new IOException("a write to the disk has not returned");
       }
     } catch (InterruptedException e) {

@@ -31,9 +31,11 @@ final class Scrubber {
   private final RocksDB db;
   private final Options options;
   private final Path store;
+  private final Waits waits;
   private final Queue<Path> unread;
 
-  Scrubber(RocksDB db, Options options, Path store) {
+  Scrubber(RocksDB db, Options options, Path store, Waits waits) {
+    this.waits = waits;
     this.db = db;
     this.options = options;
     this.store = store;
@@ -69,6 +71,7 @@ final class Scrubber {
   }
 
   private void read(Path table) throws RocksDBException {
+    waits.begin();
     try (SstFileReader reader = new SstFileReader(options)) {
       reader.open(table.toString());
       reader.verifyChecksum();
@@ -77,6 +80,8 @@ final class Scrubber {
       if (tables().contains(table)) {
         throw new RocksDBException(table + ": " + e.getMessage(), e.getStatus());
       }
+    } finally {
+      waits.end();
     }
   }
 

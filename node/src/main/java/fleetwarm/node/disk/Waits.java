@@ -9,6 +9,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * the whole process is no fault.
  */
 public final class Waits {
+  /** A disk that answers within this time has not failed. */
+  public static final int LIMIT_SECONDS = 60;
+
+  private static final int STALL_SECONDS = 10;
   private static final int NOT_WAITING = -1;
 
   private final List<AtomicInteger> all = new CopyOnWriteArrayList<>();
@@ -29,12 +33,23 @@ public final class Waits {
     own.get().set(NOT_WAITING);
   }
 
-  void tick() {
+  /**
+   * Throws once a wait has taken a minute. Call it every second, from a thread that never waits for
+   * the disk.
+   */
+  public void watch() {
     all.forEach(ticks -> ticks.updateAndGet(count -> count == NOT_WAITING ? count : count + 1));
+    if (longest() > LIMIT_SECONDS) {
+      throw new DiskException("a read or write has not ended in " + LIMIT_SECONDS + " s");
+    }
+  }
+
+  boolean isStalled() {
+    return longest() > STALL_SECONDS;
   }
 
   /** The ticks of the longest wait that has not ended. */
-  int longest() {
+  private int longest() {
     int longest = 0;
     for (AtomicInteger ticks : all) {
       longest = Math.max(longest, ticks.get());

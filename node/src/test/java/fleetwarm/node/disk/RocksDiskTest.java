@@ -208,6 +208,35 @@ class RocksDiskTest {
     assertThat(excess).isLessThan(Quotas.RESERVE_BYTES / 2);
   }
 
+  @Test
+  void close_whileACommitTakesSeconds_waitsAndFreesTheFolder() throws IOException {
+    try (RocksDisk disk = open()) {
+      disk.commit(
+          new Batch(),
+          () ->
+              new CompletableFuture<Boolean>().completeOnTimeout(true, 7, TimeUnit.SECONDS).join());
+    }
+    open().close();
+    assertThat(log).isEmpty();
+  }
+
+  @Test
+  void open_logWasDeletedUnderAnIdleStore_hasItsEntries() throws Exception {
+    try (RocksDisk disk = open()) {
+      put(disk, 1);
+      Files.delete(writeAheadLog());
+      LocalCluster.await(
+          "a table",
+          () ->
+              Stream.of(folder.resolve("store").toFile().list())
+                  .anyMatch(name -> name.endsWith(".sst")));
+    }
+    try (RocksDisk disk = open()) {
+      assertThat(disk.contains(new byte[] {1})).isTrue();
+    }
+    assertThat(log).isEmpty();
+  }
+
   /** Writes values that do not compress, under random keys with one first byte. */
   private void fill(Disk disk, int firstByte, int mebibytes) {
     for (int i = 0; i < mebibytes; i++) {

@@ -1,0 +1,13 @@
+# A read that hung at the start or in the scrubber had no watchdog
+
+**Found by** a model developer, from a tester's lead.
+
+**Showed as.** A node whose first read of a table hung never listened and never exited. If the scrubber's read hung, the node ran on with no upkeep, so it would free no room after a `retire`.
+
+**Cause.** The watchdog began once the store was open, and knew nothing of the scrubber.
+
+**Fix.** It begins first, and ends the process itself. Opening the store counts as one wait, and so does each table that the scrubber reads.
+
+**Cost.** A disk too slow to replay the store's log within a minute starts no node. That log is usually under 32 MiB.
+
+**Test.** `faults/hung-read-has-no-watchdog`.
