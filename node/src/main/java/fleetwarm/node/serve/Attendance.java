@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The state that each follower's last poll named. It is kept with the follower's connection, so the
@@ -28,13 +29,17 @@ final class Attendance {
 
   private record Follower(Hash fingerprint, String state) {}
 
-  private record Sighting(Follower follower, long atMs) {}
+  record Feed(Hash fingerprint, String cohort) {}
+
+  private record Sighting(Follower follower, String cohort, long atMs) {}
 
   private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
 
   void note(Request.Follow follow, Reply reply, long nowMs) {
     String state = reply.isReader() && isSeeders(follow.state()) ? READING_SEEDER : follow.state();
-    reply.listIn(byConnection, new Sighting(new Follower(follow.fingerprint(), state), nowMs));
+    reply.listIn(
+        byConnection,
+        new Sighting(new Follower(follow.fingerprint(), state), follow.cohort(), nowMs));
   }
 
   /** These states open or close the gate of {@code await}, so they take the fleet key. */
@@ -42,12 +47,20 @@ final class Attendance {
     return state.equals(Census.SEEDING) || state.equals(Census.IMMATURE);
   }
 
+  private Stream<Sighting> present(long nowMs) {
+    return byConnection.values().stream().filter(sighting -> nowMs - sighting.atMs() < SILENT_MS);
+  }
+
+  /** Those that are being followed. */
+  List<Feed> feeds(long nowMs) {
+    return present(nowMs)
+        .map(each -> new Feed(each.follower().fingerprint(), each.cohort()))
+        .distinct()
+        .toList();
+  }
+
   List<Census.Group> groups(long nowMs) {
-    return byConnection.values().stream()
-        .filter(sighting -> nowMs - sighting.atMs() < SILENT_MS)
-        .collect(groupingBy(Sighting::follower, counting()))
-        .entrySet()
-        .stream()
+    return present(nowMs).collect(groupingBy(Sighting::follower, counting())).entrySet().stream()
         .sorted(
             Comparator.comparing(
                     (Map.Entry<Follower, Long> group) -> isSeeders(group.getKey().state()))

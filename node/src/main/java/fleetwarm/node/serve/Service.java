@@ -57,6 +57,7 @@ public final class Service {
       warmUp.advance();
     }
     if (++beats % BEATS_PER_SECOND == 0) {
+      noteFollowers();
       usage.save();
       channels.freeDisk();
       logFullness();
@@ -84,20 +85,50 @@ public final class Service {
     Standing now = standing.get();
     try {
       if (request instanceof Request.Status) {
+        noteFollowers();
         status(reply::answer);
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups = attendance.groups(shop.nowMs());
         shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
       } else if (request instanceof Request.Retire retire) {
+        noteFollowers();
         shop.replica().withReplica(replica -> replica.retire(retire, this::status, reply::answer));
-      } else if (!now.serves()) {
-        reply.answer(now.refusal());
       } else {
-        dispatch(request, reply);
+        noteUse(request);
+        if (now.serves()) {
+          dispatch(request, reply);
+        } else {
+          reply.answer(now.refusal());
+        }
       }
     } catch (MalformedException e) {
       reply.answer(invalid(e));
     }
+  }
+
+  /** A request that is refused shows as well as any that its build is in use. */
+  private void noteUse(Request request) {
+    if (request instanceof Request.Publish publish && hasCode(publish)) {
+      usage.touch(publish.fingerprint(), cohortOf(publish));
+    } else if (request instanceof Request.Follow follow && !Onlooker.isMarked(follow.cohort())) {
+      usage.touch(follow.fingerprint(), follow.cohort());
+    } else if (request instanceof Request.FetchRoutine fetch
+        && !Onlooker.isMarked(fetch.cohort())) {
+      usage.touch(fetch.fingerprint(), fetch.cohort());
+    }
+  }
+
+  /** A quiet follower asks seldom, but uses its build for as long as it is there. */
+  private void noteFollowers() {
+    attendance.feeds(shop.nowMs()).forEach(feed -> usage.touch(feed.fingerprint(), feed.cohort()));
+  }
+
+  private static boolean hasCode(Request.Publish publish) {
+    return !publish.entries().stream().allMatch(Note::isNote);
+  }
+
+  private static String cohortOf(Request.Publish publish) {
+    return publish.entries().get(0).label().cohort();
   }
 
   private void dispatch(Request request, Reply reply) {
@@ -108,9 +139,6 @@ public final class Service {
     } else if (request instanceof Request.FetchName fetch) {
       fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
-      if (!Onlooker.isMarked(fetch.cohort())) {
-        usage.touch(fetch.fingerprint(), fetch.cohort());
-      }
       fetch(() -> byRoutine(fetch), reply);
     } else if (request instanceof Request.Report report) {
       report(report, reply);
@@ -127,25 +155,18 @@ public final class Service {
     }
     // Polls are looked at once a beat, and must be answered within their wait.
     Poll poll = new Poll(follow, bookmark, shop.nowMs() + follow.waitMs() - BEAT_MS, reply);
-    if (!Onlooker.isMarked(follow.cohort())) {
-      usage.touch(follow.fingerprint(), follow.cohort());
-      if (!poll.isBesideAPack()) {
-        attendance.note(follow, reply, shop.nowMs());
-      }
+    if (!Onlooker.isMarked(follow.cohort()) && !poll.isBesideAPack()) {
+      attendance.note(follow, reply, shop.nowMs());
     }
     channels.follow(poll);
   }
 
   private void publish(Request.Publish publish, Reply reply) {
-    String cohort = publish.entries().isEmpty() ? "" : publish.entries().get(0).label().cohort();
-    boolean hasCode = !publish.entries().stream().allMatch(Note::isNote);
-    if (hasCode) {
-      usage.touch(publish.fingerprint(), cohort);
-    }
     Consumer<Answer> then =
         answer -> {
           // Publishers that a full node refuses must not keep the pack that takes its room.
-          if (hasCode && answer instanceof Answer.Published) {
+          if (hasCode(publish) && answer instanceof Answer.Published) {
+            String cohort = cohortOf(publish);
             channels.of(publish.fingerprint(), cohort).want();
             usage.touch(publish.fingerprint(), cohort); // A use of an empty build is not kept.
           }
