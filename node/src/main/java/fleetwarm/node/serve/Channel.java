@@ -33,6 +33,9 @@ final class Channel {
 
   volatile long usedAtMs;
 
+  /** When an instance last booted here, or waited for an edition. */
+  volatile long awaitedAtMs = Long.MIN_VALUE;
+
   private final Workshop shop;
   private final Editions editions;
   private final Press press;
@@ -92,6 +95,7 @@ final class Channel {
   boolean boot(Poll poll) {
     want();
     bootedAtMs = wantedAtMs;
+    awaitedAtMs = wantedAtMs;
     countConnection(poll);
     if (poll.chain() == 0) {
       reports.countBoot(poll.reply().isReader());
@@ -232,6 +236,9 @@ final class Channel {
   /** If all polls turn out idle, the next turns pass them over until the build or they change. */
   private void serveHeld(Turn turn, Holding now, View view) {
     held.removeIf(waiting -> turn.serve(waiting.poll(), waiting.needed()));
+    if (turn.idle().size() < held.size()) {
+      awaitedAtMs = shop.nowMs();
+    }
     restingAt = now.lastSequence();
     boolean mayRest = turn.idle().size() == held.size() && view.end() >= restingAt;
     restUntilMs = mayRest ? shop.nowMs() + REST_MS : Long.MIN_VALUE;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,16 +127,24 @@ final class Channels {
           }
         });
     if (shop.room().spool.isShortOfFiles()) {
-      channels.values().stream()
-          .filter(channel -> channel.fileBytes() > 0)
-          .min(Comparator.comparingLong(channel -> channel.usedAtMs))
-          .ifPresent(this::close);
+      closeLeastNeeded(channel -> channel.fileBytes() > 0);
     }
     while (channels.size() > MAX_CHANNELS || heapBytes() > shop.room().budgets.channelsBytes()) {
-      channels.values().stream()
-          .min(Comparator.comparingLong(channel -> channel.usedAtMs))
-          .ifPresent(this::close);
+      closeLeastNeeded(any -> true);
     }
+  }
+
+  /**
+   * Idle polls open their channel again at once, so by use alone they would push out every pack.
+   */
+  private void closeLeastNeeded(Predicate<Channel> among) {
+    long longAgoMs = shop.nowMs() - WANTED_MS;
+    channels.values().stream()
+        .filter(among)
+        .min(
+            Comparator.comparingLong((Channel channel) -> Math.max(channel.awaitedAtMs, longAgoMs))
+                .thenComparingLong(channel -> channel.usedAtMs))
+        .ifPresent(this::close);
   }
 
   /** Gives up the least wanted pack if the disk is short. Leave it time to go before the next. */
