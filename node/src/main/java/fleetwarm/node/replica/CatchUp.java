@@ -28,6 +28,7 @@ final class CatchUp {
   private final boolean acceptLoss;
   private List<Long> lastRollCall = List.of();
   private long rollCallTicket;
+  private boolean isMajorityLost;
   private long graceEndMs = Long.MAX_VALUE;
 
   CatchUp(Self self, Rounds rounds, Host host, boolean acceptLoss) {
@@ -52,9 +53,9 @@ final class CatchUp {
     }
   }
 
-  /** See {@link Formation#needsOperator}. */
+  /** Whether it has lost data, and only accepting that can get it on. */
   boolean needsOperator() {
-    return formation.needsOperator();
+    return formation.needsOperator() || (isMajorityLost && self.standing().hasLostData());
   }
 
   private long witnesses(Predicate<Round> counts) {
@@ -79,8 +80,9 @@ final class CatchUp {
     long lost =
         heard.stream().filter(round -> round.standing().hasLostData()).count()
             + (self.standing().hasLostData() ? 1 : 0);
-    if (heard.size() < rounds.peers().size()
-        || (lost >= self.members().majority() && !acceptLoss)) {
+    boolean heardAll = heard.size() == rounds.peers().size();
+    isMajorityLost = heardAll && lost >= self.members().majority() && !acceptLoss;
+    if (!heardAll || isMajorityLost) {
       return false;
     }
     List<Long> rollCall = new ArrayList<>(List.of(self.register().own()));

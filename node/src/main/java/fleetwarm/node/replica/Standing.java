@@ -15,7 +15,7 @@ public enum Standing {
   READY("ready"),
   /** Serving, but its reads fail. Peers are told the standing that it has otherwise. */
   CUT_OFF("cut off: does not hear from a serving majority in time"),
-  /** Peers are told {@link #FORMING}. */
+  /** Peers are told {@link #FORMING} or {@link #RECOVERING}. */
   LOST(
       "waiting for an operator: its store was damaged or deleted, and no majority has one left; to"
           + " go on without the lost entries, restart it with --accept-loss"),
