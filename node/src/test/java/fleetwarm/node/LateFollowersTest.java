@@ -94,6 +94,38 @@ class LateFollowersTest {
             Answer.Refused.class, refused -> assertThat(refused.message()).contains("lagged"));
   }
 
+  @Test
+  void sideFeed_begunAfterEachNodeHasLaggedInARollingRestart_bringsOnlyWhatIsNew()
+      throws Exception {
+    for (int member = 0; member < 3; member++) {
+      cluster.stop(member);
+      saveLargeEntries("missed by " + member + " ", 8, member);
+      cluster.startAll();
+    }
+    for (int member = 0; member < 3; member++) {
+      poll(member, new Cursor(0, new byte[] {0}), new ArrayList<>());
+    }
+    long sinceNs = System.nanoTime();
+    TestInstance.seed(cluster, "late", 1);
+
+    for (Address node : cluster.addresses()) {
+      List<String> routines = new ArrayList<>();
+      LocalCluster.await(
+          "the side feed of " + node,
+          () -> {
+            int agoMs = (int) ((System.nanoTime() - sinceNs) / 1_000_000);
+            SegmentReader reader = new SegmentReader(BUILD);
+            Wire.ask(
+                node,
+                cluster.key,
+                new Request.Follow(BUILD, "", Cursor.lookingBack(0, agoMs), 0),
+                segment -> reader.read(segment).forEach(entry -> routines.add(entry.routine())));
+            return !routines.isEmpty();
+          });
+      assertThat(routines).containsExactly("late0");
+    }
+  }
+
   /** As if the peers had not heard from the member between the two. */
   private static Cursor withFirstPositionAt(int member, Cursor first, Cursor later) {
     List<Position> positions = new ArrayList<>(Bookmark.decode(later.position()).positions());
@@ -127,14 +159,18 @@ class LateFollowersTest {
   }
 
   private void saveLargeEntries() throws InterruptedException {
-    Random random = new Random(1);
+    saveLargeEntries("r", LARGE_ENTRIES, 1);
+  }
+
+  private void saveLargeEntries(String prefix, int count, long seed) throws InterruptedException {
+    Random random = new Random(seed);
     try (CacheClient seeder =
         CacheClient.startWithoutReceiving(
             new CacheClient.Config(cluster.addresses(), cluster.key, BUILD, ""))) {
-      for (int i = 0; i < LARGE_ENTRIES; i++) {
+      for (int i = 0; i < count; i++) {
         byte[] code = new byte[400_000];
         random.nextBytes(code);
-        save(seeder, "r" + i, code);
+        save(seeder, prefix + i, code);
       }
     }
   }
