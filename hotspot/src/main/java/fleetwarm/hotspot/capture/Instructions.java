@@ -31,6 +31,10 @@ final class Instructions {
           "java/lang/runtime/ObjectMethods",
           "java/lang/runtime/SwitchBootstraps");
 
+  /** C2's code throws for a fault in a mapped file only at its next poll, past such a handler. */
+  private static final Set<String> MAPPING_FAULTS =
+      Set.of("java/lang/InternalError", "java/lang/VirtualMachineError");
+
   private final Compilation compilation;
   private final List<Parsed> inlined;
   private final Naming naming;
@@ -114,6 +118,9 @@ final class Instructions {
     }
     resolution.types(method.descriptor(), method.holder.loader());
     for (String caught : code.caught()) {
+      if (MAPPING_FAULTS.contains(caught) && compilation.hasUnsafeAccess()) {
+        throw new Refusal(Reason.INTRINSIC, "a fault in a mapped file would escape its handler");
+      }
       resolution.type(caught, method.holder, true);
     }
     for (VmSite site : code.sites()) {

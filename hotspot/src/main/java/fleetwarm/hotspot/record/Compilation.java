@@ -4,6 +4,7 @@ import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,6 +66,11 @@ public record Compilation(
    * @param value what a reference led to, or null
    */
   public record Read(int offset, boolean isReference, long bits, @Nullable Constant value) {}
+
+  /** Tells whether it reaches memory as {@code Unsafe} does, which may be a mapped file's. */
+  public boolean hasUnsafeAccess() {
+    return (parts[Image.BLOB][Unpublished.CODE_FLAGS] & Unpublished.CODE_HAS_UNSAFE_ACCESS) != 0;
+  }
 
   /** Tells whether it is for entering a running loop, and not for calls. */
   public boolean isForLoop() {

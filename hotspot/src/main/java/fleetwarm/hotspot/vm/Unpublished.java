@@ -65,6 +65,7 @@ public final class Unpublished {
   /** Unsafe access, method handle calls, wide vectors, monitors, scoped access. */
   public static final int CODE_FLAGS_OF_COMPILER = 0x1F;
 
+  public static final int CODE_HAS_UNSAFE_ACCESS = 1;
   public static final int CODE_HAS_WIDE_VECTORS = 4;
   public static final int CODE_HEAP_NOT_PROFILED = 0;
   public static final int CODE_HEAP_ANY = 3;
