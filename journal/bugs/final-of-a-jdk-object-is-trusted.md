@@ -11,6 +11,8 @@ and an object's first field is always at 12, so the service need not ask the VM 
 its other objects. The fields of `String` and `Enum`, which literals and a service's enums lead to, are hidden by name, and `EliminateAutoBox` is off. `String`'s statics are no longer exempt from anything.
 
 **Cost.** A load where there was a constant, and boxes that C2 no longer removes. [Payments](../stricter-secrets.md#the-jdks-finals) gets as many entries as before, and runs 3 to 4% slower.
+`int.class` is such a static, and C2's intrinsics for sorting need it as a constant. In one run each, 100,000 `int`s took 1.8 ms under plain `java`, 8.7 in its seeder and 9.7 in a warm instance.
+With the Vector API's module, where [it is folded](vector-mask-crashes-the-seeder.md), the seeder took 2.0.
 
 **What failed.** At first a static was hidden when a record showed it folded, and its method was compiled again. The first code could trap meanwhile, and the second was then refused for
 [an unchecked copy](copy-fault-lacks-its-frames.md), as `OrdinaryJavaIT` showed.
