@@ -228,7 +228,7 @@ final class TomcatContexts {
     if (files == null) {
       return new File[0];
     }
-    Arrays.sort(files);
+    ByPath.sort(Arrays.asList(files));
     return files;
   }
 

@@ -4,7 +4,6 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -35,7 +34,7 @@ final class Wildcards {
       if (end - start > 1) {
         given = given == null ? given(environment) : given;
         if (hasWildcard(given, folder)) {
-          Collections.sort(entries.subList(start, end));
+          ByPath.sort(entries.subList(start, end));
         }
       }
     }
