@@ -6,7 +6,11 @@
 
 **Cause.** An edition is sealed once for each fleet key and each readers' key, so that the kernel can send it as it is.
 
-**Fix.** None was coded. To write a key's file only when it is asked for would pass the case, but all four keys are in use in the later steps.
-To seal for the second key while sending, or once under a key that the answer names, would end it. One needs a second way to send packs, and the other a new protocol. The runbook now names the room.
+**What failed.** Files for the first key and its readers only, with each frame read, opened and sealed again as it is sent to a holder of the second. The case passed, and instances booted under the second key.
+But a herd of 100 on a pack of 8 MB took the node 5.6 s of CPU time in place of 1.8 (one run each, on busy cores), and that work is on the threads that answer all requests.
+Each download also holds a whole frame in the heap, outside any budget. From step 3 until the next deploy every instance holds the second key, so this would put each herd at risk to spare a short disk. It was not kept.
+
+**Left to try.** The same on the workers, within the budget for bodies; or one copy under a key that the answer names, which is a new protocol.
+To write a key's file only when it is asked for would pass the case, but all four keys are in use in the later steps. The runbook names the room.
 
 **Test.** `faults/rotation-doubles-the-packs`, expected to fail.
