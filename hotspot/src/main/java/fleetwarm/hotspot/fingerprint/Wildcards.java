@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For a class path's wildcard, {@code java} lists a folder in the order of its file system, which
@@ -33,7 +32,13 @@ final class Wildcards {
       }
       if (end - start > 1) {
         given = given == null ? given(environment) : given;
-        if (hasWildcard(given, folder)) {
+        int wildcard = find(given, new File(folder, "*"), BORDERS);
+        if (wildcard >= 0) {
+          // A jar that is named before the wildcard keeps its place.
+          String before = given.substring(0, wildcard);
+          while (start < end && find(before, entries.get(start), ":") >= 0) {
+            start++;
+          }
           ByPath.sort(entries.subList(start, end));
         }
       }
@@ -59,15 +64,17 @@ final class Wildcards {
     return given.toString().replace("//", "/");
   }
 
-  private static boolean hasWildcard(String given, @Nullable String folder) {
-    String wildcard = new File(folder, "*").getPath();
-    for (int at = given.indexOf(wildcard); at >= 0; at = given.indexOf(wildcard, at + 1)) {
+  /** Where the text names an entry, with one of these characters after it, or -1. */
+  private static int find(String given, File entry, String ends) {
+    String path = entry.getPath();
+    for (int at = given.indexOf(path); at >= 0; at = given.indexOf(path, at + 1)) {
       if (BORDERS.indexOf(given.charAt(at - 1)) >= 0
-          && BORDERS.indexOf(given.charAt(at + wildcard.length())) >= 0) {
-        return true;
+          && at + path.length() < given.length()
+          && ends.indexOf(given.charAt(at + path.length())) >= 0) {
+        return at;
       }
     }
-    return false;
+    return -1;
   }
 
   private static String commandLine() throws IOException {
