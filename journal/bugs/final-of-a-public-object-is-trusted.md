@@ -5,11 +5,12 @@
 **Shows as.** A seeder's `--public` names a static that holds a record. An instance overwrites the record's field through `Unsafe` after 20 calls, and keeps the old value.
 
 **Cause.** Shared code folds what `--public` names, which constant a service's enum has in a static, the fields of a `Class`, and the JDK's handles, offsets and internals. Hooks see such a *static* being located,
-unless its offset is guessed or was asked for before they were laid. They see nothing of an object's field. A secret that is written into one of the JDK's handles or internals is published likewise.
+unless its offset is guessed or was asked for before they were laid. They see nothing of an object's field.
 
-**Why no hook can do it.** The write is one store instruction of compiled code, and the case asks the VM for nothing. Comparing the values again later would leave wrong answers until then.
+**What failed.** We had the seeder fold a `--public` static, but no field of the record in it. The case then passed. But with the number in a static itself, which the service found by searching
+its class's object for the old value, the instance kept 5 where plain `java` had 9. So that only moves the difference, and is not in. Folding nothing of the JDK's [failed too](secret-in-a-jdk-internal-is-published.md).
 
-**What was tried.** Not to fold, which is the fix for all other finals. For `--public` that is what leaving the option out does, as the case's control shows. An access through a handle that is no constant is many times slower,
-and nearly every concurrent collection and lambda of the JDK's makes one, so such methods could not be shared.
+**No fix is possible** for what `--public` names. The option's one purpose is to put the value into the code. The write is one store instruction, and the service need ask the VM for nothing, so no hook sees it.
+Comparing the values later would leave wrong answers until then, and comparing them at each use is the load that the option removes. Without the option the answers are right, as the case's control shows.
 
-**Tests.** `faults/final-of-a-public-object-is-trusted` and `faults/secret-in-a-jdk-internal-is-published`, which are expected to fail.
+**Test.** `faults/final-of-a-public-object-is-trusted`, which is expected to fail.

@@ -1,13 +1,28 @@
-# Code that was put back overflows a recursion through two methods (open)
+# Code that was put back overflowed a recursion through two methods
 
 **Found by** a model tester, in [the fix for a method that calls itself](reinstalled-code-overflows-the-stack.md).
 
-**Shows as.** An instance whose traffic takes a branch that its seeder never did overflows at 11,000 levels, which plain `java` handles in C1's code.
+**Showed as.** An instance whose traffic took a branch that its seeder never had overflowed at 11,000 levels, which plain `java` handled in C1's code.
 
-**Cause.** Only a method that calls its own name and descriptor is denied a second chance. Any other's dropped entry is installed again, over C1's code. The next call traps, and the whole descent runs in the interpreter.
+**Cause.** There were two. A dropped entry was installed again over C1's code, unless its method called its own name. And while code came in, the brake kept C1 from a method that had had 3,000 calls.
+Either way the next trap left the whole descent to the interpreter.
 
-**What was tried.** To follow calls through all the methods of the class. The case still overflowed, as did one with its second method in another class. Why the first did was not found, so the cause above may not be the only one.
+**Fix.** Code goes in again only if its method has no other and waits for no compiler, which the install checks under the VM's locks. A method that has lost its code, and has since had the calls after which plain `java` asks C1, is given to C1.
 
-**What is left to try.** To put no code back over C1's once the start is over, which sends each such method to the local C2; or to keep C1's code in reserve.
+**Cost.** Such methods go on to the local C2. Payments answered 200,000 requests on one or two loaded cores, three times for each version, each of which had one seeder:
 
-**Test.** `faults/mutual-recursion-overflows-after-reinstall`, which is expected to fail.
+| | Installs | The local C2's compiles |
+| --- | --- | --- |
+| Before | 4,313 to 4,324 | 217 to 245 |
+| After | 4,162 to 4,184 | 233 to 253 |
+
+The other samples were not measured.
+
+**What failed.** Following calls through the method's class, and then the check at the install alone. Both missed the brake.
+The request to C1 at first ignored a method's `CompileThresholdScaling`, and `FuzzIT` then waited in vain for such a method's cached code.
+
+**Kept.** The older rule also denies a second chance to a wrapper that calls another object's method of the same name. That may be a chain of its own kind, and without the rule payments had only 37 and 54 more installs in two runs.
+
+**Left.** [The first trap](first-trap-overflows-a-recursion.md).
+
+**Test.** `faults/mutual-recursion-overflows-after-reinstall`.

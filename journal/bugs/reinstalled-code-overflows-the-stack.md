@@ -10,6 +10,6 @@
 
 **Cost.** Such methods, and wrappers like them, go to the local C2 after one loss. [Measured with the other fixes](../cost-of-the-fixes.md).
 
-**Left.** [A recursion through two methods](mutual-recursion-overflows-after-reinstall.md).
+**Left.** [A recursion through two methods](mutual-recursion-overflows-after-reinstall.md), which is fixed too, and [the first trap](first-trap-overflows-a-recursion.md).
 
 **Test.** `faults/reinstalled-code-overflows-the-stack`.

@@ -96,11 +96,17 @@ final class InstallProcedure {
       failIf(p.load(Word.of(ability), 0, 1), Outcome.DEBUGGED);
     }
     Label slower = p.label();
+    Word queued = p.and(p.load(method, VmMethod.FLAGS, 4), Unpublished.METHOD_QUEUED);
     Word old = p.load(method, VmMethod.CODE);
     p.jumpIfZero(old, slower);
     p.jumpIf(p.load(old, Header.LEVEL, 1), Test.BELOW, Word.of(Header.TOP_LEVEL), slower);
     failIf(Word.ONE, Outcome.TOO_LATE);
     p.mark(slower);
+    Label displaces = p.label();
+    p.jumpIfZero(p.load(plan, Plan.YIELDS), displaces);
+    failIf(old, Outcome.YIELDED);
+    failIf(queued, Outcome.YIELDED);
+    p.mark(displaces);
   }
 
   /** Copies the draft into the code cache, and makes it known to the collector and to classes. */

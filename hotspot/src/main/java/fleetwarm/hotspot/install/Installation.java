@@ -29,6 +29,8 @@ public final class Installation {
     FORBIDDEN,
     /** The method has C2's code already. */
     TOO_LATE,
+    /** It was to give way to C1's code, which the method has or has asked for. */
+    YIELDED,
     /** The claims must be checked again. */
     REDEFINED,
     /** A debugger has come. */
@@ -45,6 +47,11 @@ public final class Installation {
   private Installation() {}
 
   public static Result install(Image image, VmMethod method, World world) {
+    return install(image, method, world, /* yields= */ false);
+  }
+
+  /** Code that yields goes in only while the method has no other, and waits for no compiler. */
+  public static Result install(Image image, VmMethod method, World world, boolean yields) {
     if (!(world.valueOf(image.symbols()[0]) instanceof VmMethod owner)) {
       return new Result(Outcome.UNLOADED, 0);
     }
@@ -64,7 +71,7 @@ public final class Installation {
       if (Exclusions.limitsIntrinsics(method) || hasForbiddenInlining(image, method, found)) {
         return new Result(Outcome.FORBIDDEN, 0);
       }
-      Plan.write(plan, image, world.vm.redefinitions());
+      Plan.write(plan, image, world.vm.redefinitions(), yields);
       outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];
       if (outcome == Outcome.INSTALLED) {
         InstallLog.write(method, Raw.word(plan + Plan.ENTRY));

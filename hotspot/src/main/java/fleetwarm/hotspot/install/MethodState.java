@@ -22,6 +22,7 @@ public record MethodState(int level, long calls) {
   private static final long COUNTERS = VmTables.offset("Method::_method_counters");
   private static final long PROFILE = VmTables.offset("Method::_method_data");
   private static final long CALLS = VmTables.offset("MethodCounters::_invocation_counter");
+  private static final long REPORT_MASK = VmTables.offset("MethodCounters::_invoke_mask");
   private static final long LEVEL = levelProcedure();
 
   public static MethodState of(VmMethod method) {
@@ -33,6 +34,15 @@ public record MethodState(int level, long calls) {
     long profile = Raw.UNSAFE.getLongVolatile(null, method.address + PROFILE);
     long calls = counters == 0 ? 0 : Raw.i4(counters + CALLS) >>> 1;
     return calls + (profile == 0 ? 0 : Raw.i4(profile + Unpublished.PROFILE_CALLS) >>> 1);
+  }
+
+  /**
+   * After so many calls the interpreter first asks whether to compile a method, which goes by its
+   * {@code CompileThresholdScaling}.
+   */
+  public static long callsPerReport(VmMethod method) {
+    long counters = Raw.UNSAFE.getLongVolatile(null, method.address + COUNTERS);
+    return counters == 0 ? 0 : (Raw.i4(counters + REPORT_MASK) >>> 1) + 1L;
   }
 
   /** Of the method with a {@link VmMethod#id}. */

@@ -8,8 +8,11 @@ final class Plan {
   static final int REDEFINITIONS = 0;
   static final int PATCHES = 8;
 
+  /** Not zero if the code gives way to C1's. */
+  static final int YIELDS = 16;
+
   /** Where each part of the body starts, and then where the last one ends. */
-  static final int PARTS = 16;
+  static final int PARTS = 24;
 
   static final int COMPILE_ID = PARTS + Long.BYTES * (Image.PARTS + 1);
   static final int ENTRY = COMPILE_ID + 8;
@@ -19,13 +22,14 @@ final class Plan {
 
   private Plan() {}
 
-  static void write(long plan, Image image, long redefinitions) {
+  static void write(long plan, Image image, long redefinitions, boolean yields) {
     long patches = plan + VALUES + (long) Long.BYTES * image.symbols().length;
     long body = patches + image.patches().length;
     Raw.put(patches, image.patches());
     Raw.put(body, image.body());
     Raw.UNSAFE.putLong(null, plan + REDEFINITIONS, redefinitions);
     Raw.UNSAFE.putLong(null, plan + PATCHES, patches);
+    Raw.UNSAFE.putLong(null, plan + YIELDS, yields ? 1 : 0);
     for (int part = 0; part <= Image.PARTS; part++) {
       Raw.UNSAFE.putLong(null, plan + PARTS + (long) Long.BYTES * part, body + image.start(part));
     }

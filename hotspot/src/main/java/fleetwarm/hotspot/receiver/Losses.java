@@ -1,7 +1,11 @@
 package fleetwarm.hotspot.receiver;
 
+import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.MethodLookout;
+import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
 import fleetwarm.sharing.Sharing;
@@ -14,6 +18,9 @@ import java.util.List;
  * Watches installed code, and decides what becomes of a routine once the VM has dropped it. Mostly
  * the code has met a path that it left out. A young process takes paths that an old one never does,
  * so code gets further chances, each after a longer wait.
+ *
+ * <p>They end when the method has C1's code. An install would displace that, and after the next
+ * loss all the frames of a recursion would be the interpreter's, which are larger.
  */
 final class Losses {
   /** Once the start is over. */
@@ -26,6 +33,9 @@ final class Losses {
 
   /** C2 inlines a smaller method wherever it is called, and needs no profile of it. */
   private static final int SMALL_BYTES = 35;
+
+  /** The level of C1's code from which the VM goes on to C2. */
+  private static final int WITH_PROFILE = 3;
 
   /** Bits of a routine's state: we have kept its method from being inlined; it has lost code. */
   private static final int OPAQUE = 0x80;
@@ -40,22 +50,32 @@ final class Losses {
   private final MethodLookout running = new MethodLookout();
   private final List<Lost> waiting = new ArrayList<>();
   private final long startNs = System.nanoTime();
+
+  /** Read before the {@link Brake} raises it. */
+  private final long callsForC1 = VmFlags.get("Tier3InvocationThreshold");
+
   private final Totals totals;
 
-  /** For each routine: HotSpot's number for its code, and its state. */
+  /** For each routine: HotSpot's number for its code, its calls before the first, and its state. */
   private int[] compileIds = new int[0];
 
+  private long[] callsAtInstall = new long[0];
   private byte[] states = new byte[0];
 
   Losses(Totals totals) {
     this.totals = totals;
   }
 
-  void watch(int number, long id, VmMethod method, int compileId) {
-    if (number >= compileIds.length) {
-      compileIds = Arrays.copyOf(compileIds, number + number / 2 + 1024);
-      states = Arrays.copyOf(states, compileIds.length);
+  /** Before an install, as its code may be lost at once. */
+  void noteCalls(int number, VmMethod method) {
+    makeRoom(number);
+    if (!hasLost(number)) {
+      callsAtInstall[number] = MethodState.callsOf(method);
     }
+  }
+
+  void watch(int number, long id, VmMethod method, int compileId) {
+    makeRoom(number);
     compileIds[number] = compileId;
     // Shared code collects no profile, so the local C2 would inline its method badly and slowly.
     if (method.codeSize() > SMALL_BYTES
@@ -64,6 +84,14 @@ final class Losses {
       states[number] |= (byte) OPAQUE;
     }
     running.awaitLoss(id, number, compileId);
+    // The calls may have come since its loss was judged.
+    if (hasLost(number) && isDueForC1(method, callsSinceLoss(number, method))) {
+      Discards.discard(method, compileId);
+    }
+  }
+
+  boolean hasLost(int number) {
+    return number < states.length && (states[number] & HAS_LOST) != 0;
   }
 
   /** For a routine that now stands for a method of another loader. */
@@ -107,22 +135,46 @@ final class Losses {
     }
   }
 
+  private void makeRoom(int number) {
+    if (number >= compileIds.length) {
+      compileIds = Arrays.copyOf(compileIds, number + number / 2 + 1024);
+      callsAtInstall = Arrays.copyOf(callsAtInstall, compileIds.length);
+      states = Arrays.copyOf(states, compileIds.length);
+    }
+  }
+
   private Slot.Loss judge(Lost lost, World world) {
     VmMethod method = world.vm.methodWith(lost.method);
     if (method != null && (states[lost.number] & OPAQUE) != 0) {
       method.removeFlags(VmMethod.DONT_INLINE);
     }
     states[lost.number] &= (byte) ~OPAQUE;
+    boolean recurses = method != null && mayRecurse(method);
+    if (method != null
+        && !method.hasCode()
+        && isDueForC1(method, recurses ? callsForC1 : callsSinceLoss(lost.number, method))) {
+      VmCompilers.compile(method, WITH_PROFILE);
+    }
     if ((states[lost.number] & USED_CHANCES) <= CHANCES) {
-      return method != null && mayRecurse(method) ? Slot.Loss.FOR_GOOD : Slot.Loss.MAY_RETURN;
+      return recurses ? Slot.Loss.FOR_GOOD : Slot.Loss.MAY_RETURN;
     }
     totals.wrongGuesses++;
     return Slot.Loss.WRONG_GUESS;
   }
 
+  private long callsSinceLoss(int number, VmMethod method) {
+    return MethodState.callsOf(method) - callsAtInstall[number];
+  }
+
+  /** Tells whether so many calls get it C1's code while the brake is off. */
+  private boolean isDueForC1(VmMethod method, long calls) {
+    return VmCompilers.hasCompilerFor(WITH_PROFILE)
+        && calls >= Math.max(callsForC1, MethodState.callsPerReport(method));
+  }
+
   /**
-   * An install displaces C1's code, so after the next loss all the frames of a recursion would be
-   * the interpreter's, which are larger.
+   * Shared code counts no calls, so putting it back would also keep a recursion from getting C1's
+   * code. A wrapper counts, as it may wrap another of its kind.
    */
   private static boolean mayRecurse(VmMethod method) {
     for (VmSite site : method.bytecode().sites()) {

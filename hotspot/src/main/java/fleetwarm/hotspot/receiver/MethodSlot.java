@@ -43,7 +43,7 @@ final class MethodSlot implements Installer<World> {
     return switch (outcome) {
       case INSTALLED -> Outcome.RESTING;
       case SAME_OBJECTS, LOST_BET, FAILED_LINK, FORBIDDEN -> Outcome.REFUTED;
-      case UNLOADED, TOO_LATE, REDEFINED, DEBUGGED, NO_ROOM -> Outcome.LATER;
+      case UNLOADED, TOO_LATE, YIELDED, REDEFINED, DEBUGGED, NO_ROOM -> Outcome.LATER;
     };
   }
 
@@ -56,7 +56,9 @@ final class MethodSlot implements Installer<World> {
     if (target == null) {
       return Installation.Outcome.UNLOADED;
     }
-    Installation.Result result = Installation.install(image, target, world);
+    losses.noteCalls(number, target);
+    Installation.Result result =
+        Installation.install(image, target, world, /* yields= */ losses.hasLost(number));
     if (result.outcome() == Installation.Outcome.INSTALLED) {
       losses.watch(number, method, target, result.compileId());
     }

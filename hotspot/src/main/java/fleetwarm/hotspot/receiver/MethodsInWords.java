@@ -57,7 +57,7 @@ final class MethodsInWords implements Explanation.Heat<World> {
           run with this code and on this kind of JVM. 'fleetwarm status' says what differs.""";
     }
     return filter.isEmpty()
-        ? "Every method in use that has an entry runs it, or C2's own code."
+        ? "Every method in use that has an entry runs it, or the JVM's own code."
         : """
           The cache has supplied no entry for a method whose name contains "%s".
           It may be inlined in its callers, or not have been hot in the seeder, whose own 'explain'
@@ -71,8 +71,11 @@ final class MethodsInWords implements Explanation.Heat<World> {
     if (state == null) {
       return "is not loaded; its code is checked and installed after its first calls";
     }
-    return state.isOptimized()
-        ? "runs code that C2 compiled here before an entry fitted"
+    if (state.isOptimized()) {
+      return "runs code that C2 compiled here before an entry fitted";
+    }
+    return state.level() > 0
+        ? runs(state)
         : "is not in use yet; its code is checked and installed after its first calls";
   }
 
@@ -84,6 +87,7 @@ final class MethodsInWords implements Explanation.Heat<World> {
             ? Installation.Outcome.REDEFINED
             : method.outcome) {
           case TOO_LATE -> "C2 had just compiled the method here";
+          case YIELDED -> "the VM dropped its shared code before, and C1 has taken over";
           case NO_ROOM -> "the code cache is nearly full";
           case DEBUGGED -> "a debugger has attached";
           case UNLOADED -> "a class that it needs has been unloaded";

@@ -215,7 +215,7 @@ public final class Receiver implements Role, Observer<World> {
     }
   }
 
-  /** Forgets the slots that have code, shared or C2's own, or no method any more. */
+  /** Forgets the slots that have code, shared or the JVM's own, or no method any more. */
   private void dropServed() {
     int kept = 0;
     for (int i = 0; i < wanted.size(); i++) {
@@ -224,8 +224,9 @@ public final class Receiver implements Role, Observer<World> {
         continue;
       }
       int level = MethodState.levelOf(slot.method);
-      if (level == MethodState.UNLOADED || level == Header.TOP_LEVEL) {
-        totals.leftToC2 += level == Header.TOP_LEVEL ? 1 : 0;
+      boolean isLocal = level == Header.TOP_LEVEL || slot.outcome == Installation.Outcome.YIELDED;
+      if (level == MethodState.UNLOADED || isLocal) {
+        totals.leftToC2 += isLocal ? 1 : 0;
         sharing.unwant(slot.number);
       } else {
         wanted.set(kept++, slot);

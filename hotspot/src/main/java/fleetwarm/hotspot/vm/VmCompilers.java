@@ -28,9 +28,13 @@ public final class VmCompilers {
    * is turned off. Its class must be linked.
    */
   public static void compile(VmMethod method, int level) {
-    if (Raw.word(COMPILERS + (level < FIRST_OF_C2 ? 0 : Long.BYTES)) != 0) {
+    if (hasCompilerFor(level)) {
       Native.run(COMPILE, null, null, method.address, level);
     }
+  }
+
+  public static boolean hasCompilerFor(int level) {
+    return Raw.word(COMPILERS + (level < FIRST_OF_C2 ? 0 : Long.BYTES)) != 0;
   }
 
   private static long compileProcedure() {
