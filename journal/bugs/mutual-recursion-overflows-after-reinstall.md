@@ -8,8 +8,9 @@
 Either way the next trap left the whole descent to the interpreter.
 
 **Fix.** Code goes in again only if its method has no other and waits for no compiler, which the install checks under the VM's locks. A method that has lost its code, and has since had the calls after which plain `java` asks C1, is given to C1.
+One that calls its own name is given to C1 at once. The brake had also made `reinstalled-code-overflows-the-stack`'s program overflow, in 14 of 27 runs on overloaded cores.
 
-**Cost.** Such methods go on to the local C2. Payments answered 200,000 requests on one or two loaded cores, three times for each version, each of which had one seeder:
+**Cost.** Such methods go on to the local C2. Payments answered 200,000 requests on one or two loaded cores, three times for each version, each of which had one seeder. "After" is a draft that counted all of a method's calls:
 
 | | Installs | The local C2's compiles |
 | --- | --- | --- |
@@ -23,6 +24,7 @@ The request to C1 at first ignored a method's `CompileThresholdScaling`, and `Fu
 
 **Kept.** The older rule also denies a second chance to a wrapper that calls another object's method of the same name. That may be a chain of its own kind, and without the rule payments had only 37 and 54 more installs in two runs.
 
-**Left.** [The first trap](first-trap-overflows-a-recursion.md).
+**Left.** [The first trap](first-trap-overflows-a-recursion.md). Also, with the fix `reinstalled-code-overflows-the-stack` went wrong once in ten runs on overloaded cores, and the cause was not found.
+Over 450 more starts of its program with the compilers' log did not repeat it, also with C1 starved or its queue's timeout at 0. With a `Tier3InvocationThreshold` under 128, a method that calls its own name is not given to C1.
 
 **Test.** `faults/mutual-recursion-overflows-after-reinstall`.
