@@ -10,6 +10,6 @@
 
 **Cost.** A method that only asks a species for its length is no longer shared.
 
-**Limits.** Code without such a constant can still hide a private static that vector code reads too, as a number of lanes that is kept in an `int`.
+**Limits.** Other code can still hide a private static that vector code reads too, as an `int` or a `List.of`. [Records](species-in-a-record-is-hidden.md) are looked into.
 
 **Test.** `faults/seeder-loses-vector-instructions`.

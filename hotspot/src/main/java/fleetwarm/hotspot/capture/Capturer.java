@@ -11,6 +11,7 @@ import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.lang.reflect.Array;
 import java.util.List;
@@ -24,6 +25,8 @@ public final class Capturer {
    */
   private static final String NOT_IN_CODE =
       "HT TSC TSCINV TSCINV_BIT HV RTM PKU OSPKE CET_IBT CET_SS SSE4A ERMS FSRM RDTSCP RDPID AES CLMUL ADX SHA SHA512";
+
+  private static final int MOST_NESTED_RECORDS = 4;
 
   private final Vm vm;
   private final Origins origins;
@@ -83,15 +86,29 @@ public final class Capturer {
    * Its intrinsics cannot be claimed, and need their species and operators as constants. So such
    * code is refused before any field that leads to one can be hidden from C2.
    */
-  private static boolean usesVectorApi(Compilation compilation) {
+  private boolean usesVectorApi(Compilation compilation) {
     for (Compilation.Constant constant : compilation.constants()) {
-      Object object = constant.object;
-      Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
-      if ("jdk.incubator.vector".equals(type.getModule().getName())) {
+      if (leadsToVectorApi(constant.object, MOST_NESTED_RECORDS)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Another compile may fold the fields of a record that this one has not read. */
+  private boolean leadsToVectorApi(Object object, int depth) {
+    Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
+    if (depth > 0 && object instanceof Record) {
+      for (VmField field : vm.classOf(type).fields()) {
+        Object value = field.isStatic() ? null : field.read(object);
+        if (value != null
+            && !(value instanceof VmField.Bits)
+            && leadsToVectorApi(value, depth - 1)) {
+          return true;
+        }
+      }
+    }
+    return "jdk.incubator.vector".equals(type.getModule().getName());
   }
 
   /**
