@@ -50,7 +50,9 @@ class EdgesIT {
   @Execution(CONCURRENT)
   void longLoop_holdsUpNoCollection() throws Exception {
     Jvm instance = guest.instance();
-    instance.awaitCachedCode("Edges.spin");
+    // More calls would take so many laps that the local C2 races with the cache.
+    instance.call("Edges.spin", Jvm.IN_USE);
+    instance.awaitInstall("Edges.spin");
 
     assertThat(instance.call("Edges.collectBesideASpin", 1)).startsWith("true ");
 
