@@ -10,6 +10,6 @@
 
 **Cost.** Such methods are left to each JVM.
 
-**Left.** [Broader handlers](mapped-fault-escapes-a-broad-handler.md).
+**Left.** [Broader handlers](mapped-fault-escapes-a-broad-handler.md), and [those in a caller](mapped-fault-comes-after-later-stores.md).
 
 **Test.** `faults/mapped-fault-escapes-its-handler`.
