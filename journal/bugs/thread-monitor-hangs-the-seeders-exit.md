@@ -6,10 +6,12 @@
 
 **Cause.** The VM calls into Java there while it holds its list of threads. The daemon was suspended for good in such a call, and the JVM's exit waits until nobody holds that list.
 
-**Fix.** A thread that is caught with the list is let go and tried again, as one with the cleaner's lock is.
+**Fix.** If `main` has returned, each thread that holds the list is let go once the seeder has saved. `System.exit` and a signal halt without that wait.
 
-**Cost.** Such a thread runs on until it is caught without the list.
+**Cost.** Such a thread runs again for the last moments of the JVM.
 
-**Limits.** A thread that is suspended inside the VM can take the list before it stops. The next look, a tenth of a second later, lets it go. If it gets no CPU until after the last look, the exit would still hang.
+**What failed.** To let it go at once and try again, which [let it work on](thread-monitor-works-on-after-exit.md).
+
+**Limits.** The exit would still hang if that thread then needs a lock of a suspended one, or if a full heap kept the seeder from learning how it exits.
 
 **Test.** `faults/thread-monitor-hangs-the-seeders-exit`.

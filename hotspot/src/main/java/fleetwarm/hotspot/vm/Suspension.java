@@ -34,11 +34,15 @@ public final class Suspension {
   /**
    * Returns whether it ran until this call. It spares the caller's own carrier and native agents'
    * threads. One in a critical region of JNI would hold up collections, so it runs until it is
-   * caught outside, which may take more calls. So does one that holds the given lock, or the VM's
-   * list of threads, for which the JVM's exit would wait.
+   * caught outside, which may take more calls. So does one that holds the given lock.
    */
   public static boolean suspend(Thread thread, Object lock) {
     return Native.run(SUSPEND, thread, lock, 0, 0) != 0;
+  }
+
+  /** Lets a thread go if it holds the VM's list of threads, for which the JVM's exit would wait. */
+  public static void resumeIfHoldingList(Thread thread) {
+    Native.run(SUSPEND, thread, null, 1, 0);
   }
 
   private static long suspend() {
@@ -62,12 +66,17 @@ public final class Suspension {
     Word ordinary = Word.of(Libjvm.symbol("_ZTV10JavaThread") + 2 * Long.BYTES);
     p.jumpIf(target, Test.EQUAL, vm.thread, done);
     p.jumpIf(p.load(target, 0), Test.UNEQUAL, ordinary, done);
+    Label stop = p.label();
+    p.jumpIfZero(vm.a, stop);
+    p.jumpIfZero(p.load(target, heldList()), done);
+    p.call(method("11java_resume"), target, Word.ZERO);
+    p.jump(done);
+    p.mark(stop);
     int regions = criticalRegions();
     Word spins = p.variable(Word.of(MOST_SPINS));
     Label again = p.here();
     p.set(ran, p.or(ran, p.low(p.call(method("12java_suspend"), target, Word.ZERO), 1)));
-    Word locks = p.low(p.call(Libjvm.symbol(HOLDS_LOCK), target, vm.other), 1);
-    Word holds = p.or(locks, p.load(target, heldList()));
+    Word holds = p.low(p.call(Libjvm.symbol(HOLDS_LOCK), target, vm.other), 1);
     p.jumpIfZero(p.or(holds, p.load(target, regions, 4)), done);
     p.call(method("11java_resume"), target, Word.ZERO);
     p.set(ran, Word.ONE);
