@@ -118,6 +118,12 @@ hand_dropped_to_agent() {
   fi
 }
 
+# Whether only our agent can hand on some variable.
+needs_agent() (
+  [ -n "$lone_agent" ] && ! /usr/bin/env -S '/bin/sh -c :' >&- 2>&- &&
+    read_environment && [ -n "$(with_entries name_dropped)" ]
+)
+
 # Becomes the command, in the given environment.
 become() {
   if read_environment; then

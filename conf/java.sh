@@ -112,7 +112,8 @@ set -- -Dfleetwarm.added= "@$home/conf/java.options" ${add_module:+"$add_module"
 
 # The JDK reads 4 KiB of a command line. The subshell is for bash, which would count letters.
 line="$java $*"
-if [ ${#line} -ge 1000 ] && (LC_ALL=C && [ ${#own_line} -lt 4096 ] && [ ${#line} -ge 4095 ]); then
+if [ ${#line} -ge 1000 ] && (LC_ALL=C && [ ${#own_line} -lt 4096 ] && [ ${#line} -ge 4095 ]) && ! needs_agent; then
+  lone_agent=''
   obstacle="our options would take the command line past the 4 KiB that ProcessHandle reads; put some of yours in an @file"
   run_plain
   shift $(($# - own_words))

@@ -6,7 +6,8 @@
 
 **Cause.** The JDK gives them only for a line of up to 4 KiB, and the launcher's options add some 250 bytes.
 
-**Fix.** If only our options would take the line past that, the service runs as plain `java`, after one line. [The JDK's path](path-of-java-breaks-a-restart.md) can still do so.
+**Fix.** If only our options would take the line past that, the service runs as plain `java`, after one line. [The JDK's path](path-of-java-breaks-a-restart.md) can still do so, and so can our options
+if [only the agent can hand on a variable](long-command-renames-dotted-variables.md).
 
 **Cost.** Such a service gets no shared code until some of its options move into an `@file`. A longer line is not affected.
 

@@ -85,7 +85,12 @@ final class TomcatContexts {
         trees.add(new File(named, "WEB-INF"));
       }
     }
-    trees.addAll(resources);
+    for (File resource : resources) {
+      // Below one that holds Tomcat lie the classes of pages, which may hold secrets.
+      if (!holdsTomcat(resource)) {
+        trees.add(resource);
+      }
+    }
   }
 
   private void readApplications() throws IOException {

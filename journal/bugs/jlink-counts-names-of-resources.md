@@ -1,0 +1,13 @@
+# With `jlink --compress=1`, the names of resources count (open)
+
+**Found by** a model tester, on [the fix for shared texts](jlink-shares-texts-between-builds.md).
+
+**Shows as.** Two images with the same classes are two builds if a resource has another name, so the second starts cold.
+
+**Cause.** The whole table of names counts, as the classes' texts lie in it.
+
+**What failed.** Counting the classes alone, as before that fix: two builds then had one fingerprint, which is worse.
+
+**Left to try.** Putting each class's texts back before it is digested. That has not been coded.
+
+**Test.** `faults/jlink-counts-names-of-resources`, an expected failure.

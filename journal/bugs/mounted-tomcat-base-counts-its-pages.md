@@ -1,0 +1,13 @@
+# A context that mounted Tomcat's own folder made its pages part of the build
+
+**Found by** a model tester, on [the fix for `META-INF/context.xml`](tomcat-own-context-is-not-counted.md).
+
+**Showed as.** With `${catalina.base}` mounted at `/WEB-INF/classes`, a restart was another build, and a seeder published the literals of a JSP.
+
+**Cause.** The mounted folder counted as a whole tree, and `work` lies below it.
+
+**Fix.** A set of resources that holds Tomcat's folder does not count.
+
+**Cost.** Classes that are loaded from there need `--code` for their own folder.
+
+**Test.** `faults/mounted-tomcat-base-counts-its-pages`.
