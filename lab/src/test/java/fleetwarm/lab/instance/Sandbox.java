@@ -243,7 +243,8 @@ public final class Sandbox implements AutoCloseable {
   @Override
   public void close() {
     for (Process process : processes) {
-      List<ProcessHandle> children = process.descendants().toList();
+      // The number of one that has ended may be a stranger's by now, with children of its own.
+      List<ProcessHandle> children = process.isAlive() ? process.descendants().toList() : List.of();
       process.destroyForcibly();
       children.forEach(ProcessHandle::destroyForcibly);
     }
