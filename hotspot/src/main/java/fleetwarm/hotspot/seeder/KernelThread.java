@@ -29,14 +29,18 @@ final class KernelThread {
     folder = "task/" + (int) files.word(files.word(record + OS_THREAD) + ID) + "/";
   }
 
-  /** Whether it has, or waits for, a core or a disk. If the kernel does not say, it has. */
+  /** Whether it has, or waits for, a core or a disk. If the kernel does not say, it does not. */
   boolean isRunning() {
     String stat = files.text(folder + "stat");
-    return !stat.startsWith(") S", stat.lastIndexOf(')'));
+    return !stat.isEmpty() && !stat.startsWith(") S", stat.lastIndexOf(')'));
   }
 
-  /** Whether it has read data since the last call. If the kernel does not say, it has if it ran. */
-  boolean hasRead(long cpuNowNs) {
+  /**
+   * Whether it has read data since the last call.
+   *
+   * @param guess the answer for one that ran, if the kernel does not say
+   */
+  boolean hasRead(long cpuNowNs, boolean guess) {
     hasWokenLoop = false;
     if (cpuNowNs == cpuNs) {
       return false;
@@ -52,7 +56,7 @@ final class KernelThread {
     bytesWritten += moreWritten;
     writes += moreWrites;
     hasWokenLoop = moreWrites > 0 && moreWritten == WAKE_BYTES * moreWrites;
-    return io.isEmpty() || (moreBytes > 0 && moreBytes != WAKE_BYTES * moreReads);
+    return io.isEmpty() ? guess : moreBytes > 0 && moreBytes != WAKE_BYTES * moreReads;
   }
 
   /** Whether it wrote wake-ups and nothing else, in the time of the last {@link #hasRead}. */

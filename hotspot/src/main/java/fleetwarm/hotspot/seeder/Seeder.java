@@ -57,6 +57,8 @@ public final class Seeder implements Role {
   private long ticksBefore;
   private long servedBeforeNs;
   private double matureShare;
+  private boolean socketsHadInput;
+  private boolean socketsEverHadInput;
   private boolean isSeeded;
   private boolean gaveUp;
   private long nextReportNs = System.nanoTime();
@@ -129,9 +131,10 @@ public final class Seeder implements Role {
   }
 
   private boolean lookAtTraffic(long nowNs) {
-    List<Traffic.Reading> readings = threads.read();
-    boolean hadInput = sockets.hadInput(threads.passedInput(), threads.startedOne());
-    return traffic.look(readings, hadInput, nowNs, maturity.cpuNs());
+    List<Traffic.Reading> readings = threads.read(socketsHadInput);
+    socketsHadInput = sockets.hadInput(threads.passedInput(), threads.startedOne());
+    socketsEverHadInput |= socketsHadInput;
+    return traffic.look(readings, socketsHadInput, nowNs, maturity.cpuNs());
   }
 
   private void report(double compiledShare) {
@@ -163,6 +166,9 @@ public final class Seeder implements Role {
   @Override
   public void finish(Exit exit) throws InterruptedException {
     boolean succeeds = ending.isSuccess(exit);
+    if (!succeeds && !ending.isSignalled() && !socketsEverHadInput) {
+      sharing.withdrawSeeded(); // All that it did may have been a long boot.
+    }
     compileTheRest();
     work(System.nanoTime());
     long savingNs = System.nanoTime();

@@ -35,7 +35,7 @@ final class ServiceThreads {
   private boolean passedInput;
 
   /** Call it on one of our threads, whose group lies right below the root. */
-  List<Traffic.Reading> read() {
+  List<Traffic.Reading> read(boolean socketsHadInput) {
     ThreadGroup own = Thread.currentThread().getThreadGroup();
     ThreadGroup root = own.getParent();
     Thread[] threads = new Thread[2 * root.activeCount()];
@@ -52,7 +52,7 @@ final class ServiceThreads {
         KernelThread task = known.get(thread.threadId());
         task = task == null ? new KernelThread(thread, files) : task;
         living.put(thread.threadId(), task);
-        Traffic.Reading reading = read(thread, task, cpuNs);
+        Traffic.Reading reading = read(thread, task, task.hasRead(cpuNs, socketsHadInput), cpuNs);
         passedInput |= !reading.isTimer() && (reading.hasRead() || task.hasWokenLoop());
         readings.add(reading);
       }
@@ -73,9 +73,9 @@ final class ServiceThreads {
     return started != before;
   }
 
-  private static Traffic.Reading read(Thread thread, KernelThread task, long cpuNs) {
+  private static Traffic.Reading read(
+      Thread thread, KernelThread task, boolean hasRead, long cpuNs) {
     Object holder = Raw.UNSAFE.getReference(thread, HOLDER);
-    boolean hasRead = task.hasRead(cpuNs);
     Traffic.State state;
     if ((Raw.UNSAFE.getIntVolatile(holder, STATUS) & WAITING) == 0) {
       state = task.isRunning() ? Traffic.State.RUNNING : Traffic.State.LISTENING;
