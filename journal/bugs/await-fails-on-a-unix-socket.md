@@ -6,7 +6,7 @@
 
 **Cause.** Only TCP and UDP sockets were asked, and the threads that had read were gone at the next look.
 
-**Fix.** A service that listens on a Unix socket has had input if it has started a thread and written.
+**Fix.** A service that listens on a Unix socket has had input if it has started a thread and written. Reads with `recv` are [still unseen](await-misses-recv-on-a-unix-socket.md) there.
 
 **Cost.** Housekeeping of such a service that starts a thread and logs, three times a second, is taken for traffic.
 

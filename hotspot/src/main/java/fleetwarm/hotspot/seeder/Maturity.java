@@ -1,7 +1,5 @@
 package fleetwarm.hotspot.seeder;
 
-import fleetwarm.hotspot.machine.Native;
-import fleetwarm.hotspot.machine.Raw;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -17,10 +15,7 @@ final class Maturity {
   /** With this weight, 95% is reached once a fiftieth of that time is recent. */
   private static final double WEIGHT = 2.5;
 
-  private static final int CLOCK = 228;
-  private static final int OF_THE_PROCESS = 2;
-
-  private final long time = Raw.allocate(2 * Long.BYTES);
+  private final CpuClocks clocks = new CpuClocks();
 
   private record Spell(long atNs, long length) {}
 
@@ -48,7 +43,6 @@ final class Maturity {
 
   /** All of the process's CPU time. */
   long cpuNs() {
-    Native.syscall(CLOCK, OF_THE_PROCESS, time, 0, 0, 0, 0);
-    return Raw.word(time) * 1_000_000_000 + Raw.word(time + Long.BYTES);
+    return clocks.ofProcessNs();
   }
 }

@@ -48,6 +48,7 @@ public final class Seeder implements Role {
   private final Thread thread;
   private final Traffic traffic = new Traffic(System.nanoTime());
   private final ServiceThreads threads = new ServiceThreads();
+  private final EndedThreads endedThreads = new EndedThreads();
   private final ServiceSockets sockets = new ServiceSockets();
   private final Ending ending = new Ending();
   private final Eagerness eagerness = new Eagerness();
@@ -132,7 +133,9 @@ public final class Seeder implements Role {
 
   private boolean lookAtTraffic(long nowNs) {
     List<Traffic.Reading> readings = threads.read(socketsHadInput);
-    socketsHadInput = sockets.hadInput(threads.passedInput(), threads.startedOne());
+    boolean startedThread = threads.startedOne();
+    socketsHadInput = sockets.hadInput(threads.passedInput(), startedThread);
+    readings.add(endedThreads.read(socketsHadInput && startedThread));
     socketsEverHadInput |= socketsHadInput;
     return traffic.look(readings, socketsHadInput, nowNs, maturity.cpuNs());
   }

@@ -4,13 +4,19 @@ import static fleetwarm.hotspot.machine.Raw.UNSAFE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.hotspot.machine.Raw;
+import java.util.Arrays;
 
 /** Reads this process's files in /proc, without the JDK's streams. It belongs to one thread. */
 public final class ProcFiles {
   private static final int OPEN = 2;
   private static final int PREAD = 17;
+  private static final int GETDENTS64 = 217;
   private static final int O_CLOEXEC = 0x80000;
   private static final int MOST_BYTES = 4096;
+
+  // In struct linux_dirent64.
+  private static final int ENTRY_BYTES = 16;
+  private static final int ENTRY_NAME = 19;
 
   private final long buffer = Raw.allocate(MOST_BYTES);
 
@@ -42,10 +48,42 @@ public final class ProcFiles {
     return number;
   }
 
-  private int read(String file, long offset, int bytes) {
+  /** The kernel's ids of the process's threads; none if they cannot be listed. */
+  public int[] tasks() {
+    int[] ids = new int[1];
+    int count = 0;
+    long descriptor = open("task");
+    if (descriptor < 0) {
+      return new int[0];
+    }
+    try {
+      for (long bytes; (bytes = Linux.call(GETDENTS64, descriptor, buffer, MOST_BYTES)) > 0; ) {
+        for (long at = buffer; at < buffer + bytes; at += Raw.u2(at + ENTRY_BYTES)) {
+          int id = 0;
+          for (long digit = at + ENTRY_NAME; UNSAFE.getByte(digit) >= '0'; digit++) {
+            id = 10 * id + UNSAFE.getByte(digit) - '0';
+          }
+          if (id > 0) {
+            ids = count < ids.length ? ids : Arrays.copyOf(ids, 2 * count);
+            ids[count++] = id;
+          }
+        }
+      }
+    } finally {
+      Linux.call(Linux.CLOSE, descriptor, 0, 0);
+    }
+    return Arrays.copyOf(ids, count);
+  }
+
+  private static long open(String file) {
     long path = Raw.allocate("/proc/self/" + file);
     long descriptor = Linux.call(OPEN, path, O_CLOEXEC, 0);
     UNSAFE.freeMemory(path);
+    return descriptor;
+  }
+
+  private int read(String file, long offset, int bytes) {
+    long descriptor = open(file);
     if (descriptor < 0) {
       return 0;
     }
