@@ -1,13 +1,13 @@
-# `await` failed for a server on a Unix socket
+# `await` fails for short threads on a Unix socket (open)
 
-**Found by** a model tester. It came with the fix for [an idle seeder](await-passes-for-idle-seeder.md).
+**Found by** a model tester. It came with the fix for [an idle seeder](await-passes-for-idle-seeder.md), which was worse.
 
-**Showed as.** A server with a new thread for each short connection stayed at 0% after thousands of answers. The same code on TCP was seeded.
+**Shows as.** A server with a new thread for each short connection stays at 0% after thousands of answers. The same code on TCP is seeded.
 
-**Cause.** Only TCP and UDP sockets were asked, and the threads that had read were gone at the next look.
+**Cause.** Only TCP and UDP sockets are asked, and the threads that have read are gone at the next look.
 
-**Fix.** A service that listens on a Unix socket has had input if it has started a thread and written. Reads with `recv` are [still unseen](await-misses-recv-on-a-unix-socket.md) there.
+**What failed.** Taking a Unix listener, a new thread and a write for input. The case then passed, but the JVM listens so itself after one `jcmd`, and an idle seeder matured: `faults/await-passes-after-a-jcmd`. It was taken out.
 
-**Cost.** Housekeeping of such a service that starts a thread and logs, three times a second, is taken for traffic.
+**Left to try.** The same without the JVM's own socket, or the reads of ended threads from the process's counts.
 
-**Test.** `faults/await-fails-on-a-unix-socket`.
+**Test.** `faults/await-fails-on-a-unix-socket`, which is expected to fail.

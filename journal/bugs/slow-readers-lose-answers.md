@@ -1,13 +1,14 @@
-# `serve` cut off answers once 32 MiB were unsent
+# `serve` cuts off answers once 32 MiB are unsent (open)
 
 **Found by** a model reviewer.
 
-**Showed as.** Forty clients asked for 12 MB each, and read a moment later. Some got a 200 and part of its body, though the guest had done their requests.
+**Shows as.** Forty clients ask for 12 MB each, and read a moment later. Some get a 200 and part of its body, though the guest has done their requests. `Content-Length` shows the loss.
 
-**Cause.** Past its limit the server freed memory by closing connections, those with an answer under way too.
+**Cause.** Past its limit the server frees memory by closing connections, those with an answer under way too.
 
-**Fix.** It drops no answer for its size. While the unsent ones, without the largest, pass 32 MiB, requests for the guest wait, with no deadline. Probes and metrics are answered.
+**What failed.** Holding back the guest's requests while too much is unsent. The case then passed, but a model tester found three new bugs, and it was taken out.
+Waiting requests had no bound and ended `serve` (`faults/waiting-requests-end-serve`), some never had their turn (`faults/waiting-request-starves`), and larger ones got 503 (`faults/paused-serve-refuses-requests`).
 
-**Cost.** Clients that do not read can hold up the guest's other requests, for the 10 s that an answer may take.
+**Left to try.** A queue of connections that are not read while they wait, and separate limits for requests and answers.
 
-**Test.** `faults/slow-readers-lose-answers`.
+**Test.** `faults/slow-readers-lose-answers`, which is expected to fail.

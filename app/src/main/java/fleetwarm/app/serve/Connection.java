@@ -140,7 +140,9 @@ final class Connection {
 
   /** Turns away the request that is arriving, to free its memory. */
   void shed() throws IOException {
-    if (unsent == null && parser != null) {
+    if (unsent != null) {
+      close();
+    } else if (parser != null) {
       respond(Response.NO_ROOM, false, true);
     }
   }
@@ -179,16 +181,12 @@ final class Connection {
   }
 
   boolean overdue(long nowNs) {
-    return heldBack == null && nowNs - deadlineNs > 0;
-  }
-
-  int unsentBytes() {
-    return unsent == null ? 0 : unsent.capacity();
+    return nowNs - deadlineNs > 0;
   }
 
   int heldBytes() {
     return (parser == null ? 0 : parser.heldBytes())
-        + unsentBytes()
+        + (unsent == null ? 0 : unsent.capacity())
         + (unparsed == null ? 0 : unparsed.capacity());
   }
 

@@ -18,7 +18,6 @@ final class Endpoints {
   private final PrintStream log;
   private final Metrics metrics = new Metrics();
   private boolean ready;
-  private boolean paused;
 
   Endpoints(Handler handler, PrintStream log) {
     this.log = log;
@@ -29,18 +28,11 @@ final class Endpoints {
     ready = true;
   }
 
-  /** While paused, the guest gets no request. */
-  void setPaused(boolean paused) {
-    this.paused = paused;
-  }
-
   /**
-   * Whether the answer must wait for {@link #becomeReady}, as a refusal would cost a probe's
-   * period, or for the end of a pause.
+   * Whether the answer must wait for {@link #becomeReady}. A refusal would cost a probe's period.
    */
   boolean holdsBack(Request request) {
-    return (!ready && request.path().equals("/ready"))
-        || (paused && request.path().equals("/handle"));
+    return !ready && request.path().equals("/ready");
   }
 
   /** Throws an {@link OutOfMemoryError} if a request of that size has left the heap too full. */

@@ -36,7 +36,6 @@ public final class Server implements RequestLoop {
   private final ConnectionLimit limit = new ConnectionLimit();
   private volatile boolean stopping;
   private long heldBytes;
-  private boolean hasPaused;
   private long lastSweepNs = System.nanoTime();
 
   /** Binds the address. Connections wait in the kernel's queue until {@link #run} is called. */
@@ -95,13 +94,9 @@ public final class Server implements RequestLoop {
       poll(endpoints, more ? 0 : leftMs);
     }
     endpoints.becomeReady();
-    serveHeldBack(endpoints);
-  }
-
-  private void serveHeldBack(Endpoints endpoints) {
     for (SelectionKey key : selector.keys()) {
       if (key.isValid() && key.attachment() instanceof Connection client && client.isHeldBack()) {
-        serve(client, endpoints);
+        serve(client);
       }
     }
   }
@@ -139,7 +134,7 @@ public final class Server implements RequestLoop {
     Set<SelectionKey> ready = selector.selectedKeys();
     for (SelectionKey key : ready) {
       if (key.attachment() instanceof Connection client) {
-        serve(client, endpoints);
+        serve(client);
       } else {
         accept(endpoints);
       }
@@ -148,32 +143,9 @@ public final class Server implements RequestLoop {
     if (polledNs - lastSweepNs >= SWEEP_MS * 1_000_000) {
       sweep(polledNs);
     }
-    if (hasPaused && !owesTooMuch()) {
-      hasPaused = false;
-      serveHeldBack(endpoints);
-    }
   }
 
-  /** An answer is never dropped for its size, so the guest must wait before it makes more. */
-  private boolean owesTooMuch() {
-    if (heldBytes <= MAX_HELD_BYTES) {
-      return false;
-    }
-    long all = 0;
-    long largest = 0;
-    for (SelectionKey key : selector.keys()) {
-      if (key.attachment() instanceof Connection client) {
-        all += client.unsentBytes();
-        largest = Math.max(largest, client.unsentBytes());
-      }
-    }
-    return all - largest > MAX_HELD_BYTES; // One slow client does not stop the others.
-  }
-
-  private void serve(Connection client, Endpoints endpoints) {
-    boolean pauses = owesTooMuch();
-    endpoints.setPaused(pauses);
-    hasPaused |= pauses;
+  private void serve(Connection client) {
     heldBytes -= client.heldBytes();
     try {
       client.onReady(scratch, !stopping);

@@ -53,7 +53,7 @@ final class ServiceThreads {
         task = task == null ? new KernelThread(thread, files) : task;
         living.put(thread.threadId(), task);
         Traffic.Reading reading = read(thread, task, task.hasRead(cpuNs, socketsHadInput), cpuNs);
-        passedInput |= !reading.isTimer() && (reading.hasRead() || task.hasWokenLoop());
+        passedInput |= reading.hasRead() || task.hasWokenLoop();
         readings.add(reading);
       }
     }
@@ -61,7 +61,7 @@ final class ServiceThreads {
     return readings;
   }
 
-  /** Whether the last {@link #read} found that a thread, and no timer, had read or woken a loop. */
+  /** Whether the last {@link #read} found that a thread had read or woken a loop. */
   boolean passedInput() {
     return passedInput;
   }

@@ -5,14 +5,13 @@ import static fleetwarm.hotspot.machine.Raw.UNSAFE;
 import fleetwarm.hotspot.machine.Raw;
 
 /**
- * Asks the kernel when the service's own sockets last had data. Its counts of a thread's reads miss
- * {@code recv} and io_uring. It belongs to one thread.
+ * Asks the kernel when the service's own TCP and UDP sockets last had data. Its counts of a
+ * thread's reads miss {@code recv} and io_uring. It belongs to one thread.
  */
 public final class ServiceSockets {
   private static final int IOCTL = 16;
   private static final int SO_ACCEPTCONN = 30;
   private static final int SO_PROTOCOL = 38;
-  private static final int UNIX = 0;
   private static final int TCP = 6;
   private static final int UDP = 17;
   private static final int TCP_INFO = 11;
@@ -50,15 +49,9 @@ public final class ServiceSockets {
     long stamps = 0;
     long descriptors = ProcFiles.number(files.text("status"), "FDSize:");
     for (int number = 0; number < descriptors; number++) {
-      int protocol = ask(number, SystemSocket.SOL_SOCKET, SO_PROTOCOL) ? Raw.i4(answer) : -1;
+      int protocol = ask(number, SystemSocket.SOL_SOCKET, SO_PROTOCOL) ? Raw.i4(answer) : 0;
       if (protocol == TCP
           && (hadData(number, sinceMs) || (mayHaveAccepted && isListener(number)))
-          && !Descriptor.isOurs(number)) {
-        return true;
-      } else if (protocol == UNIX
-          && hasWritten
-          && startedThread
-          && isListener(number)
           && !Descriptor.isOurs(number)) {
         return true;
       } else if (protocol == UDP
