@@ -8,6 +8,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -22,49 +23,71 @@ final class Presence {
   private final RocksDB db;
   private final Path store;
   private final Path openFile;
-  private final Object openFileKey;
+  private final BasicFileAttributes openFileSeen;
 
   /** The latest of RocksDB's logs that has been seen. */
   private long log;
+
+  /** That file at the last look; null once it may lack something. */
+  private @Nullable BasicFileAttributes logSeen;
 
   /** {@code openFile} is in the store and stays open, so that no other file can get its inode. */
   Presence(RocksDB db, Path store, Path openFile) throws IOException {
     this.db = db;
     this.store = store;
     this.openFile = openFile;
-    openFileKey = keyOf(openFile);
-    log = latestLog();
+    openFileSeen = Files.readAttributes(openFile, BasicFileAttributes.class);
+    followLog();
   }
 
   /**
-   * Throws if the store is gone. If only its log is, as after a sweep for {@code *.log}, that is
-   * written again as a table.
+   * Throws if the store is gone. If only its log has been deleted, replaced or cut, as by a job for
+   * {@code *.log}, that is written again as a table. Call it before a write too, which would hide a
+   * cut.
    */
   synchronized void ensure() throws RocksDBException, IOException {
-    if (!isInPlace()) {
+    if (!isSameFile(look(openFile), openFileSeen)) {
       throw new DiskException("the store has been deleted or replaced in " + store);
     }
-    if (Files.exists(store.resolve(String.format(Locale.ROOT, "%06d%s", log, LOG_SUFFIX)))) {
+    BasicFileAttributes now = look(logFile());
+    if (logSeen != null
+        && now != null
+        && isSameFile(now, logSeen)
+        && now.size() >= logSeen.size()) {
+      logSeen = now;
       return;
     }
+    logSeen = null;
     if (latestLog() <= log) {
       try (FlushOptions options = new FlushOptions()) {
         db.flush(options.setWaitForFlush(true).setAllowWriteStall(true));
       }
     }
-    log = Math.max(log, latestLog());
+    followLog();
   }
 
-  private boolean isInPlace() throws IOException {
-    try {
-      return keyOf(openFile).equals(openFileKey);
-    } catch (NoSuchFileException deleted) {
-      return false;
+  private void followLog() throws IOException {
+    long latest = latestLog();
+    if (latest > log) {
+      log = latest;
+      logSeen = look(logFile());
     }
   }
 
-  private static Object keyOf(Path file) throws IOException {
-    return Objects.requireNonNull(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+  private Path logFile() {
+    return store.resolve(String.format(Locale.ROOT, "%06d%s", log, LOG_SUFFIX));
+  }
+
+  private static @Nullable BasicFileAttributes look(Path file) throws IOException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class);
+    } catch (NoSuchFileException deleted) {
+      return null;
+    }
+  }
+
+  private static boolean isSameFile(@Nullable BasicFileAttributes now, BasicFileAttributes seen) {
+    return now != null && Objects.equals(now.fileKey(), seen.fileKey());
   }
 
   private long latestLog() throws IOException {

@@ -351,6 +351,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
         }
       }
       mark.advance(rocks);
+      presence.ensure();
       db.write(synced, rocks);
       presence.ensure();
       mark.note();
