@@ -8,6 +8,6 @@
 
 **Fix.** It begins first, and ends the process itself. Opening the store counts as one wait, and so does each table that the scrubber reads.
 
-**Cost.** A disk too slow to replay the store's log within a minute starts no node. That log is usually under 32 MiB.
+**Cost.** A disk too slow to open the store within a minute [starts no node](slow-disk-never-opens.md).
 
 **Test.** `faults/hung-read-has-no-watchdog`.
