@@ -4,12 +4,29 @@ Each commit ran alternately with e0f0cbc, three times each, on an AMD EPYC virtu
 and the three services ran side by side. Each commit had one seeder for a service, and two seeders of one build can differ by several points. A cell has each run's figure.
 
 ```sh
-fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-2 --warm-starts 1   # shop: once so, and then with --quick --seconds 120
+fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-2 --warm-starts 1   # a full run; a quick one adds --quick --seconds 120
 ```
+
+## b3f7065
+
+One full run of each commit, side by side, gave plain `java`'s full speed and the paired steady speed. Three alternating runs with `--quick` followed.
+Later fixes, among them [that for mutual recursion](bugs/mutual-recursion-overflows-after-reinstall.md), are not timed.
+
+| | Payments, e0f0cbc | Payments | Documents, e0f0cbc | Documents | Shop, e0f0cbc | Shop |
+| --- | --- | --- | --- | --- | --- | --- |
+| The full run: plain loses, median (s) | 48.3 | 44.0 | 54.9 | 58.4 | 251 | 249 |
+| The full run: warm loses, median (s) | 5.8 | **infinite** | 2.5 | **6.1** | 19.5 | **24.2** |
+| The full run: the worst warm start (s) | 8.7 | infinite | 3.7 | **infinite** | 21.1 | 30.5 |
+| The full run: steady speed, mean (%) | 95.0 | **89.4** | 99.0 | **91.0** | 99.1 | **92.9** |
+| Installed | 2,130; 2,138; 2,146 | 2,115; 2,118; 2,109 | 3,913; 3,990; 3,942 | 3,850; 3,905; 3,876 | 5,338; 5,343; 5,334 | 5,274; 5,261; 5,287 |
+| Warm loses, median (s) | infinite; 15.6; 8.2 | **infinite** in all | 2.2; 3.7; 3.8 | 4.8; 5.2; 5.9 | 13.7; 17.2; 16.6 | 20.0; 20.6; **infinite** |
+| The worst warm start (s) | infinite; 29.7; 30.1 | infinite | 3.6; 3.9; 4.2 | 5.6; 5.6; 17.7 | 14.0; 19.6; 18.4 | 36.6; 21.4; infinite |
+
+`--quick` has no twins, so its losses follow the machine's drift and are the less certain figures. Its gauge put one commit's steady speed on shop anywhere from 89 to 113%.
 
 ## b2832a6
 
-Shop alone. One full run of each commit, side by side, gave plain `java`'s full speed and the paired steady speed. Three alternating runs with `--quick` followed.
+Shop alone, by the same method.
 
 | | Shop, e0f0cbc | Shop |
 | --- | --- | --- |
@@ -19,8 +36,6 @@ Shop alone. One full run of each commit, side by side, gave plain `java`'s full 
 | The full run: plain loses, median (s) | 327 | 330 |
 | The full run: warm loses, median (s) | 27.2 | **infinite**, in all five starts |
 | The full run: steady speed, mean (%) | 97.5 | **89.8** |
-
-`--quick` has no twins. Its gauge put the steady speed at 94 to 114% on both commits, as the machine's speed drifted, so its losses are the less certain figures.
 
 ## abf27df
 

@@ -8,7 +8,7 @@
 - The fingerprint and `--aot` must know every way in which a JVM finds its classes.
 - A seeder and the agent live inside the service's JVM, on its heap and among its threads.
 
-**Speed.** The fixes [cost](cost-of-the-fixes.md) 3 to 9 points of steady speed, so a warm instance stays about a tenth slower than plain `java`. Most of that came with the commit after which shared code loads the JDK's finals,
+**Speed.** The fixes [cost](cost-of-the-fixes.md) 3 to 10 points of steady speed, so a warm instance stays about a tenth slower than plain `java`. Most of that came with the commit after which shared code loads the JDK's finals,
 but that change was not timed alone. Nothing hands a slow method back to the local C2. No sample reaches [the goal](../docs/figures.md#goals) of 15 times less lost capacity.
 
 **Figures.** Only the serial collector on one core was timed after the fixes, with one seeder for each service. G1, `--aot`, latency, memory, a seeder's own loss and the hour under load are from before them.
