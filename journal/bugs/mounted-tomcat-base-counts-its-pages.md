@@ -6,7 +6,7 @@
 
 **Cause.** The mounted folder counted as a whole tree, and `work` lies below it.
 
-**Fix.** A set of resources that holds Tomcat's folder does not count.
+**Fix.** Of a set of resources that holds Tomcat's folder, that folder does not count. [The rest does](mount-above-tomcat-is-not-counted.md).
 
 **Cost.** Classes that are loaded from there need `--code` for their own folder.
 

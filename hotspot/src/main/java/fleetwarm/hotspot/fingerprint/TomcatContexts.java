@@ -67,6 +67,24 @@ final class TomcatContexts {
     for (File appBase : wideAppBases.values()) {
       code.addPartOfTree(appBase, applicationsIn(appBase));
     }
+    for (File resource : resources) {
+      if (holdsTomcat(resource)) {
+        code.addPartOfTree(resource, besideTomcat(resource));
+      }
+    }
+  }
+
+  /** What a folder has, but for the folders that are Tomcat's or lead to it. */
+  private List<File> besideTomcat(File folder) throws IOException {
+    List<File> beside = new ArrayList<>();
+    for (File file : filesIn(folder)) {
+      boolean isTomcats =
+          holdsTomcat(file) || isWithin(file.getCanonicalFile(), base.getCanonicalFile());
+      if (file.canRead() && (file.isFile() || !isTomcats)) {
+        beside.add(file);
+      }
+    }
+    return beside;
   }
 
   private void findTrees(Code code) throws IOException {

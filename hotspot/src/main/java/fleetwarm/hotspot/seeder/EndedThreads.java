@@ -8,7 +8,7 @@ import fleetwarm.hotspot.wire.ProcFiles;
  */
 final class EndedThreads {
   /** No Java thread has it. */
-  private static final long ID = 0;
+  static final long ID = 0;
 
   private final ProcFiles files = new ProcFiles();
   private final CpuClocks clocks = new CpuClocks();

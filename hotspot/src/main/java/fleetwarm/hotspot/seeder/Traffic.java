@@ -108,7 +108,12 @@ final class Traffic {
     for (Reading thread : threads) {
       Marks its = marksOf(thread);
       long usedNs = thread.cpuNs - cpuAtStartNs.getOrDefault(thread.threadId, 0L);
-      if (!thread.isTimer || its.read != 0 || keepsGettingInput) {
+      // Ended threads may have been a timer's, so one health check does not make their time work.
+      boolean isWork =
+          thread.threadId == EndedThreads.ID
+              ? keepsGettingRequests
+              : !thread.isTimer || its.read != 0 || keepsGettingInput;
+      if (isWork) {
         workNs += usedNs;
         hadInput |= its.read != 0;
         int awake = keepsGettingInput ? its.awake : its.running;
