@@ -7,9 +7,9 @@ public class Job {
 
   public static void main(String[] a) throws Exception {
     long sum = 0;
-    for (long end = System.nanoTime() + 8_000_000_000L; System.nanoTime() < end; )
-      for (int i = 0; i < 1000; i++) sum += mix(i) & 1;
-    System.out.println("worked");
+    var enough = new java.io.File(a[1]);
+    for (long end = System.nanoTime() + 2_000_000_000L; System.nanoTime() < end || !enough.exists(); )
+      for (int i = 0; i < 1_000_000; i++) sum += mix(i) & 1;
     System.in.read();
     System.exit(Integer.parseInt(a[0]));
   }
@@ -21,13 +21,13 @@ pair() {
   echo "class Of_$1 {}" >Mark.java
   compile "$1" Job.java Mark.java
   until [ -e "$1.go" ] || [ ! -d "$work" ]; do sleep 0.2; done |
-    "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job "$2" >"$1.log" 2>&1 &
+    "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job "$2" "$1.enough" >"$1.log" 2>&1 &
   other=$!
-  until grep -q worked "$1.log"; do
-    kill -0 $other || broken "$(cat "$1.log")"
-    sleep 0.2
-  done
-  "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job 0 </dev/null >good.log 2>&1 || broken "$(cat good.log)"
+  "$launcher" await --name "$1" --percent 5 --timeout 120s >await.out 2>&1
+  status=$?
+  touch "$1.enough"
+  [ $status = 0 ] || broken "the first seeder told no share: $(cat await.out)"
+  "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job 0 "$1.enough" </dev/null >good.log 2>&1 || broken "$(cat good.log)"
   touch "$1.go"
   wait $other
   "$launcher" await --name "$1" --timeout 3s >await.out 2>&1

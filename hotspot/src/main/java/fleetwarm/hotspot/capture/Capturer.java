@@ -26,7 +26,7 @@ public final class Capturer {
   private static final String NOT_IN_CODE =
       "HT TSC TSCINV TSCINV_BIT HV RTM PKU OSPKE CET_IBT CET_SS SSE4A ERMS FSRM RDTSCP RDPID AES CLMUL ADX SHA SHA512";
 
-  private static final int MOST_NESTED_RECORDS = 4;
+  private static final int MOST_NESTED_HOLDERS = 4;
 
   private final Vm vm;
   private final Origins origins;
@@ -88,17 +88,17 @@ public final class Capturer {
    */
   private boolean usesVectorApi(Compilation compilation) {
     for (Compilation.Constant constant : compilation.constants()) {
-      if (leadsToVectorApi(constant.object, MOST_NESTED_RECORDS)) {
+      if (leadsToVectorApi(constant.object, MOST_NESTED_HOLDERS)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Another compile may fold the fields of a record that this one has not read. */
+  /** Another compile may fold the fields of a record or a lambda that this one has not read. */
   private boolean leadsToVectorApi(Object object, int depth) {
     Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
-    if (depth > 0 && object instanceof Record) {
+    if (depth > 0 && (object instanceof Record || object.getClass().isHidden())) {
       for (VmField field : vm.classOf(type).fields()) {
         Object value = field.isStatic() ? null : field.read(object);
         if (value != null
