@@ -96,15 +96,16 @@ On `4badc74`, `fleetwarm lab fuzz --java --first N --programs 50 --batch 50` for
 The two reports are seeds 4815 and 11740, above. That commit had the rule that they broke. With today's rule we ran 400 seeds, 114 and 200705 among them, with no report.
 Before that, 5,600 seeds on the code of `837834c` gave none, and 2,400 on `60f05e6` only seed 200705.
 
-After this release's fixes, **1,375 seeds gave no report**, on an overloaded machine of 32 cores. The aim was 2,000, and seeds 1,300 to 1,924 were not run for lack of time.
+After this release's fixes, **2,000 seeds gave no report**, on a shared machine of 32 cores. They ran on several commits, none of them the last.
 
 | Seeds | `--batch` | Code |
 | --- | --- | --- |
 | 0 to 499 | 100 | `b2832a65` |
 | 500 to 674 | 25 | Drafts of `5d45cd26` |
 | 675 to 1,299, and 1,925 to 1,999 | 25 | `5d45cd26`'s change, on earlier commits |
+| 1,300 to 1,924 | 25 | `3f7b6995` |
 
-They compared 30,438,420 lines, with 92,710 entries saved and 710,301 installed. For the lost interface 213 requests were skipped, all in JVMs whose own compilers may take the programs.
+The first three rows compared 30,438,420 lines, with 92,710 entries saved and 710,301 installed. For the lost interface 213 requests were skipped, all in JVMs whose own compilers may take the programs.
 
 ### An hour under load
 

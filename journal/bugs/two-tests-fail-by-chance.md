@@ -7,7 +7,6 @@
 **Cause.** The first was no refusal: twelve seeders published 583 to 619 entries. An instance's own C2 took 30 to 88 of those methods, mostly before the pack had come.
 In the second the event's method is refused as generated, so only a chance compile of its callee reached the check of intrinsics.
 
-**Fix.** Both tests were wrong. An instance whose requests wait for the pack must have the 500 installs. One that races must have 500 with what C2 compiled before its
-first install, and over 375 without. The recorder's seeder names the event with `--public`.
+**Fix.** Both tests were wrong. The first's repair [failed by chance too](warm-start-test-races-with-c2.md). The recorder's seeder names the event with `--public`.
 
 **Test.** Those two. A second model read both changes.

@@ -19,11 +19,15 @@ import fleetwarm.lab.services.Size;
 import fleetwarm.lab.services.Traffic;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.support.Scratch;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,16 +52,42 @@ final class WarmStartIT {
   private static final String G1 = "-XX:+UseG1GC";
 
   /**
-   * Of the local C2, until the pack comes. It takes up to a sixth of Lanternpay's 600 methods, and
-   * more on a busier machine.
+   * Keeps the local C2 from taking a method before its entry is in. A method that needs no profile
+   * goes to C2 whatever the thresholds, so C1's code must not report its counts either.
    */
-  private enum HeadStart {
-    IGNORED,
-    /** What C2 compiled before the first install counts as installed. */
-    CREDITED,
-    /** The requests wait for the first install. */
-    NONE
+  private static final List<String> NO_LOCAL_C2 =
+      List.of(
+          "-XX:Tier4InvocationThreshold=" + Integer.MAX_VALUE,
+          "-XX:Tier4CompileThreshold=" + Integer.MAX_VALUE,
+          "-XX:Tier4BackEdgeThreshold=" + Integer.MAX_VALUE,
+          "-XX:Tier3InvokeNotifyFreqLog=30",
+          "-XX:Tier3BackedgeNotifyFreqLog=30",
+          "-XX:Tier23InlineeNotifyFreqLog=30");
+
+  /** What HotSpot has logged of a warm instance's optimized code, by method. */
+  private record Log(List<String> installed, Set<String> compiled) {
+    private static final String OPTIMIZED = "Installing method (4) ";
+
+    /** HotSpot logs an entry point only for cached code. */
+    static Log read(Path file) throws IOException {
+      Log log = new Log(new ArrayList<>(), new HashSet<>());
+      for (String line : Files.readAllLines(file, ISO_8859_1)) {
+        if (line.startsWith(OPTIMIZED)) {
+          String method = line.substring(OPTIMIZED.length()).split(" ", 2)[0];
+          (line.contains("entry point") ? log.installed : log.compiled).add(method);
+        }
+      }
+      return log;
+    }
+
+    /** Its installs, and those of some methods that the local C2 took first. */
+    long installsWithThoseTakenOf(Set<String> methods) {
+      return installed.size()
+          + compiled.stream().filter(m -> methods.contains(m) && !installed.contains(m)).count();
+    }
   }
+
+  private record Run(Outcome outcome, Log log) {}
 
   private Scratch scratch;
   private Jvm jvm;
@@ -91,7 +121,7 @@ final class WarmStartIT {
     Checked work =
         check(sample.job(workspace, Size.SMALL, new Traffic(Mix.RETAIL, 2, false), false));
 
-    assertThat(run(work, collector, INSTALLS).statistic("installed_from_cache"))
+    assertThat(run(work, collector, INSTALLS).outcome().statistic("installed_from_cache"))
         .isGreaterThan(SEEDED_ENTRIES / 4.0);
     run(work, collector.equals(G1) ? SERIAL : G1, 0);
   }
@@ -113,9 +143,12 @@ final class WarmStartIT {
         Duration.ofSeconds(800));
 
     Checked shard = withLatePlugin(sample, guest.withShard(10_007));
-    Outcome same = run(shard, SERIAL, INSTALLS, HeadStart.CREDITED);
-    run(shard, SERIAL, INSTALLS, HeadStart.NONE);
-    Outcome other = run(withLatePlugin(sample, guest.withBuild(2)), SERIAL, 0);
+    int installs = (int) Math.max(INSTALLS, cache.entries() * 9 / 10);
+    Run alone = run(jvm.withOptions(NO_LOCAL_C2), shard, SERIAL, installs, Set.of());
+    assertThat(alone.log().compiled()).isEmpty();
+    // How many methods the local C2 takes first depends on the machine's load.
+    Outcome same = run(jvm, shard, SERIAL, installs, Set.copyOf(alone.log().installed())).outcome();
+    Outcome other = run(withLatePlugin(sample, guest.withBuild(2)), SERIAL, 0).outcome();
 
     assertThat(same.statistic("installed_from_cache")).isGreaterThan(SEEDED_ENTRIES / 4.0);
     assertThat(other.statistic("entries_received")).isZero();
@@ -139,54 +172,40 @@ final class WarmStartIT {
     assertThat(seeder.messages()).doesNotContain("fleetwarm:");
   }
 
-  private Outcome run(Checked work, String collector, int installs) throws Exception {
-    return run(work, collector, installs, HeadStart.IGNORED);
+  private Run run(Checked work, String collector, int installs) throws Exception {
+    return run(jvm, work, collector, installs, Set.of());
   }
 
-  /** Runs a few cycles, waits for so many installs, and then runs all of its requests twice. */
-  private Outcome run(Checked work, String collector, int installs, HeadStart headStart)
+  /**
+   * Runs a few cycles, waits for so many installs, and then runs all of its requests twice.
+   *
+   * @param fitting methods whose entries are known to fit, which count if the local C2 took them
+   */
+  private Run run(Jvm base, Checked work, String collector, int installs, Set<String> fitting)
       throws Exception {
-    Path log = scratch.newFile(".log");
+    Path file = scratch.newFile(".log");
     Instance warm =
-        jvm.withOptions(
-                "-Xmx300m", collector, "-Xlog:nmethod+install:file=" + log + ":none:filecount=0")
+        base.withOptions(
+                "-Xmx300m", collector, "-Xlog:nmethod+install:file=" + file + ":none:filecount=0")
             .cached(work, cache, List.of());
-    if (headStart == HeadStart.NONE) {
-      warm.pause();
-      await(warm, () -> Files.exists(log) && installsIn(log) > 0);
-      warm.resume();
-    }
     List<Script> scripts = work.job().requests();
     int cycle = scripts.stream().mapToInt(Script::cycleLines).sum();
     await(warm, () -> warm.answers() >= (long) CYCLES * cycle);
     warm.pause();
-    long due = installs - (headStart == HeadStart.CREDITED ? compilesBeforeInstallsIn(log) : 0);
     // Installs come in the pause, but only for methods that are in use by then.
-    for (int i = 0; i < PAUSE_POLLS && installsIn(log) < due; i++) {
+    Log log = Log.read(file);
+    for (int i = 0; i < PAUSE_POLLS && log.installsWithThoseTakenOf(fitting) < installs; i++) {
       Thread.sleep(100);
+      log = Log.read(file);
     }
-    assertThat(installsIn(log)).isGreaterThanOrEqualTo(due);
+    assertThat(log.installsWithThoseTakenOf(fitting)).isGreaterThanOrEqualTo(installs);
     long goal = warm.answers() + 2L * scripts.stream().mapToInt(Script::linesToRecord).sum();
     warm.resume();
     await(warm, () -> warm.answers() >= goal);
     Outcome outcome = warm.finish().orThrow();
     assertThat(warm.messages())
         .doesNotContainPattern(installs > 0 ? "fleetwarm:" : "fleetwarm:(?! starting cold)");
-    return outcome;
-  }
-
-  /** HotSpot logs an entry point only for cached code. */
-  private static long installsIn(Path log) throws Exception {
-    return Files.readAllLines(log, ISO_8859_1).stream()
-        .filter(line -> line.contains("entry point"))
-        .count();
-  }
-
-  private static long compilesBeforeInstallsIn(Path log) throws Exception {
-    return Files.readAllLines(log, ISO_8859_1).stream()
-        .takeWhile(line -> !line.contains("entry point"))
-        .filter(line -> line.startsWith("Installing method (4)"))
-        .count();
+    return new Run(outcome, Log.read(file));
   }
 
   private static void await(Instance instance, Callable<Boolean> condition) throws Exception {
