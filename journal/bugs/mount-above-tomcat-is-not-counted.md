@@ -6,7 +6,7 @@
 
 **Cause.** A mounted folder that held Tomcat's was left out whole.
 
-**Fix.** Its files and folders count, but for the folders that are Tomcat's or lead to it.
+**Fix.** Its files and folders count, but for the folders that are Tomcat's or lead to it. That also counted [a work folder that was moved there](mount-counts-a-moved-work-folder.md), whose pages are now left out.
 
 **Cost.** Those are read for the fingerprint. Classes in the folders that are left out still need `--code`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The mounted folder counted as a whole tree, and `work` lies below it.
 
-**Fix.** Of a set of resources that holds Tomcat's folder, that folder does not count. [The rest does](mount-above-tomcat-is-not-counted.md).
+**Fix.** Of a set of resources that holds Tomcat's folder, that folder does not count. [The rest does](mount-above-tomcat-is-not-counted.md), but for [the pages in a moved work folder](mount-counts-a-moved-work-folder.md).
 
 **Cost.** Classes that are loaded from there need `--code` for their own folder.
 

@@ -51,6 +51,7 @@ final class Code implements Roots {
   private final List<Inode> ancestors = new ArrayList<>();
 
   private final Map<File, File> warsByFolder = new HashMap<>();
+  private @Nullable CompiledPages pages;
 
   /** The folder of a web archive that is being walked. */
   private @Nullable Unpacked unpacked;
@@ -81,6 +82,11 @@ final class Code implements Roots {
   /** Before the walk, names the web archive of a folder that does not lie beside it. */
   void expectUnpacked(File war, File folder) {
     warsByFolder.put(folder, war);
+  }
+
+  /** Before the walk, names what is no part of any tree. */
+  void leaveOut(CompiledPages compiled) {
+    pages = compiled;
   }
 
   long digest() {
@@ -155,6 +161,14 @@ final class Code implements Roots {
       addFolder(root, inode, Walk.TREE);
       finishTree();
     }
+  }
+
+  @Override
+  public void addWholeTree(File root) throws IOException {
+    CompiledPages leftOut = pages;
+    pages = null;
+    addTree(root);
+    pages = leftOut;
   }
 
   /** Adds a tree that has only these children of its root. */
@@ -287,7 +301,8 @@ final class Code implements Roots {
     return (walk == Walk.TREE || !folder.getName().contains("."))
         && ancestors.size() < MOST_DEPTH
         && !ancestors.contains(inode)
-        && !isKernels(inode);
+        && !isKernels(inode)
+        && !(walk == Walk.TREE && pages != null && pages.areIn(folder, inode));
   }
 
   /** A service that runs in {@code /} has these mazes below its default class path. */

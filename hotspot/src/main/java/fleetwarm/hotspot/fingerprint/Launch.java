@@ -102,7 +102,7 @@ public final class Launch {
     addContainer(property("catalina.home"), property("catalina.base"), roots);
     addContainer(property("jetty.home"), property("jetty.base"), roots);
     for (File root : named) {
-      roots.addTree(root);
+      roots.addWholeTree(inCurrentFolder(root));
     }
   }
 
@@ -225,11 +225,24 @@ public final class Launch {
 
   /** Loaders resolve a relative path against {@code user.dir}, which an option can move. */
   private File inUserFolder(File entry) {
-    File folder = new File(property("user.dir"));
-    if (entry.isAbsolute() || entry.getPath().isEmpty() || !folder.isAbsolute()) {
-      return entry;
+    return isMoved(entry) ? new File(property("user.dir"), entry.getPath()) : entry;
+  }
+
+  /** Or else what a jar's manifest names would be looked for below {@code user.dir}. */
+  private File inCurrentFolder(File root) {
+    if (!isMoved(root)) {
+      return root;
     }
-    boolean isMoved = !Objects.equals(Inode.of(folder), Inode.of(new File(".")));
-    return isMoved ? new File(folder, entry.getPath()) : entry;
+    File absolute = new File(Inode.targetOf(new File("/proc/self/cwd")), root.getPath());
+    return Objects.equals(Inode.of(absolute), Inode.of(root)) ? absolute : root;
+  }
+
+  /** Tells whether a path starts at one folder for loaders, and at another for the kernel. */
+  private boolean isMoved(File entry) {
+    File folder = new File(property("user.dir"));
+    return !entry.isAbsolute()
+        && !entry.getPath().isEmpty()
+        && folder.isAbsolute()
+        && !Objects.equals(Inode.of(folder), Inode.of(new File(".")));
   }
 }

@@ -10,4 +10,9 @@ interface Roots {
 
   /** A jar, or every class and archive below a folder. */
   void addTree(File root) throws IOException;
+
+  /** The same for one that the operator has named, where even compiled JSPs count. */
+  default void addWholeTree(File root) throws IOException {
+    addTree(root);
+  }
 }

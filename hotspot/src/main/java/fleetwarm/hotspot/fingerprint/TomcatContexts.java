@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class TomcatContexts {
   private static final String WAR = ".war";
   private static final String OWN_SETTINGS = "META-INF/context.xml";
+  private static final String SERVLETS = "WEB-INF/web.xml";
+  private static final String SCRATCH_FOLDER = "scratchdir";
+  private static final String VALUE = "<param-value>";
 
   private final Launch launch;
   private final File base;
@@ -37,6 +40,7 @@ final class TomcatContexts {
 
   private final List<File> resources = new ArrayList<>();
   private final List<File> trees = new ArrayList<>();
+  private final CompiledPages pages = new CompiledPages();
 
   private TomcatContexts(Launch launch) throws IOException {
     this.launch = launch;
@@ -45,9 +49,11 @@ final class TomcatContexts {
     appBases.put(webapps.getCanonicalFile(), webapps);
     readServer();
     addResources(tags(new File(base, "conf/context.xml")));
+    pages.addServer(new File(base, "work"));
+    addScratchFolders(text(new File(base, "conf/web.xml")));
   }
 
-  /** Also tells the code where Tomcat unpacks each archive. Null if there is no Tomcat. */
+  /** Also tells the code where Tomcat unpacks archives and compiles pages. Null without Tomcat. */
   static @Nullable TomcatContexts read(Launch launch, Code code) throws IOException {
     if (launch.property("catalina.base").isEmpty()) {
       return null;
@@ -57,6 +63,7 @@ final class TomcatContexts {
     contexts.readApplications();
     contexts.readContextFiles();
     contexts.findTrees(code);
+    code.leaveOut(contexts.pages);
     return contexts;
   }
 
@@ -98,9 +105,11 @@ final class TomcatContexts {
       if (war.isFile()) {
         code.expectUnpacked(war, context.getKey());
         trees.add(war);
+        addScratchFolders(war.canRead() ? Jar.textIn(war, SERVLETS) : "");
       } else if (isElsewhere) {
         // The rest of such a folder may be the service's data.
         trees.add(new File(named, "WEB-INF"));
+        addScratchFolders(text(new File(named, SERVLETS)));
       }
     }
     for (File resource : resources) {
@@ -119,12 +128,14 @@ final class TomcatContexts {
       for (File war : applications) {
         if (war.isFile()) {
           addResources(tags(Jar.textIn(war, OWN_SETTINGS)));
+          addScratchFolders(Jar.textIn(war, SERVLETS));
         }
       }
       for (File folder : applications) {
         File war = new File(folder + WAR);
         if (!war.isFile() || !Unpacked.isStale(folder, war)) {
           addResources(tags(new File(folder, OWN_SETTINGS)));
+          addScratchFolders(text(new File(folder, SERVLETS)));
         }
       }
     }
@@ -186,6 +197,7 @@ final class TomcatContexts {
   }
 
   private File addHost(String tag) throws IOException {
+    addWorkFolder(tag);
     File named = tag.contains(" appBase") ? resolve(base, attribute(tag, "appBase")) : webapps;
     File real = named.getCanonicalFile();
     Map<File, File> known = holdsTomcat(real) ? wideAppBases : appBases;
@@ -197,11 +209,36 @@ final class TomcatContexts {
 
   /** Of two with one name, Tomcat runs that of server.xml. */
   private void addContext(String tag, File appBase, String name) {
+    addWorkFolder(tag);
     docBases.putIfAbsent(new File(appBase, name), resolve(appBase, attribute(tag, "docBase")));
+  }
+
+  private void addWorkFolder(String tag) {
+    String path = attribute(tag, "workDir");
+    if (!path.isEmpty() && tag.startsWith("<Host ")) {
+      pages.addHost(resolve(base, path));
+    } else if (!path.isEmpty() && tag.startsWith("<Context ")) {
+      pages.addContext(resolve(base, path));
+    }
+  }
+
+  /** A parameter of the servlet for JSPs takes the place of a context's work folder. */
+  private void addScratchFolders(String servlets) {
+    int at = servlets.indexOf(SCRATCH_FOLDER);
+    for (; at >= 0; at = servlets.indexOf(SCRATCH_FOLDER, at + 1)) {
+      int nameEnd = servlets.indexOf('<', at);
+      int value = servlets.indexOf(VALUE, at);
+      int end = value < 0 ? -1 : servlets.indexOf('<', value + 1);
+      if (end >= 0 && servlets.startsWith("</param-name", nameEnd)) {
+        String path = servlets.substring(value + VALUE.length(), end).strip();
+        pages.addContext(new File(launch.expand(path)));
+      }
+    }
   }
 
   private void addResources(List<String> tags) {
     for (String tag : tags) {
+      addWorkFolder(tag);
       addResources(tag);
     }
   }
@@ -256,11 +293,13 @@ final class TomcatContexts {
   }
 
   private static List<String> tags(File file) throws IOException {
+    return tags(text(file));
+  }
+
+  private static String text(File file) throws IOException {
     // Tomcat may be unpacking it, so its length is asked for once.
     Region text = new Region(file);
-    return file.isFile() && file.canRead()
-        ? tags(new String(text.read(0, text.length), UTF_8))
-        : List.of();
+    return file.isFile() && file.canRead() ? new String(text.read(0, text.length), UTF_8) : "";
   }
 
   /** Each tag but comments, with spaces for all white space. */

@@ -438,6 +438,48 @@ class FingerprintTest {
     assertThat(launched("-Dcatalina.base=DIR").get()).isNotEqualTo(build);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "conf/server.xml, <Host workDir='more/w'>, more/w/ROOT",
+    "conf/server.xml, <Host workDir='webapps'>, webapps/ROOT",
+    "conf/server.xml, <Context path='' workDir='${catalina.base}/more'/>, more",
+    "conf/Catalina/localhost/shop.xml, <Context workDir='more/w'/>, more/w",
+    "conf/Catalina/localhost/context.xml.default, <Context workDir='more/w'/>, more/w",
+    "webapps/shop/META-INF/context.xml, <Context workDir='webapps/shop/w'/>, webapps/shop/w",
+    "conf/catalina.properties, common.loader=${catalina.base}, work/Catalina/localhost/ROOT",
+    "conf/web.xml, <param-name>scratchdir</param-name><param-value>DIR/more</param-value>, more",
+    "webapps/a/WEB-INF/web.xml, scratchdir </param-name> <param-value> DIR/more </, more"
+  })
+  void compiledPages_doNotCountButAllBesideThemDoes(String file, String setting, String work)
+      throws IOException {
+    write(
+        "conf/context.xml", "<PreResources base='${catalina.base}/more' webAppMount='/WEB-INF'/>");
+    write(file, setting.replace("DIR", folder.toString()));
+    List<Hash> builds = new ArrayList<>(List.of(launched("-Dcatalina.base=DIR").get()));
+
+    write(work + "/org/apache/jsp/a_jsp.class", "secret");
+
+    Fingerprint restarted = launched("-Dcatalina.base=DIR");
+    assertThat(restarted.get()).isEqualTo(builds.getFirst());
+    assertThat(
+            restarted.coverage().hasClass("org/apache/jsp/a_jsp.class", "secret".getBytes(UTF_8)))
+        .isFalse();
+    for (String code : List.of("/org/apache/A.class", "/WEB-INF/classes/org/apache/jsp/B.class")) {
+      write(work + code, code);
+      builds.add(launched("-Dcatalina.base=DIR").get());
+    }
+    assertThat(builds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void compiledPages_thatTheOperatorNames_count() throws IOException {
+    Hash build = launched("-Dcatalina.base=DIR", "--code=DIR").get();
+
+    write("work/Catalina/localhost/ROOT/org/apache/jsp/a_jsp.class", "one");
+
+    assertThat(launched("-Dcatalina.base=DIR", "--code=DIR").get()).isNotEqualTo(build);
+  }
+
   @Test
   void linkOfAContext_swappedSinceTheStart_isNoticed() throws Exception {
     write("conf/server.xml", "<Context path='' docBase='${catalina.base}/current'/>");
