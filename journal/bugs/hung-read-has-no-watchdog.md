@@ -6,8 +6,8 @@
 
 **Cause.** The watchdog began once the store was open, and knew nothing of the scrubber.
 
-**Fix.** It begins first, and ends the process itself. Opening the store counts as one wait, and so does each table that the scrubber reads.
+**Fix.** It begins first, and ends the process itself. Opening the store is watched, and each table that the scrubber reads counts as one wait.
 
-**Cost.** A disk too slow to open the store within a minute [starts no node](slow-disk-never-opens.md).
+**Cost.** At first, a disk too slow to open the store within a minute [started no node](slow-disk-never-opens.md).
 
 **Test.** `faults/hung-read-has-no-watchdog`.

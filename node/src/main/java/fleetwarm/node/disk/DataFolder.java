@@ -22,8 +22,11 @@ import java.util.stream.Stream;
 final class DataFolder implements AutoCloseable {
   private final Path root;
   private final FileChannel lock;
+  private final Waits waits;
 
-  DataFolder(Path path) throws IOException {
+  /** The caller is waiting, and each sync of a folder counts as a step. */
+  DataFolder(Path path, Waits waits) throws IOException {
+    this.waits = waits;
     root = path.toAbsolutePath();
     Path lockFile = root.resolve("lock");
     if (!Files.exists(lockFile)) {
@@ -126,7 +129,7 @@ final class DataFolder implements AutoCloseable {
    * A folder survives a power loss only once its parent has been synced, which an operator or a
    * start that crashed may not have done.
    */
-  private static void createDurably(Path folder) throws IOException {
+  private void createDurably(Path folder) throws IOException {
     Path real = Files.createDirectories(folder).toRealPath();
     Object device = Files.getAttribute(real, "unix:dev");
     for (Path parent = real.getParent();
@@ -138,9 +141,11 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static void sync(Path folder) throws IOException {
+  private void sync(Path folder) throws IOException {
+    waits.begin();
     try (FileChannel channel = FileChannel.open(folder, READ)) {
       channel.force(true);
     }
+    waits.begin();
   }
 }

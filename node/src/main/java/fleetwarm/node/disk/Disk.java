@@ -39,6 +39,11 @@ public interface Disk {
     return false;
   }
 
+  /** Whether files are gone that the next start needs. Any thread may ask, and does not wait. */
+  default boolean lacksFiles() {
+    return false;
+  }
+
   /** The room that the file system has left. */
   long freeBytes();
 

@@ -31,6 +31,9 @@ final class Presence {
   /** That file at the last look; null once it may lack something. */
   private @Nullable BasicFileAttributes logSeen;
 
+  /** How far the log that is followed has got. */
+  record LogEnd(long log, long bytes) {}
+
   /** {@code openFile} is in the store and stays open, so that no other file can get its inode. */
   Presence(RocksDB db, Path store, Path openFile) throws IOException {
     this.db = db;
@@ -45,7 +48,7 @@ final class Presence {
    * {@code *.log}, that is written again as a table. Call it before a write too, which would hide a
    * cut.
    */
-  synchronized void ensure() throws RocksDBException, IOException {
+  synchronized LogEnd ensure() throws RocksDBException, IOException {
     if (!isSameFile(look(openFile), openFileSeen)) {
       throw new DiskException("the store has been deleted or replaced in " + store);
     }
@@ -55,8 +58,23 @@ final class Presence {
         && isSameFile(now, logSeen)
         && now.size() >= logSeen.size()) {
       logSeen = now;
-      return;
+    } else {
+      leaveLog();
     }
+    return new LogEnd(log, logSeen == null ? 0 : logSeen.size());
+  }
+
+  /**
+   * Call it after a write. If the log has not grown, RocksDB writes to another file: a newer log,
+   * while the old one waits to become a table, or one that has lost its name.
+   */
+  synchronized void ensureWrittenAfter(LogEnd before) throws RocksDBException, IOException {
+    if (ensure().equals(before)) {
+      leaveLog();
+    }
+  }
+
+  private void leaveLog() throws RocksDBException, IOException {
     logSeen = null;
     if (latestLog() <= log) {
       try (FlushOptions options = new FlushOptions()) {

@@ -48,6 +48,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Headroom headroom;
   private final CommitMark mark;
   private final Presence presence;
+  private final Inventory inventory;
   private final Waits waits;
   private final long placeId;
   private final ExecutorService writer =
@@ -95,7 +96,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     this.replicaThread = replicaThread;
     this.log = log;
     waits.begin();
-    folder = new DataFolder(path);
+    folder = new DataFolder(path, waits);
     try {
       Ballast ballast = new Ballast(folder.store().resolveSibling("ballast"));
       ballast.lend(NativeLibrary.BYTES); // The temp folder may be on the same disk.
@@ -111,6 +112,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       headroom = new Headroom(db, tuning.options, ballast, spares);
       mark = new CommitMark(db, folder.store());
       presence = new Presence(db, folder.store(), folder.store().resolve(CommitMark.FILE));
+      inventory = new Inventory(db, folder.store());
       placeId = folder.placeId();
       folder.noteStore();
     } catch (RocksDBException | IOException e) {
@@ -145,8 +147,13 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   private Opened open(Options options, long scrubMs) throws RocksDBException, IOException {
-    waits.begin();
-    RocksDB db = RocksDB.open(options, folder.store().toString());
+    RocksDB db;
+    waits.beginSteps();
+    try {
+      db = RocksDB.open(options, folder.store().toString());
+    } finally {
+      waits.endSteps();
+    }
     try {
       Scrubber scrubber = new Scrubber(db, options, folder.store(), waits);
       scrubber.readAtStart(scrubMs);
@@ -185,6 +192,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   private void tend() throws RocksDBException, IOException {
     presence.ensure();
+    inventory.refresh();
     if (hasPulled && folder.shrinkAside(Quotas.RESERVE_BYTES + Headroom.MAX_BALLAST_BYTES)) {
       log.accept("deleted tables from " + folder.aside() + " to make room");
     }
@@ -337,6 +345,11 @@ public final class RocksDisk implements Disk, AutoCloseable {
     return waits.isStalled();
   }
 
+  @Override
+  public boolean lacksFiles() {
+    return inventory.lacksFiles();
+  }
+
   private void write(Batch batch) throws RocksDBException, IOException {
     headroom.lendForWriting(batch.bytes());
     try (WriteBatch rocks = new WriteBatch()) {
@@ -351,10 +364,11 @@ public final class RocksDisk implements Disk, AutoCloseable {
         }
       }
       mark.advance(rocks);
-      presence.ensure();
+      Presence.LogEnd before = presence.ensure();
       db.write(synced, rocks);
-      presence.ensure();
+      presence.ensureWrittenAfter(before);
       mark.note();
+      inventory.refresh();
     }
     if (batch.changes().stream().anyMatch(Batch.DeleteRange.class::isInstance)) {
       keepUp(0, this::reclaim);

@@ -26,7 +26,9 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +56,9 @@ final class PeerLink {
 
   /** A name may take a while to follow its member, and each try costs a new connection. */
   private static final long LOOKUP_INTERVAL_NS = 1_000_000_000;
+
+  /** How long an address may be silent, if the name has another. */
+  private static final int NEXT_ADDRESS_MS = 3_000;
 
   private final Address address;
   private final EventLoop loop;
@@ -98,9 +103,17 @@ final class PeerLink {
       lookingUp = true;
       lookups.execute(
           () -> {
-            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+            List<InetAddress> resolved = lookUp();
             loop.execute(() -> onLookup(resolved));
           });
+    }
+  }
+
+  private List<InetAddress> lookUp() {
+    try {
+      return List.of(InetAddress.getAllByName(address.host()));
+    } catch (UnknownHostException unknown) {
+      return List.of();
     }
   }
 
@@ -118,16 +131,18 @@ final class PeerLink {
     }
   }
 
-  private void onLookup(InetSocketAddress resolved) {
+  private void onLookup(List<InetAddress> resolved) {
     lookingUp = false;
     mayHaveMoved = false;
     lookedUpNs = System.nanoTime();
     awaitingLookup.forEach(
-        resolved.isUnresolved() ? Exchange::onFailure : exchange -> connect(resolved, exchange));
+        resolved.isEmpty() ? Exchange::onFailure : exchange -> connect(resolved, exchange));
     awaitingLookup.clear();
   }
 
-  private void connect(InetSocketAddress resolved, Exchange exchange) {
+  /** Tries the addresses in their order, until one accepts. */
+  private void connect(List<InetAddress> resolved, Exchange exchange) {
+    List<InetAddress> others = resolved.subList(1, resolved.size());
     ChannelFuture attempt =
         new Bootstrap()
             .group(loop)
@@ -135,16 +150,19 @@ final class PeerLink {
             // A socket that is given the port of a dead peer on this host must not keep it from
             // listening there again.
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, others.isEmpty() ? 0 : NEXT_ADDRESS_MS)
             .handler(new Pipeline())
-            .connect(resolved);
+            .connect(new InetSocketAddress(resolved.get(0), address.port()));
     exchanges.put(attempt.channel(), exchange);
     var unused =
         attempt.addListener(
             done -> {
               if (done.isSuccess()) {
                 send(attempt.channel(), exchange);
-              } else {
+              } else if (others.isEmpty()) {
                 fail(attempt.channel());
+              } else if (exchanges.remove(attempt.channel(), exchange)) {
+                connect(others, exchange);
               }
             });
   }

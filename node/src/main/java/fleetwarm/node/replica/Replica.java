@@ -79,6 +79,9 @@ public final class Replica {
     if (store.isStalled()) {
       return standing.stalled();
     }
+    if (standing.serves() && store.lacksFiles()) {
+      return Standing.LACKING_FILES;
+    }
     if (standing.serves() && pulse.isCutOff()) {
       return Standing.CUT_OFF;
     }
@@ -117,6 +120,8 @@ public final class Replica {
   public void publish(Request.Publish publish, Consumer<Answer> reply) {
     if (self.standing() != Standing.READY) {
       reply.accept(standing().refusal());
+    } else if (store.lacksFiles()) {
+      reply.accept(Standing.LACKING_FILES.refusal());
     } else if (publish.entries().stream().anyMatch(this::isForeignUnpin)) {
       reply.accept(
           new Refused(Reason.INVALID, "this unpin is of another cluster, or an earlier release"));
@@ -156,9 +161,15 @@ public final class Replica {
     return BuildNotes.isUnpinElsewhere(entry, self.identity().cluster());
   }
 
-  /** A twin may replace this node while it waits for its disk. */
+  /** A twin may replace this node while it waits for its disk, and a commit may find files gone. */
   private Consumer<Answer> whileServing(Consumer<Answer> reply) {
-    return answer -> reply.accept(standing().serves() ? answer : standing().refusal());
+    return answer -> {
+      if (store.lacksFiles()) {
+        reply.accept(Standing.LACKING_FILES.refusal());
+      } else {
+        reply.accept(standing().serves() ? answer : standing().refusal());
+      }
+    };
   }
 
   private Receipt receipt(long epoch) {

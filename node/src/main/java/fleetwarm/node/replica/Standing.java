@@ -23,7 +23,14 @@ public enum Standing {
   AMONG_UNCONFIRMED(
       "serving, with unconfirmed peers: no poll is answered and nothing saved until more members are up"),
   /** Serving, but a read or a commit is long overdue. Peers are told the standing that it had. */
-  STALLED("stalled: its disk does not answer");
+  STALLED("stalled: its disk does not answer"),
+  /**
+   * Serving from the files that it has open, which its next start will not find. It goes on, as its
+   * peers may have lost theirs too. They are told the standing that it had.
+   */
+  LACKING_FILES(
+      "lacking files of its store: saves nothing; restart such nodes one at a time, each once the"
+          + " last is ready");
 
   private final String words;
 
@@ -37,7 +44,7 @@ public enum Standing {
 
   /** Whether it takes the requests of instances. */
   public boolean serves() {
-    return isReady() || this == CUT_OFF || this == STALLED;
+    return isReady() || this == CUT_OFF || this == STALLED || this == LACKING_FILES;
   }
 
   /** Whether it also answers their fetches. Only a confirmed majority answers polls, or saves. */

@@ -92,6 +92,11 @@ public final class Store {
     return disk.isStalled();
   }
 
+  /** See {@link Disk#lacksFiles}. */
+  public boolean lacksFiles() {
+    return disk.lacksFiles();
+  }
+
   public long freeBytes() {
     return disk.freeBytes();
   }

@@ -128,7 +128,7 @@ class RocksDiskTest {
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      new DataFolder(data).close();
+      new DataFolder(data, new Waits()).close();
       recording.dump(events);
     }
     assertThat(RecordingFile.readAllEvents(events))
@@ -235,6 +235,21 @@ class RocksDiskTest {
       assertThat(disk.contains(new byte[] {1})).isTrue();
     }
     assertThat(log).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST", ".sst", "CURRENT"})
+  void lacksFiles_oneWasDeleted_saysSoAndStillReads(String kind) throws Exception {
+    try (RocksDisk disk = open()) {
+      put(disk, 1);
+    }
+    try (RocksDisk disk = open()) {
+      put(disk, 2);
+      assertThat(disk.lacksFiles()).isFalse();
+      Files.delete(newest(folder, kind));
+      LocalCluster.await("the lack", disk::lacksFiles);
+      assertThat(disk.contains(new byte[] {1})).isTrue();
+    }
   }
 
   /** Writes values that do not compress, under random keys with one first byte. */
