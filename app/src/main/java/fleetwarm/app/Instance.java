@@ -39,6 +39,9 @@ final class Instance extends Thread {
   private final InstanceOptions options;
   private final GuestOutput output;
 
+  /** Encoded ahead, as a full heap has no room for that. */
+  private final byte[] outOfMemory;
+
   // Set once by wire(), on the guest thread, before any guest code runs.
   private volatile @Nullable InstanceClasses classes;
   private volatile @Nullable RequestLoop loop;
@@ -58,18 +61,39 @@ final class Instance extends Thread {
     super(null, null, "fleetwarm-guest", Guest.STACK_BYTES);
     this.options = options;
     this.output = new GuestOutput(options.outEncoding, options.errEncoding);
+    this.outOfMemory =
+        "fleetwarm: out of memory. FLEETWARM_JAVA_OPTS=-Xmx4g sets the limit.\n"
+            .getBytes(options.errEncoding);
   }
 
+  /** In a full heap any step may throw, and a JVM whose last thread dies exits with 0. */
   @Override
   public void run() {
-    int status = runGuest();
-    output.out.flush();
-    if (!signalled) { // Otherwise the signal's thread ends the process, with the signal's status.
+    int status = 1;
+    try {
+      status = runGuest();
+    } finally {
+      try {
+        output.out.flush();
+      } finally {
+        if (!signalled) { // Otherwise the signal's thread ends the process, with its status.
+          exit(status);
+        }
+      }
+    }
+  }
+
+  private void exit(int status) {
+    boolean clean = !options.seed;
+    try {
       Tiering tiers = tiering;
       if (status != 0 && tiers != null) {
         tiers.fail();
       }
-      boolean clean = finish();
+      clean = finish();
+    } catch (RuntimeException | Error e) {
+      e.printStackTrace(output.err);
+    } finally {
       // Nothing is left for shutdown hooks to do, and they would only add to the exit's time.
       Runtime.getRuntime().halt(clean || status != 0 ? status : 1);
     }
@@ -91,7 +115,7 @@ final class Instance extends Thread {
     } catch (GuestFailure | IOException | UncheckedIOException e) {
       output.err.println("fleetwarm: " + e.getMessage());
     } catch (OutOfMemoryError e) {
-      output.err.println("fleetwarm: out of memory. FLEETWARM_JAVA_OPTS=-Xmx4g sets the limit.");
+      output.err.write(outOfMemory, 0, outOfMemory.length);
     } catch (InterruptedException | RuntimeException | Error e) {
       output.err.print("fleetwarm: internal error: ");
       e.printStackTrace(output.err);
