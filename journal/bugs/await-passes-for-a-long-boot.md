@@ -9,6 +9,6 @@
 **Fix.** A seeder that ends without success or a signal takes its shares back, unless its sockets have had input.
 While such a boot runs, or if it loads from a socket, it [cannot be told from work](await-passes-for-a-timer-that-reads.md).
 
-**Cost.** A batch program without sockets that does not end well is now at 0% however mature it was, and so are others of its name that have ended since it started.
+**Cost.** A batch program without sockets that does not end well is now at 0% however mature it was, and so are others of its name that [a signal has stopped](failed-seeder-undoes-a-stopped-ones-share.md) since it started.
 
 **Test.** `faults/await-passes-for-a-long-boot`.

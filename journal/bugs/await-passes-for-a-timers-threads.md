@@ -8,6 +8,6 @@
 
 **Fix.** It counts only in a spell in which requests keep coming.
 
-**Cost.** A server whose threads end between two looks needs about five requests a second, however busy it is.
+**Cost.** A server whose threads end between two looks needs about five requests a second, however busy it is. That is [an open bug](await-fails-for-long-requests-on-new-threads.md).
 
 **Test.** `faults/await-passes-for-a-timers-threads`.

@@ -1,11 +1,14 @@
-# A seeder that fails undoes another's share (open)
+# A seeder that failed undid another's share
 
-**Found by** a model tester. It came with the fix for [a long boot](await-passes-for-a-long-boot.md), which was worse: that bug let `await` pass.
+**Found by** a model tester. It came with the fix for [a long boot](await-passes-for-a-long-boot.md).
 
-**Shows as.** On the stock JVM, one seeder ends with 100%. Another of its name, which had no input on a socket, then fails. The build stays at 0% with all its code saved, until it is seeded again.
+**Showed as.** On the stock JVM, one seeder ended with 100%. Another of its name, which had no input on a socket, then failed. The build stayed at 0% with all its code saved.
 
 **Cause.** The failure opens a new round, and a seeder that has ended cannot give its share again.
 
-**Left to try.** Call `keepSeeded` in `Seeder.finish`, as [the small runtime does](failed-instance-undoes-the-seeding.md). No attempt was coded: it changes the last note of every seeder, and came too late to be tested beside those that still run.
+**Fix.** A seeder that has worked and succeeds stores its share in the last round of its series, as on [the small runtime](failed-instance-undoes-the-seeding.md).
+And every seeder begins a new series. Otherwise such a share, if only a minority had it as the next seeder started, could later outrank that seeder's own.
 
-**Test.** `faults/failed-seeder-undoes-anothers-share`, which is expected to fail.
+**Cost.** A seeder that ends before its feed has told it of a later one does not count. One that a signal stops [can still lose its share](failed-seeder-undoes-a-stopped-ones-share.md).
+
+**Test.** `faults/failed-seeder-undoes-anothers-share`, `AnnouncerTest`.

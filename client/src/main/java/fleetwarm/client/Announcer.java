@@ -162,7 +162,8 @@ final class Announcer {
   synchronized void takeTurnAfter(Forerunners others) {
     seedingSinceS = others.turnOf(seedingSinceS, System.currentTimeMillis() / 1_000);
     nameStored = false;
-    round = Math.max(round, others.round()) + 1;
+    round = Math.max(round, others.round());
+    round = lastOfSeries() + 1; // A forerunner's last share may lie on a node that did not answer.
     storedPercent = UNKNOWN;
     lacksTurn = false;
   }

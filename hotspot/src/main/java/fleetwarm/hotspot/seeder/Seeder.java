@@ -180,6 +180,9 @@ public final class Seeder implements Role {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
     }
     boolean hasWorked = reader.sawServiceCode || traffic.servedNs() > 0;
+    if (succeeds && hasWorked) {
+      sharing.keepSeeded(); // Not after a signal, which may have cut a long boot short.
+    }
     report(succeeds && hasWorked && reader.complete ? 1 : matureShare);
     save(savingNs);
   }
