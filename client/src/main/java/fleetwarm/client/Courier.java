@@ -191,6 +191,11 @@ final class Courier {
         broadcast.send(call.link, more);
       }
     }
+    for (Link link : links) {
+      if (attempt.state() != PublishAttempt.State.SAVED && attempt.isReplaced(link.index)) {
+        link.closeIdle(); // Its name may lead to the new process.
+      }
+    }
     patience.end();
     epoch = attempt.epoch();
     return attempt.state();

@@ -43,6 +43,7 @@ public final class PublishAttempt {
   /** The member whose receipt came from each address. */
   private final @Nullable Member[] members;
 
+  private final @Nullable Receipt[] receipts;
   private final Map<Long, Quorum> quorums = new HashMap<>();
   private int unfinished;
   private int refusals;
@@ -62,6 +63,7 @@ public final class PublishAttempt {
     this.epoch = epoch;
     this.sentParts = new boolean[addresses];
     this.members = new Member[addresses];
+    this.receipts = new Receipt[addresses];
     this.unfinished = addresses;
   }
 
@@ -103,6 +105,7 @@ public final class PublishAttempt {
       quorums.put(receipt.epoch(), quorum);
     }
     members[address] = receipt.member();
+    receipts[address] = receipt;
     decided = quorum.add(receipt) && isTheCluster(receipt.member(), members);
     epoch = decided ? receipt.epoch() : Math.max(epoch, receipt.epoch());
   }
@@ -125,6 +128,17 @@ public final class PublishAttempt {
   /** Half will do, but for a lone node: one of two addresses may be one of three members. */
   static boolean canHaveMost(int clusterSize, int addresses) {
     return 2 * clusterSize > addresses || (clusterSize > 1 && 2 * clusterSize == addresses);
+  }
+
+  /** Whether another receipt shows that the process at this address has been replaced. */
+  boolean isReplaced(int address) {
+    Receipt receipt = receipts[address];
+    for (Quorum quorum : quorums.values()) {
+      if (receipt != null && quorum.isOutdated(receipt)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Notes that one address will give no answer. */

@@ -39,7 +39,7 @@ public final class Quorum {
     return members.size();
   }
 
-  private boolean isOutdated(Receipt receipt) {
+  boolean isOutdated(Receipt receipt) {
     int index = receipt.member().index();
     for (Receipt other : receipts) {
       if (isSameCluster(other.member(), receipt.member())
