@@ -7,9 +7,11 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Exclusions;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmStrings;
 import org.jspecify.annotations.Nullable;
 
 /** Makes an image, whose claims all hold, the code of its method. */
@@ -44,6 +46,9 @@ public final class Installation {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final long PROCEDURE = new InstallProcedure().finish();
 
+  /** By their names' ids. They outlast each {@link World}, as the code does. */
+  private static final LongMap<String> LITERALS = new LongMap<>();
+
   private Installation() {}
 
   public static Result install(Image image, VmMethod method, World world) {
@@ -71,6 +76,7 @@ public final class Installation {
       if (Exclusions.limitsIntrinsics(method) || hasForbiddenInlining(image, method, found)) {
         return new Result(Outcome.FORBIDDEN, 0);
       }
+      keepLiterals(image, found);
       Plan.write(plan, image, world.vm.redefinitions(), yields);
       outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];
       if (outcome == Outcome.INSTALLED) {
@@ -105,6 +111,20 @@ public final class Installation {
       }
     }
     return null;
+  }
+
+  /**
+   * A class keeps each literal that it has loaded. Shared code loads one without its class, and
+   * neither code nor the VM's table of strings keeps an object alive.
+   */
+  private static synchronized void keepLiterals(Image image, Object[] found) {
+    for (int i = 0; i < found.length; i++) {
+      if (found[i] instanceof String text
+          && LITERALS.get(image.symbols()[i]) == null
+          && VmStrings.interned(text) == found[i]) {
+        LITERALS.put(image.symbols()[i], text);
+      }
+    }
   }
 
   private static boolean hasForbiddenInlining(Image image, VmMethod method, Object[] found) {
