@@ -52,6 +52,9 @@ final class Book<W> {
 
   private int claimCount;
 
+  /** Still set after an error has cut {@link #settle} short. */
+  private boolean settling;
+
   Book(Ledger<W> ledger, W world, Origin<W> origin, boolean lasting) {
     this.ledger = ledger;
     this.world = world;
@@ -100,11 +103,16 @@ final class Book<W> {
     resuming.add(ticket);
   }
 
-  /** Checks the stale claims again, and passes their new verdicts on to parts and tickets. */
+  /**
+   * Checks the stale claims again, and passes their new verdicts on to parts and tickets. After an
+   * error it can start over: that loses no break, though a ticket that waited may wait for good.
+   */
   void settle() {
+    long unswept = settling ? -1 : 0;
+    settling = true;
     // A check may itself change a fact, which makes the list longer.
     for (int checked = 0, woken = 0; checked < stale.size(); ) {
-      long brokenSignature = 0;
+      long brokenSignature = unswept;
       while (checked < stale.size()) {
         brokenSignature |= checkAgain(stale.get(checked++));
       }
@@ -119,6 +127,7 @@ final class Book<W> {
       }
     }
     stale.clear();
+    settling = false;
   }
 
   /** Returns the claim's signature if it has broken, and otherwise 0. */
@@ -129,7 +138,15 @@ final class Book<W> {
     if (before == BROKEN || cells.get(cell.index) != cell) {
       return 0;
     }
-    byte after = check(cell);
+    byte after;
+    try {
+      after = check(cell);
+    } catch (VirtualMachineError passing) {
+      throw passing;
+    } catch (Throwable e) { // It would stop each later round at this claim.
+      cell.claim = new MalformedClaim<>(new IllegalStateException(e));
+      after = BROKEN;
+    }
     after = before == HOLDS && after == NOT_YET ? BROKEN : after;
     states[cell.index] = after;
     if (after == FINAL) {
@@ -271,11 +288,12 @@ final class Book<W> {
   }
 
   private void moveOn(Part part, int state) {
+    // A sweep must find the part until all its holders know.
+    part.become(verdictOf(state), null);
     if (state != HOLDS) {
       partStates[part.index] = (byte) state;
       parts.remove(part.index);
     }
-    part.become(verdictOf(state), null);
   }
 
   private static byte[] covering(byte[] states, int index) {

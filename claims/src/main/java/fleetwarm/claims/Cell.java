@@ -51,8 +51,8 @@ final class Cell<W> implements Watch {
 
   void markStale() {
     if (!stale) {
-      stale = true;
       book.addStale(this);
+      stale = true;
     }
   }
 }

@@ -8,30 +8,61 @@ import org.jspecify.annotations.Nullable;
 public final class Fact {
   private @Nullable Link watchers;
 
+  /** The ledgers of a change that ended with a throw. */
+  private @Nullable List<Ledger<?>> unfinished;
+
   /**
    * Checks again the claims that watch this fact, and tells the listeners of the tickets whose
    * verdict changes. Call it on the guest thread, after the change and before guest code can see
    * it.
+   *
+   * <p>If the stack or the heap runs out within it, the error is thrown, and the next call does
+   * what is left. Make that call before guest code goes on.
    */
   public void changed() {
-    if (watchers != null) {
+    if (watchers != null || unfinished != null) {
       wakeWatchers();
     }
   }
 
   private void wakeWatchers() {
     // Every watcher is marked before any is checked, because a check links itself in again.
-    List<Ledger<?>> ledgers = new ArrayList<>(1);
+    List<Ledger<?>> ledgers = unfinished != null ? unfinished : new ArrayList<>(1);
     for (Link link = watchers; link != null; link = link.nextOfFact) {
-      link.armed = false;
       link.cell.markStale();
       if (!ByIdentity.contains(ledgers, link.cell.book.ledger)) {
         ledgers.add(link.cell.book.ledger);
       }
     }
+    // This loop calls nothing, so that no error can leave it half done.
+    for (Link link = watchers; link != null; link = link.nextOfFact) {
+      link.armed = false;
+    }
     watchers = null;
-    for (int i = 0; i < ledgers.size(); i++) {
-      ledgers.get(i).settle();
+    unfinished = null;
+    boolean finished = false;
+    try {
+      settleFrom(0, ledgers);
+      finished = true;
+    } finally {
+      if (!finished) {
+        unfinished = ledgers;
+      }
+    }
+  }
+
+  /** One ledger's failure must not leave another's broken code installed. */
+  private static void settleFrom(int index, List<Ledger<?>> ledgers) {
+    for (int i = index; i < ledgers.size(); i++) {
+      boolean settled = false;
+      try {
+        ledgers.get(i).settle();
+        settled = true;
+      } finally {
+        if (!settled) {
+          settleFrom(i + 1, ledgers);
+        }
+      }
     }
   }
 

@@ -31,8 +31,11 @@ public final class Ledger<W> {
   private final LocalClaims<W> localClaims = new LocalClaims<>();
   private final Book<W> local;
   private final List<Book<W>> received = new ArrayList<>();
-  private final ArrayDeque<Book<W>> unsettled = new ArrayDeque<>();
-  private final ArrayDeque<Ticket<W>> newlyBroken = new ArrayDeque<>();
+
+  // Lists, because an ArrayDeque that fails to grow forgets all that it held.
+  private final List<Book<W>> unsettled = new ArrayList<>();
+  private final List<Ticket<W>> newlyBroken = new ArrayList<>();
+
   private final ArrayDeque<Ticket<W>> newlyHolding = new ArrayDeque<>();
   private boolean checking;
   private boolean announcing;
@@ -107,7 +110,8 @@ public final class Ledger<W> {
     try {
       ticket.join();
     } finally {
-      endChecks(book, startNanos);
+      checking = false;
+      countTime(book, startNanos);
     }
     settle();
     ticket.handTo(listener);
@@ -120,7 +124,8 @@ public final class Ledger<W> {
     try {
       ticket.readRest();
     } finally {
-      endChecks(ticket.book, startNanos);
+      checking = false;
+      countTime(ticket.book, startNanos);
     }
     settle();
   }
@@ -135,20 +140,23 @@ public final class Ledger<W> {
 
   /**
    * Brings all verdicts up to date, and only then tells listeners. A change made by a check is
-   * taken up when that round of checks ends, and news caused by a listener when it returns.
+   * taken up when that round of checks ends, and news caused by a listener when it returns. What an
+   * error cuts short stays listed for the next call.
    */
   void settle() {
     if (checking) {
       return;
     }
     while (!unsettled.isEmpty()) {
-      Book<W> book = unsettled.remove();
+      Book<W> book = unsettled.get(0);
       long startNanos = beginChecks(book);
       try {
         book.settle();
       } finally {
-        endChecks(book, startNanos);
+        checking = false;
+        countTime(book, startNanos);
       }
+      unsettled.remove(0);
     }
     if (!announcing) {
       announce();
@@ -157,32 +165,41 @@ public final class Ledger<W> {
 
   /** A listener that throws must not leave other broken code installed. */
   private void announce() {
-    RuntimeException failure = null;
-    while (!newlyBroken.isEmpty() || !newlyHolding.isEmpty()) {
+    Throwable failure = null;
+    for (int told = 0; told < newlyBroken.size() || !newlyHolding.isEmpty(); ) {
+      Ticket<W> ticket =
+          told < newlyBroken.size() ? newlyBroken.get(told++) : newlyHolding.remove();
       announcing = true;
       try {
-        (newlyBroken.isEmpty() ? newlyHolding : newlyBroken).remove().announce();
-      } catch (RuntimeException e) {
+        ticket.announce();
+      } catch (Throwable e) {
         failure = failure == null ? e : failure;
       } finally {
         announcing = false;
       }
     }
     if (failure != null) {
-      throw failure;
+      Ledger.<RuntimeException>rethrow(failure); // The list stays, for those that could not hear.
     }
+    newlyBroken.clear();
   }
 
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void rethrow(Throwable failure) throws T {
+    throw (T) failure;
+  }
+
+  /** The caller clears {@link #checking} itself, as it may have no stack left for a call. */
   private long beginChecks(Book<W> book) {
     if (checking) {
       throw new IllegalStateException("the check of a claim must not call the ledger");
     }
+    long startNanos = book == local ? 0 : clockNanos.getAsLong();
     checking = true;
-    return book == local ? 0 : clockNanos.getAsLong();
+    return startNanos;
   }
 
-  private void endChecks(Book<W> book, long startNanos) {
-    checking = false;
+  private void countTime(Book<W> book, long startNanos) {
     if (book != local) {
       cpuNanos += clockNanos.getAsLong() - startNanos;
     }

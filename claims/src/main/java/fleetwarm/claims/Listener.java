@@ -11,6 +11,9 @@ public interface Listener {
   /** The last waiting claim has come true: the code may go in. */
   void holds();
 
-  /** A claim has broken: the code must go, or never go in. This is the last call. */
+  /**
+   * A claim has broken: the code must go, or never go in. This is the last call, unless the stack
+   * or the heap runs out in it: then it is made again.
+   */
   void broken();
 }

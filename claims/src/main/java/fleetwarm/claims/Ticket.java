@@ -128,7 +128,7 @@ public final class Ticket<W> {
   void resume() {
     if (isLive()) {
       join();
-      addNews();
+      addNews(verdict);
     }
   }
 
@@ -150,14 +150,14 @@ public final class Ticket<W> {
       book.resume(this);
     } else {
       flaw = cause == null ? null : new MalformedClaim<>(cause);
+      addNews(next); // First, as a ticket that is broken hears no more.
       verdict = next;
-      addNews();
     }
   }
 
-  private void addNews() {
-    if (listener != null && verdict != Verdict.NOT_YET) {
-      book.ledger.addNews(this, verdict);
+  private void addNews(Verdict news) {
+    if (listener != null && news != Verdict.NOT_YET) {
+      book.ledger.addNews(this, news);
     }
   }
 
@@ -171,7 +171,12 @@ public final class Ticket<W> {
       owner.holds();
     } else {
       listener = null;
-      owner.broken();
+      try {
+        owner.broken();
+      } catch (VirtualMachineError e) {
+        listener = released ? null : owner;
+        throw e;
+      }
     }
   }
 

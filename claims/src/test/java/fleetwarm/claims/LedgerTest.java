@@ -246,6 +246,60 @@ class LedgerTest {
   }
 
   @Test
+  void changed_listenerThrowsAnError_stillTellsTheOthers() {
+    int part = world.addPart(0);
+    submit(listener("a", throwsOnce(new AssertionError())), part);
+    submit("b", part);
+
+    assertThatThrownBy(() -> world.set(0, BROKEN)).isInstanceOf(AssertionError.class);
+    world.facts[0].changed();
+
+    assertThat(heard).containsExactly("a broken", "b broken");
+  }
+
+  @Test
+  void changed_listenerRunsOutOfStack_tellsItAgain() {
+    submit(listener("a", throwsOnce(new StackOverflowError())), world.addPart(0));
+
+    assertThatThrownBy(() -> world.set(0, BROKEN)).isInstanceOf(StackOverflowError.class);
+    world.facts[0].changed();
+    world.facts[0].changed();
+
+    assertThat(heard).containsExactly("a broken", "a broken");
+  }
+
+  @Test
+  void changed_checkRunsOutOfHeap_nextChangeDoesTheRest() {
+    submit("a", world.addPart(0));
+    submit("b", world.addPart(1));
+    world.duringCheck = throwsOnce(new OutOfMemoryError());
+
+    assertThatThrownBy(() -> world.set(0, BROKEN)).isInstanceOf(OutOfMemoryError.class);
+    world.set(1, BROKEN);
+
+    assertThat(heard).containsExactly("a broken", "b broken");
+  }
+
+  @Test
+  void changed_checkThrowsAnError_breaksTheClaim() {
+    submit("a", world.addPart(0));
+    world.duringCheck = throwsOnce(new NoClassDefFoundError());
+
+    world.set(0, HOLDS);
+
+    assertThat(heard).containsExactly("a broken");
+  }
+
+  private static Runnable throwsOnce(Error error) {
+    List<Error> left = new ArrayList<>(List.of(error));
+    return () -> {
+      if (!left.isEmpty()) {
+        throw left.remove(0);
+      }
+    };
+  }
+
+  @Test
   void broken_rejectedAtItsFirstPart_listsEveryFalseClaim() {
     world.set(0, BROKEN);
     world.set(2, NOT_YET);

@@ -357,7 +357,12 @@ final class Gate<W> {
   private void refute(Code code) {
     Ticket<W> ticket = code.ticket();
     if (installed == code) {
-      uninstall();
+      try {
+        uninstall();
+      } catch (VirtualMachineError e) {
+        installed = installed == null ? code : installed; // The ledger will call again.
+        throw e;
+      }
       sharing.routines.countBreak(routine);
       end(code, ticket.blocker(), "");
       offer();

@@ -76,12 +76,12 @@ final class Unit implements Installer<Modules> {
   @Override
   public void discard() {
     Objects.requireNonNull(linked).valid = false;
-    linked = null;
     if (loopPc == Code.CALL_ENTRY) {
       routine.code = null;
     }
     heat.reset();
     heat.askForAttention();
+    linked = null; // Last, as a discard that runs out of stack is repeated.
   }
 
   /** Entries are left for the unit's next call, unless they can spare a compile now. */
