@@ -1,11 +1,13 @@
-# An error in `load` poisons a key (open)
+# An error in `load` poisons a key
 
 **Found by** a model tester.
 
-**Shows as.** If a `KeyedCache`'s `load` throws an `AssertionError` for cached bytes, each `get` of that key throws, and it is never compiled.
+**Showed as.** If a `KeyedCache`'s `load` threw an `AssertionError` for cached bytes, each `get` of that key threw, and it was never compiled.
 
-**Cause.** `loadCached` rejects the bytes only for a `RuntimeException` or a `LinkageError`.
+**Cause.** `loadCached` rejected the bytes only for a `RuntimeException` or a `LinkageError`.
 
-**Left to try.** No fix was attempted: it was found too late to test one.
+**Fix.** Whatever `load` throws for cached bytes, the key is compiled. If the stack or the heap ran out, the entry is not rejected, as it may be good.
 
-**Test.** `faults/load-error-poisons-a-key`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `faults/load-error-poisons-a-key`.

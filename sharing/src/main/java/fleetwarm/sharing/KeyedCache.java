@@ -83,9 +83,25 @@ public final class KeyedCache<V> implements AutoCloseable {
    * kept.
    */
   public <E extends Exception> V get(String key, Compiler<E> compiler) throws E {
-    Item item = items.computeIfAbsent(key, Item::new);
-    V value = item.value;
-    return value != null ? value : item.make(compiler);
+    while (true) {
+      Item item = items.computeIfAbsent(key, Item::new);
+      V value = item.value;
+      if (value != null) {
+        return value;
+      }
+      boolean outermost = !Thread.holdsLock(item);
+      synchronized (item) {
+        if (items.get(key) == item) { // Or else the compile that this thread waited for has thrown.
+          try {
+            return item.make(compiler);
+          } finally {
+            if (outermost && item.wanted == null) {
+              items.remove(key);
+            }
+          }
+        }
+      }
+    }
   }
 
   /** Such as {@code installed_from_cache} and {@code published_saved}. */
@@ -163,22 +179,40 @@ public final class KeyedCache<V> implements AutoCloseable {
       name = plain ? "=" + key : "#" + Hash.of(charsOf(key));
     }
 
-    synchronized <E extends Exception> V make(Compiler<E> compiler) throws E {
+    /** The caller holds its lock. */
+    <E extends Exception> V make(Compiler<E> compiler) throws E {
       V made = value;
       if (made != null) {
         return made;
       }
-      Slot<Object> slot = wanted != null ? wanted : onMachine(locked -> locked.want(name, this));
-      wanted = slot;
-      made = loadCached(slot);
+      // A name is numbered for good, so a key that the cache lacks is wanted only once it compiles.
+      if (onMachine(locked -> mayBeCached())) {
+        made = loadCached(onMachine(locked -> slot()));
+      }
       if (made == null) {
         byte[] compiled = compiler.compile().clone();
         made = load.apply(compiled.clone());
-        onMachine(locked -> submit(slot, compiled));
+        onMachine(locked -> submit(slot(), compiled));
       }
       bytes = null;
       value = made;
       return made;
+    }
+
+    private boolean mayBeCached() {
+      return sharing.find(name) >= 0
+          || (sharing.budget.hasMarks() && sharing.budget.isMarked(name))
+          || (sharing.awaitsPack() && System.nanoTime() - startNs < PACK_WAIT_NS);
+    }
+
+    private Slot<Object> slot() {
+      Slot<Object> slot = wanted;
+      if (slot == null) {
+        slot = sharing.want(name, this);
+        wanted = slot;
+        slot.fill();
+      }
+      return slot;
     }
 
     private @Nullable V loadCached(Slot<Object> slot) {
@@ -189,7 +223,9 @@ public final class KeyedCache<V> implements AutoCloseable {
       for (byte[] cached = bytes; cached != null; cached = bytes) {
         try {
           return load.apply(cached);
-        } catch (RuntimeException | LinkageError unusable) {
+        } catch (VirtualMachineError exhausted) {
+          return null; // The bytes may be good, so the cache hears nothing against them.
+        } catch (Throwable unusable) {
           onMachine(locked -> reject(slot));
         }
       }
