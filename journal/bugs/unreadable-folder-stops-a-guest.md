@@ -1,11 +1,13 @@
-# An unreadable folder stops a guest (open)
+# An unreadable folder stops a guest
 
 **Found by** a model tester.
 
-**Shows as.** A guest does not start if a folder below its class path, such as `lost+found`, cannot be listed.
+**Showed as.** A guest did not start if a folder below its class path, such as `lost+found`, could not be listed.
 
-**Cause.** `ClassFolder.walk` throws for any folder that it cannot list.
+**Cause.** `ClassFolder.walk` threw for any folder that it could not list.
 
-**Left to try.** No fix was attempted: it was found too late to test one.
+**Fix.** A folder that the user may not enter is passed over: `java` loads nothing from it either.
 
-**Test.** `faults/unreadable-folder-stops-a-guest`, which is expected to fail.
+**Cost.** One more system call for each folder. A folder that can be entered but not listed is still refused, because `java` could load classes from it that cannot be found here.
+
+**Test.** `faults/unreadable-folder-stops-a-guest`.

@@ -54,7 +54,8 @@ final class ClassFolder {
       File file = new File(folder, name);
       if (name.endsWith(SUFFIX) && file.isFile()) {
         classes.put(prefix + withoutSuffix(name), readClass(file));
-      } else if (file.isDirectory()) {
+      } else if (file.isDirectory() && file.canExecute()) {
+        // Java loads nothing from a folder that the user may not enter.
         walk(file, prefix + name + "/");
       }
     }
