@@ -1,11 +1,15 @@
-# A jar does not count if its name is folded within a letter (open)
+# A jar does not count if its name is folded within a letter
 
 **Found by** a model tester.
 
-**Shows as.** Two releases have one fingerprint if the `jar` tool has folded `Class-Path` within a letter of several bytes, and only the jar of that name differs. The second installs the first's entries. Outputs stayed right.
+**Showed as.** Two releases had one fingerprint if the `jar` tool had folded `Class-Path` within a letter of several bytes, and only the jar of that name differed. The second installed the first's entries. Outputs stayed right.
 
-**Cause.** `Jar.manifest` decodes the text before the folds are taken out, so the path does not exist.
+**Cause.** `Jar.manifest` decoded the text before the folds were taken out, so the path did not exist.
 
-**Left to try.** Taking the folds out of a manifest's bytes, before they are decoded. No attempt was coded, for lack of time.
+**Fix.** `Jar` keeps a manifest as bytes, and decodes an attribute once its folds are out. As in the JDK, a line may end in a lone CR, the manifest's name may be in any case, and the last of two attributes of one name counts, except for the two that the JDK's native code for agents reads.
 
-**Test.** `faults/split-letter-hides-a-named-jar`, an expected failure.
+**Cost.** None.
+
+**What failed.** Nothing.
+
+**Test.** `faults/split-letter-hides-a-named-jar`, `FingerprintTest`.

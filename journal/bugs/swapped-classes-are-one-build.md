@@ -1,11 +1,15 @@
-# Classes that have changed places are one build (open)
+# Classes that have changed places are one build
 
 **Found by** a model tester.
 
-**Shows as.** Two releases have one fingerprint if a class has changed places with its copy in a subfolder of the class path, as after a rollback. The second installs the first's entries. Outputs stayed right.
+**Showed as.** Two releases had one fingerprint if a class had changed places with its copy in a subfolder of the class path, as after a rollback. The second installed the first's entries. Outputs stayed right.
 
-**Cause.** A folder's digest is the sum of its classes' contents, without their places.
+**Cause.** A folder's digest was the sum of its classes' contents, without their places.
 
-**Left to try.** Counting each class's place too, in folders, jars and unpacked archives alike. No attempt was coded, for lack of time.
+**Fix.** In a jar, each class adds a checksum of its path. In a folder of the class path it adds the same if its bytes hold the name of that place, as those of a class that can be loaded from there do. So renaming a folder below `.` still changes nothing.
 
-**Test.** `faults/swapped-classes-are-one-build`, an expected failure.
+**Cost.** A checksum for each class's name, and a second read of each class in a folder; the time was not measured. If two links in a folder lead to the same classes, the one that is listed first gives them their place.
+
+**What failed.** Other folders are as they were: see [swapped-plugin-classes-are-one-build](swapped-plugin-classes-are-one-build.md).
+
+**Test.** `faults/swapped-classes-are-one-build`, `FingerprintTest`.

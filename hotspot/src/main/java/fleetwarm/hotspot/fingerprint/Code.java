@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.fingerprint;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.hotspot.vm.Digest;
 import java.io.File;
 import java.io.FileNotFoundException;
@@ -42,6 +45,7 @@ final class Code implements Roots {
   // These bound the memory, the descriptors and the stack that a folder of data can take.
   private static final int MOST_DEPTH = 64;
   private static final int MOST_LINKS = 10_000;
+  private static final int MOST_SEARCHED_BYTES = 1 << 20;
 
   private final Start start;
   private final @Nullable Coverage coverage;
@@ -335,16 +339,31 @@ final class Code implements Roots {
       return jar.digest;
     }
     long content;
+    long ofPlace;
     try (CodeFile in = new CodeFile(file)) {
       long length = in.length();
       content = Coverage.ofContent(in.checksum(0, length), length);
+      ofPlace = walk == Walk.CLASSES ? ofPlace(in, content, place) : 0;
     }
     if (start.isNew(file, inode)) {
       hasChanged = true;
     } else if (coverage != null) {
       coverage.add(walk == Walk.TREE ? content : Coverage.atPlace(content, place));
     }
-    return content;
+    return content + ofPlace;
+  }
+
+  /**
+   * A class that can be loaded from a place has that name in its bytes. Other places do not count,
+   * or the names of all folders below {@code .} would.
+   */
+  private static long ofPlace(CodeFile file, long content, String place) throws IOException {
+    byte[] path = place.getBytes(UTF_8);
+    String name = new String(path, 0, path.length - ".class".length(), ISO_8859_1);
+    byte[] bytes = file.read(0, (int) Math.min(file.length(), MOST_SEARCHED_BYTES));
+    return new String(bytes, ISO_8859_1).contains(name)
+        ? Jar.ofPlace(content, path, 0, path.length)
+        : 0;
   }
 
   /** Null if the file is no jar. */

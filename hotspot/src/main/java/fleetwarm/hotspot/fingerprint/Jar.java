@@ -1,8 +1,10 @@
 package fleetwarm.hotspot.fingerprint;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.hotspot.vm.Digest;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import java.util.zip.ZipException;
@@ -26,6 +29,8 @@ final class Jar {
 
   /** The bits that put such a suffix into lower case. */
   private static final int LOWER_CASE = 0x20202000;
+
+  private static final int ALL_LOWER_CASE = 0x20202020;
 
   static final long END = 0x06054b50;
   static final int END_BYTES = 22;
@@ -51,15 +56,15 @@ final class Jar {
   private static final int META = 0x4154454d;
   private static final int ZIP = 0x70697a2e;
 
-  /**
-   * The sum of what the classes and jars in it add. Names need not count, since a class's is in its
-   * bytes, except where they choose between its versions.
-   */
+  /** The sum of what the classes in their places, and the jars in it, add. */
   final long digest;
 
   private final File path;
   private final byte[] manifestName;
+
+  /** One char for each byte, since a line may be folded within a letter. */
   private final String manifest;
+
   private long indexStart;
   private long indexEnd;
 
@@ -67,6 +72,7 @@ final class Jar {
   private long prefixBytes;
 
   private long contents;
+  private long places;
   private long versions;
   private @Nullable Bytes manifestEntry;
 
@@ -88,7 +94,8 @@ final class Jar {
     } catch (IndexOutOfBoundsException | DataFormatException | EOFException e) {
       throw new ZipException(path + " is damaged");
     }
-    digest = contents + (attribute("Multi-Release").equalsIgnoreCase("true") ? versions : 0);
+    digest =
+        contents + places + (attribute("Multi-Release").equalsIgnoreCase("true") ? versions : 0);
   }
 
   /** Of a nested archive's index alone. */
@@ -111,7 +118,7 @@ final class Jar {
   /** The text of a small file in a jar, which is read as the manifest is, or "". */
   static String textIn(File path, String name) throws IOException {
     try (CodeFile file = new CodeFile(path)) {
-      return new Jar(path, file, null, name).manifest;
+      return decode(new Jar(path, file, null, name).manifest);
     } catch (ZipException noJar) {
       return "";
     }
@@ -121,7 +128,9 @@ final class Jar {
     return file.checksum(indexStart, indexEnd - indexStart);
   }
 
-  /** The digest without regard to versions, which a folder with the same files has too. */
+  /**
+   * The digest without regard to places and versions, which a folder with the same files has too.
+   */
   long contents() {
     return contents;
   }
@@ -138,8 +147,11 @@ final class Jar {
 
   private List<File> files(String attribute, boolean alsoAsNamed) throws IOException {
     List<File> files = new ArrayList<>();
-    for (String url : attribute(attribute).split(" ")) {
-      File named = url.isEmpty() ? null : fileOf(url);
+    boolean isClassPath = attribute.equals("Class-Path");
+    String urls = attribute(attribute);
+    for (String url :
+        (isClassPath ? urls.replace('\t', ' ').replace('\f', ' ') : urls).split(" ")) {
+      File named = url.isEmpty() ? null : isClassPath ? fileOnClassPath(url) : fileOf(url);
       if (named != null && named.isAbsolute()) {
         files.add(named);
       } else if (named != null) {
@@ -166,6 +178,43 @@ final class Jar {
     return file;
   }
 
+  /**
+   * As {@code new URL(jar, url)} reads it, which takes more than a URI does, but would look for the
+   * handlers of other schemes. Null if it is not that of a file.
+   */
+  private static @Nullable File fileOnClassPath(String url) {
+    String path = url.indexOf('#') < 0 ? url : url.substring(0, url.indexOf('#'));
+    int colon = path.indexOf(':');
+    if (colon >= 0 && path.lastIndexOf('/', colon) < 0) {
+      if (!path.regionMatches(true, 0, "file:", 0, 5)) {
+        return null;
+      }
+      path = path.substring(colon + 1);
+    }
+    if (path.startsWith("//")) {
+      int hostEnd = path.indexOf('/', 2);
+      path = hostEnd < 0 ? "" : path.substring(hostEnd);
+    }
+    byte[] bytes = path.getBytes(UTF_8);
+    int length = 0;
+    for (int at = 0; at < bytes.length; at++) {
+      int next = bytes[at] & 0xFF;
+      if (next == '%') {
+        next = at + 2 < bytes.length ? hex(bytes[at + 1]) << 4 | hex(bytes[at + 2]) : -1;
+        at += 2;
+      }
+      if (next <= 0) {
+        return null;
+      }
+      bytes[length++] = (byte) next;
+    }
+    return length == 0 ? null : new File(new String(bytes, 0, length, UTF_8));
+  }
+
+  private static int hex(byte digit) {
+    return Character.digit(digit & 0xFF, 16);
+  }
+
   /** Null if it is not that of a file. */
   static @Nullable File fileOf(String url) {
     if (url.indexOf(':') < 0 && url.indexOf('%') < 0) {
@@ -182,25 +231,50 @@ final class Jar {
 
   /** An attribute of the manifest's main section, or "". */
   String attribute(String name) {
+    // The JDK's native code for agents takes the first of a name, and its Java code the last.
+    boolean takesFirst = name.equals("Premain-Class") || name.equals("Boot-Class-Path");
     String head = name + ": ";
-    for (int at = 0; at < manifest.length() && manifest.charAt(at) >= ' '; ) {
-      int end = manifest.indexOf('\n', at);
-      while (end >= 0 && manifest.startsWith(" ", end + 1)) {
-        end = manifest.indexOf('\n', end + 1);
+    String text = mainSection(manifest).replace("\r\n", "\n").replace('\r', '\n');
+    String value = "";
+    for (int at = 0; at < text.length() && text.charAt(at) >= ' '; ) {
+      int end = text.indexOf('\n', at);
+      while (end >= 0 && text.startsWith(" ", end + 1)) {
+        end = text.indexOf('\n', end + 1);
       }
-      end = end < 0 ? manifest.length() : end;
-      if (manifest.regionMatches(true, at, head, 0, head.length())) {
-        return manifest.substring(at + head.length(), end).replace("\r", "").replace("\n ", "");
+      end = end < 0 ? text.length() : end;
+      if (text.regionMatches(true, at, head, 0, head.length())) {
+        value = text.substring(at + head.length(), end).replace("\n ", "");
+        if (takesFirst) {
+          break;
+        }
       }
       at = end + 1;
     }
-    return "";
+    return decode(value);
+  }
+
+  /** A signed jar's manifest goes on for megabytes. */
+  private static String mainSection(String manifest) {
+    int end = manifest.indexOf("\n\r\n");
+    end = end < 0 ? manifest.indexOf("\n\n") : end;
+    return end < 0 ? manifest : manifest.substring(0, end);
+  }
+
+  private static String decode(String bytes) {
+    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  }
+
+  /** What a class adds to a digest by lying at a path, in a jar or a folder. */
+  static long ofPlace(long content, byte[] text, int start, int end) {
+    CRC32 checksum = new CRC32();
+    checksum.update(text, start, end - start);
+    return Digest.mix(content, checksum.getValue());
   }
 
   /** Returns the length of the whole entries at the start of a piece of the index. */
   private int scan(byte[] index, @Nullable CodeFile file, @Nullable Coverage coverage)
       throws IOException {
-    int manifestSuffix = int4(manifestName, manifestName.length - 4);
+    int manifestSuffix = int4(manifestName, manifestName.length - 4) | ALL_LOWER_CASE;
     int at = 0;
     while (at + ENTRY_BYTES <= index.length) {
       int lengths = int4(index, at + 28);
@@ -220,15 +294,16 @@ final class Jar {
           || (suffix == DATA && has(index, nameEnd - HIDDEN_CLASS.length, HIDDEN_CLASS))) {
         long content = Coverage.ofContent(int4(index, at + 16), int4(index, at + 24));
         contents += content;
+        places += suffix == CLASS ? ofPlace(content, index, name, nameEnd) : 0;
         if (coverage != null) {
           coverage.add(content);
         }
         if (int4(index, name) == META && has(index, name, VERSIONS)) {
           versions += Coverage.atPlace(content, new String(index, name, nameEnd - name, UTF_8));
         }
-      } else if (suffix == manifestSuffix
+      } else if ((suffix | ALL_LOWER_CASE) == manifestSuffix
           && nameEnd - name == manifestName.length
-          && has(index, name, manifestName)) {
+          && isManifest(index, name)) {
         manifestEntry = new Bytes(Arrays.copyOfRange(index, at, name));
       }
       at = next;
@@ -237,6 +312,13 @@ final class Jar {
       throw new EOFException();
     }
     return at;
+  }
+
+  /** The JDK finds a manifest in any case, but no other file. */
+  private boolean isManifest(byte[] index, int name) {
+    return has(index, name, manifestName)
+        || (MANIFEST.equals(new String(manifestName, ISO_8859_1))
+            && MANIFEST.equalsIgnoreCase(new String(index, name, manifestName.length, ISO_8859_1)));
   }
 
   /** A nested .zip is often a resource, whose times differ in each build. In doubt it is code. */
@@ -290,12 +372,12 @@ final class Jar {
     }
     byte[] packed = Bytes.read(file, dataStart(file, entry), packedBytes).array();
     if (entry.u2(10) == 0) {
-      return new String(packed, UTF_8);
+      return new String(packed, ISO_8859_1);
     }
     try (Inflater inflater = new Inflater(true)) {
       byte[] plain = new byte[(int) plainBytes];
       inflater.setInput(packed);
-      return new String(plain, 0, inflater.inflate(plain), UTF_8);
+      return new String(plain, 0, inflater.inflate(plain), ISO_8859_1);
     }
   }
 

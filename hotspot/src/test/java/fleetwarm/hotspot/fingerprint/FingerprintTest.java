@@ -221,6 +221,9 @@ class FingerprintTest {
   @ValueSource(
       strings = {
         "Class-Path: my%20lib.jar main.jar\n",
+        "Class-Path: a.jar\tFILE:my%20lib.jar#part\n",
+        "Class-Path: a.jar\nClass-Path: my%20lib.jar\n\nName: x\nClass-Path: a.jar\n",
+        "A: b\rClass-Path: %2 %g0 %00 file: // my%2\r 0lib.jar\r\rClass-Path: a.jar\r",
         "A: b\r\nclass-path: http://elsewhere/x.jar %% my%2\r\n 0lib.jar\r\n\r\nName: x\r\n"
       })
   void jarsThatAManifestNames_count(String manifest) throws IOException {
@@ -231,6 +234,36 @@ class FingerprintTest {
     jar("my lib.jar", "A.class", "two");
 
     assertThat(of(main)).isNotEqualTo(build);
+  }
+
+  @Test
+  void manifest_inLowerCase_counts() throws IOException {
+    String main =
+        jar("main.jar", "meta-inf/manifest.mf", "Class-Path: file://" + folder + "/[a].jar\n");
+    Hash build = of(main);
+
+    jar("[a].jar", "A.class", "one");
+
+    assertThat(of(main)).isNotEqualTo(build);
+  }
+
+  @Test
+  void classesOfAJar_countInTheirPlaces() throws IOException {
+    assertThat(of(jar("a.jar", "new/A.class", "one", "old/A.class", "two")))
+        .isNotEqualTo(of(jar("b.jar", "new/A.class", "two", "old/A.class", "one")));
+  }
+
+  @Test
+  void classesOfAFolder_countOnlyInPlacesThatTheyAreLoadedFrom() throws IOException {
+    write("a/shop/A.class", "shop/A one");
+    assertThat(of(folder + "/a")).isEqualTo(of(jar("a.jar", "shop/A.class", "shop/A one")));
+    write("a/past/A.class", "shop/A two");
+    write("b/shop/A.class", "shop/A one");
+    write("b/v1/shop/A.class", "shop/A two");
+    write("c/shop/A.class", "shop/A two");
+    write("c/past/A.class", "shop/A one");
+
+    assertThat(of(folder + "/a")).isEqualTo(of(folder + "/b")).isNotEqualTo(of(folder + "/c"));
   }
 
   @Test
