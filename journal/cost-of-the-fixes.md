@@ -1,16 +1,28 @@
 # What the fixes cost
 
-Each commit ran alternately with e0f0cbc, three times each, on an AMD EPYC virtual machine of 32 cores. A run was five warm starts on one core each, with the serial collector,
+Each commit ran alternately with e0f0cbc, unless another is named, three times each, on an AMD EPYC virtual machine of 32 cores. A run was five warm starts on one core each, with the serial collector,
 and the three services ran side by side. Each commit had one seeder for a service, and two seeders of one build can differ by several points. A cell has each run's figure.
 
 ```sh
 fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-2 --warm-starts 1   # a full run; a quick one adds --quick --seconds 120
 ```
 
+## 88df446
+
+Payments alone, in full runs against 3f7b699. The fixes between them, among them those for [literals](bugs/literal-is-collected.md) and [a class's place](bugs/swapped-classes-are-one-build.md), show no cost. Later ones are not timed.
+
+| | 3f7b699 | 88df446 |
+| --- | --- | --- |
+| Installed | 2,091; 2,095; 2,094 | 2,147; 2,133; 2,146 |
+| First answer, median (s) | 3.54; 2.53; 2.44 | 2.55; 2.59; 2.60 |
+| Warm loses by its own steady speed, median (s) | 5.7; 4.8; 4.4 | 4.9; 4.9; 4.8 |
+| Starts that stayed below 90%, of 15 | **13** | **10** |
+| Steady speed, mean (%) | 88.7; 89.9; 90.4 | 90.0; 90.9; 88.9 |
+
 ## b3f7065
 
 One full run of each commit, side by side, gave plain `java`'s full speed and the paired steady speed. Three alternating runs with `--quick` followed.
-Later fixes, among them [that for mutual recursion](bugs/mutual-recursion-overflows-after-reinstall.md), are not timed.
+The fixes from here to 3f7b699, among them [that for mutual recursion](bugs/mutual-recursion-overflows-after-reinstall.md), are not timed by themselves.
 
 | | Payments, e0f0cbc | Payments | Documents, e0f0cbc | Documents | Shop, e0f0cbc | Shop |
 | --- | --- | --- | --- | --- | --- | --- |
