@@ -1,11 +1,13 @@
-# A log that is cut just before a write goes unnoticed (open)
+# A log that was cut just before a write went unnoticed
 
 **Found by** a model tester.
 
-**Shows as.** The node stays ready and acknowledges saves, and a start before its next flush sets the whole store aside.
+**Showed as.** The node stayed ready and acknowledged saves, and a start before its next flush set the whole store aside.
 
-**Cause.** RocksDB writes at its old offset, so the file has grown, as `Presence` wants, but begins with a hole.
+**Cause.** RocksDB writes at its old offset, so the file had grown, as `Presence` wanted, but with a hole.
 
-**Left to try.** Look at the log's first record after the write.
+**Fix.** After a write, the log must begin with a header, and still have the bytes with which it ended before. Otherwise its content is written as a table before the write is acknowledged.
 
-**Test.** `faults/log-cut-under-load-acknowledges-saves`, which is expected to fail.
+**Cost.** Three small reads of the log for each commit. Not measured. A node that dies between a cut and the end of that table still loses its store.
+
+**Test.** `faults/log-cut-under-load-acknowledges-saves`, and `PresenceTest` for cuts in the middle and for a whole log.

@@ -7,7 +7,7 @@
 **Cause.** `Presence` looked only whether some file had the log's name.
 
 **Fix.** It also looks whether that is the same file and no shorter, before a write as well as after it, and otherwise has the log's content written as a table.
-A cut that falls between the first look and the write is damage that only a start finds.
+A cut that falls between the first look and the write needed [another fix](log-cut-under-load-acknowledges-saves.md).
 
 **Cost.** Two more `stat` calls for each commit. Not measured.
 

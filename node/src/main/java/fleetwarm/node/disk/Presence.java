@@ -1,10 +1,13 @@
 package fleetwarm.node.disk;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -20,6 +23,12 @@ import org.rocksdb.RocksDBException;
 final class Presence {
   private static final String LOG_SUFFIX = ".log";
 
+  /** A record's header, which is never all zeros. */
+  private static final int HEADER_BYTES = 7;
+
+  /** More than a commit's mark, with which its record ends. */
+  private static final int TAIL_BYTES = 32;
+
   private final RocksDB db;
   private final Path store;
   private final Path openFile;
@@ -31,8 +40,8 @@ final class Presence {
   /** That file at the last look; null once it may lack something. */
   private @Nullable BasicFileAttributes logSeen;
 
-  /** How far the log that is followed has got. */
-  record LogEnd(long log, long bytes) {}
+  /** How far the log that is followed has got, and its last bytes in hexadecimal. */
+  record LogEnd(long log, long bytes, String tail) {}
 
   /** {@code openFile} is in the store and stays open, so that no other file can get its inode. */
   Presence(RocksDB db, Path store, Path openFile) throws IOException {
@@ -45,10 +54,9 @@ final class Presence {
 
   /**
    * Throws if the store is gone. If only its log has been deleted, replaced or cut, as by a job for
-   * {@code *.log}, that is written again as a table. Call it before a write too, which would hide a
-   * cut.
+   * {@code *.log}, that is written again as a table.
    */
-  synchronized LogEnd ensure() throws RocksDBException, IOException {
+  synchronized void ensure() throws RocksDBException, IOException {
     if (!isSameFile(look(openFile), openFileSeen)) {
       throw new DiskException("the store has been deleted or replaced in " + store);
     }
@@ -61,7 +69,12 @@ final class Presence {
     } else {
       leaveLog();
     }
-    return new LogEnd(log, logSeen == null ? 0 : logSeen.size());
+  }
+
+  /** Call it before a write, which would hide a cut. */
+  synchronized LogEnd ensureBeforeWrite() throws RocksDBException, IOException {
+    ensure();
+    return new LogEnd(log, logBytes(), tail(logBytes()));
   }
 
   /**
@@ -69,9 +82,36 @@ final class Presence {
    * while the old one waits to become a table, or one that has lost its name.
    */
   synchronized void ensureWrittenAfter(LogEnd before) throws RocksDBException, IOException {
-    if (ensure().equals(before)) {
+    ensure();
+    if (log == before.log() && logBytes() == before.bytes()) {
       leaveLog();
     }
+    if (hasHole(before)) {
+      leaveLog();
+    }
+  }
+
+  /** RocksDB writes at its old offset, so a log that was cut grows again, with zeros in the gap. */
+  private boolean hasHole(LogEnd before) throws IOException {
+    return Arrays.equals(read(0, HEADER_BYTES), new byte[HEADER_BYTES])
+        || (log == before.log() && !tail(before.bytes()).equals(before.tail()));
+  }
+
+  private byte[] read(long offset, int bytes) throws IOException {
+    try (InputStream in = Files.newInputStream(logFile())) {
+      return in.skip(offset) == offset ? in.readNBytes(bytes) : new byte[0];
+    } catch (NoSuchFileException deleted) {
+      return new byte[0];
+    }
+  }
+
+  private String tail(long end) throws IOException {
+    int bytes = (int) Math.min(end, TAIL_BYTES);
+    return HexFormat.of().formatHex(read(end - bytes, bytes));
+  }
+
+  private long logBytes() {
+    return logSeen == null ? 0 : logSeen.size();
   }
 
   private void leaveLog() throws RocksDBException, IOException {

@@ -364,7 +364,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
         }
       }
       mark.advance(rocks);
-      Presence.LogEnd before = presence.ensure();
+      Presence.LogEnd before = presence.ensureBeforeWrite();
       db.write(synced, rocks);
       presence.ensureWrittenAfter(before);
       mark.note();
