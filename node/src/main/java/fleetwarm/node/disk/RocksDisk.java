@@ -113,6 +113,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       mark = new CommitMark(db, folder.store());
       presence = new Presence(db, folder.store(), folder.store().resolve(CommitMark.FILE));
       inventory = new Inventory(db, folder.store());
+      inventory.refresh();
       placeId = folder.placeId();
       folder.noteStore();
     } catch (RocksDBException | IOException e) {
