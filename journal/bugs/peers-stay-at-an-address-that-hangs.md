@@ -1,11 +1,13 @@
-# Nodes stay at a peer's address that hangs (open)
+# Nodes stayed at a peer's address that hung
 
 **Found by** a model tester.
 
-**Shows as.** If the first of a member's addresses accepts connections and never answers, its peers never try the second, and no cluster forms.
+**Showed as.** If the first of a member's addresses accepted connections and never answered, its peers never tried the second, and no cluster formed.
 
-**Cause.** `PeerLink.connect` goes on to the next address only if the connection fails, and each new try begins with the first.
+**Cause.** `PeerLink.connect` went on to the next address only if the connection failed, and each new try began with the first.
 
-**Left to try.** Begin with the next address after a call that timed out. No fix was attempted: it was found too late to test one.
+**Fix.** If a call is given up on an open connection, and the peer has sent nothing for 3 s, new connections begin with the next address. The one that hung comes last until it answers.
 
-**Test.** `faults/peers-stay-at-an-address-that-hangs`, which is expected to fail.
+**Cost.** Each address that hangs takes a call's 10 s. Nothing changes for a name with one address.
+
+**Test.** `faults/peers-stay-at-an-address-that-hangs`.
