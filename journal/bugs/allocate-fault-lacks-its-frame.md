@@ -1,11 +1,11 @@
-# An exception from `Unsafe.allocateInstance` lacks its top frame (open)
+# An exception from `Unsafe.allocateInstance` lacked its top frame
 
 **Found by** a model tester.
 
-**Shows as.** A fresh instance's `InstantiationException` has no frame for the native method.
+**Showed as.** A fresh instance's `InstantiationException` had no frame for the native method.
 
 **Cause.** C2 makes the call an allocation in its caller, which throws from there.
 
-**What failed.** The same as for [the checks that it leaves out](unused-allocation-skips-an-initializer.md).
+**Fix.** The same as for [the checks that it left out](unused-allocation-skips-an-initializer.md), which has the cost.
 
-**Test.** `faults/allocate-fault-lacks-its-frame`, which is expected to fail.
+**Test.** `faults/allocate-fault-lacks-its-frame`.

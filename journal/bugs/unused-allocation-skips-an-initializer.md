@@ -1,14 +1,15 @@
-# Shared code leaves out the checks of `Unsafe.allocateInstance` (open)
+# Shared code left out the checks of `Unsafe.allocateInstance`
 
 **Found by** a model tester.
 
-**Shows as.** If the object is not kept, an abstract class passes, and a new class's initializer never runs.
+**Showed as.** If the object was not kept, an abstract class passed, and a new class's initializer never ran.
 
-**Cause.** C2 makes the call an allocation, whose slow path has the checks. An allocation that is not used goes, and they with it. Only constant classes are claimed.
+**Cause.** C2 makes the call an allocation, whose slow path has the checks. An allocation that is not used goes, and they with it.
 
-**What failed.** A seeder refused code with that call, but in a constant handle, and kept C2 from inlining the method that has it. That passes this case and
-[the one for the trace](allocate-fault-lacks-its-frame.md). But it also refuses the allocation of a constant class, which is safe, and on which `allocationFlag` in the lab's `Patches.java` relies. So it was taken back.
+**Fix.** A hook in `Corrections` looks at the call's argument before C2 replaces it. Unless that is a constant class which is initialized and can have instances, the call stays a call. No code is refused.
 
-**What is left to try.** The same, with an exception for a class that is a constant at that call. The record does not say which constant a call got.
+**Cost.** With any other class it is a call into the VM, in a seeder and in shared code. Lambdas and constant handles keep their allocation.
 
-**Test.** `faults/unused-allocation-skips-an-initializer`, which is expected to fail.
+**What failed.** Refusing code with that call, but in a constant handle. That also refused the allocation of a constant class, on which `allocationFlag` in the lab's `Patches.java` relies.
+
+**Tests.** `faults/unused-allocation-skips-an-initializer`, and `faults/constant-class-skips-its-checks` for an abstract class that is a constant.

@@ -33,6 +33,7 @@ final class Corrections {
       new Faults(detours, key).install();
     }
     checkReceivers();
+    checkAllocations();
     if (VmFlags.isOn("UseCompactObjectHeaders")) {
       loadHeaders();
     }
@@ -85,6 +86,49 @@ final class Corrections {
     p.mark(go);
     p.give(p.call(original, p.argument(0), p.argument(1), receiver, p.argument(3), p.argument(4)));
     return p.finish();
+  }
+
+  /**
+   * C2 makes an allocation of {@code Unsafe.allocateInstance}. That throws without the method's
+   * frame, and goes with all its checks if the object is not used. So the call stays a call, unless
+   * its class is a constant that needs no check: one that is initialized and can have instances.
+   */
+  private void checkAllocations() {
+    long original = Libjvm.symbol("_ZN14LibraryCallKit22inline_unsafe_allocateEv");
+    Procedure p = new Procedure();
+    Label call = p.label();
+    Word node = argumentOf(p, p.argument(0), 1);
+    jumpUnlessKind(p, node, RecordReader.kind("8ConPNode"), call);
+    Word type = p.call(Libjvm.symbol("_ZNK8TypeNode11bottom_typeEv"), node);
+    jumpUnlessKind(p, type, RecordReader.kind("11TypeInstPtr"), call);
+    Word view = p.call(Libjvm.symbol("_ZNK11TypeInstPtr16java_mirror_typeEv"), type);
+    p.jumpIfZero(view, call);
+    jumpUnlessKind(p, view, RecordReader.CLASS_KIND, call);
+    Word initialized = Word.of(VmTables.constant("InstanceKlass::fully_initialized"));
+    p.jumpIf(p.load(view, Unpublished.CI_CLASS_STATE, 1), Test.UNEQUAL, initialized, call);
+    Word klass = p.load(view, Unpublished.CI_SUBJECT);
+    Word layout = p.load(klass, VmTables.offset("Klass::_layout_helper"), 4);
+    p.jumpUnlessZero(p.and(layout, VmTables.constant("Klass::_lh_instance_slow_path_bit")), call);
+    p.give(p.call(original, p.argument(0)));
+    p.mark(call);
+    p.give(Word.ZERO);
+    detours.redirectIn(original, p.finish(), "_ZN14LibraryCallKit13try_to_inlineE");
+  }
+
+  /** The node of an argument of the call that C2 is about to replace. The receiver is the first. */
+  private static Word argumentOf(Procedure p, Word kit, int index) {
+    Word map = p.load(kit, Unpublished.KIT_MAP);
+    Word state = p.load(map, Unpublished.MAP_STATE);
+    Word first =
+        p.add(
+            p.load(state, Unpublished.STATE_STACK_START, 4),
+            p.load(state, Unpublished.STATE_STACK_DEPTH, 4));
+    Word inputs = p.load(map, Unpublished.NODE_INPUTS);
+    return p.load(p.add(inputs, p.shift(first, 3)), (long) Long.BYTES * index);
+  }
+
+  private static void jumpUnlessKind(Procedure p, Word object, long kind, Label target) {
+    p.jumpIf(p.load(object, 0), Test.UNEQUAL, Word.of(kind), target);
   }
 
   /**

@@ -102,6 +102,11 @@ public final class Unpublished {
   public static final int PARSE_COMPILE = 0x10;
   public static final int PARSE_BCI = 0x38;
   public static final int PARSE_METHOD = 0x108;
+  public static final int KIT_MAP = 0x28;
+  public static final int MAP_STATE = 0x38;
+  public static final int STATE_STACK_START = 0x10;
+  public static final int STATE_STACK_DEPTH = 0x20;
+  public static final int NODE_INPUTS = 0x8;
   public static final int COMPILE_ENV = 0x168;
   public static final int ENV_FACTORY = 0x38;
   public static final int ENV_TASK = 0x70;
