@@ -3,17 +3,21 @@
 . "$(dirname "$0")/../common.sh"
 . "$here/../lib-claims/claims.sh"
 compile classes "$here/Chain.java"
-plain -cp classes Chain 3 9000
-grep -q signed expected || broken "plain java overflows too"
-instance - -cp classes Chain 3 9000
+# The interpreter alone serves this depth, so no run depends on when C1 is done.
+plain -Xint -cp classes Chain 3 7700
+grep -q signed expected || broken "the interpreter overflows too"
+instance - -cp classes Chain 3 7700
 control "with an empty cache"
 seed -cp classes Chain 3000000 10
+# If the recursion's code was refused, its callee's still comes.
+shared=Chain.walk
+if grep -q not_shared_recursion seeder.json; then shared=Chain.sign; fi
 
 plain -cp classes Chain 3 2000
-warm Chain.walk -cp classes Chain 3 2000
+warm $shared -cp classes Chain 3 2000
 control "with a shorter chain"
 
-plain -cp classes Chain 3 9000
-warm Chain.walk -cp classes Chain 3 9000
-compare "the fourth request has a chain of 9,000"
+plain -cp classes Chain 3 7700
+warm $shared -cp classes Chain 3 7700
+compare "the fourth request has a chain of 7,700"
 finish

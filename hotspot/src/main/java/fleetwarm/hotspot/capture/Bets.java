@@ -154,7 +154,7 @@ final class Bets {
   }
 
   /** Indexes start at 1. */
-  private static @Nullable Object metadataAt(Compilation compilation, int index) {
+  static @Nullable Object metadataAt(Compilation compilation, int index) {
     int relocations =
         Raw.UNSAFE.getInt(compilation.parts()[Image.BLOB], Raw.BYTES + Header.RELOCATIONS_SIZE);
     long at = Raw.BYTES + relocations + (long) Long.BYTES * (index - 1);

@@ -13,6 +13,7 @@ public final class Refusal extends Exception {
     ADDRESS,
     INTRINSIC,
     LOOP,
+    RECURSION,
     UNTRACED
   }
 

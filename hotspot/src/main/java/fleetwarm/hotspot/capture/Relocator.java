@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +62,9 @@ final class Relocator {
   private final Blob blob;
   private final Holes holes = new Holes();
 
+  /** Where each call of a Java method returns to, from the start of the code. */
+  private final BitSet returns = new BitSet();
+
   Relocator(Compilation compilation, Naming naming, Constants constants, Places places) {
     this.compilation = compilation;
     this.naming = naming;
@@ -81,6 +85,7 @@ final class Relocator {
         ByteBuffer.allocate(relocationBytes + Long.BYTES * (metadata.size() + 1))
             .order(ByteOrder.LITTLE_ENDIAN);
     follow(tables.position(0).limit(relocationBytes), kept);
+    Recursions.requireSmallFrame(compilation, blob, returns);
     kept.position((kept.position() + 7) & ~7);
     blob.put4(Header.RELOCATIONS_SIZE, kept.position());
     for (long address : metadata) {
@@ -211,14 +216,11 @@ final class Relocator {
       case NONE, STATIC_STUB, POLL, POLL_AT_RETURN, NOP_AFTER_CALL, ENTRY_GUARD -> {}
       case OBJECT -> cutObject(at, operand);
       case METADATA -> cutMetadata(at, operand);
-      case VIRTUAL_CALL,
-          BOUND_CALL,
-          STATIC_CALL,
-          RUNTIME_CALL,
-          EXTERNAL_WORD,
-          INTERNAL_WORD,
-          SECTION_WORD ->
-          cutAddress(at);
+      case VIRTUAL_CALL, BOUND_CALL, STATIC_CALL -> {
+        returns.set(blob.next(at) - blob.codeStart);
+        cutAddress(at);
+      }
+      case RUNTIME_CALL, EXTERNAL_WORD, INTERNAL_WORD, SECTION_WORD -> cutAddress(at);
       case Compilation.CLASS_BASE_RELOCATION -> cutClassBase(wideOperand(at));
       default -> throw new Refusal(Reason.ADDRESS, "it has a relocation of the type " + type);
     }

@@ -13,6 +13,7 @@ public final class Header {
   public static final int CONSTANTS_OFFSET = at("CodeBlob::_content_offset");
   public static final int CODE_OFFSET = at("CodeBlob::_code_offset");
   public static final int OBJECTS_OFFSET = at("CodeBlob::_data_offset");
+  public static final int FRAME_WORDS = at("CodeBlob::_frame_size");
   public static final int TABLES_SIZE = at("CodeBlob::_mutable_data_size");
   public static final int METHOD = at("nmethod::_method");
   public static final int SCOPES = at("nmethod::_immutable_data");
@@ -23,6 +24,7 @@ public final class Header {
   public static final int DEPENDENCIES_SIZE = at("nmethod::_nul_chk_table_offset");
   public static final int HANDLERS_OFFSET = at("nmethod::_handler_table_offset");
   public static final int PCS_OFFSET = at("nmethod::_scopes_pcs_offset");
+  public static final int SCOPE_DATA_OFFSET = at("nmethod::_scopes_data_offset");
   public static final int COMPILE_ID = at("nmethod::_compile_id");
   public static final int LEVEL = at("nmethod::_comp_level");
 

@@ -72,6 +72,10 @@ public final class Bytecode {
     return Raw.u2(body + SIZE);
   }
 
+  static int localsOf(long body) {
+    return Raw.u2(body + MAX_LOCALS);
+  }
+
   /** The instruction at an offset, or null if none starts there. */
   public @Nullable VmSite siteAt(int bci) {
     int at = 0;

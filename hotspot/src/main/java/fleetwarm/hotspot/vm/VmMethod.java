@@ -101,6 +101,11 @@ public final class VmMethod {
     return Bytecode.sizeOf(Raw.word(address + BODY));
   }
 
+  /** The words that its parameters and other locals take. */
+  public int locals() {
+    return Bytecode.localsOf(Raw.word(address + BODY));
+  }
+
   /** Its class must be linked. */
   public Bytecode bytecode() {
     if (!VmClass.isLinked(holder.mirror())) {
