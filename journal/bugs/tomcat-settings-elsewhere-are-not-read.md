@@ -1,0 +1,11 @@
+# Tomcat's settings in other places are not read (open)
+
+**Found by** a model tester.
+
+**Shows as.** A context's file lies in a Host's `xmlBase`, or `server.xml` includes it as an entity. The application is not in the fingerprint, and all its releases are one build.
+
+**Cause.** `TomcatContexts` reads only the text of `conf/server.xml`, and `conf/*/*/*.xml`. By reading, `start -config FILE` is missed as well.
+
+**Left to try.** Reading each host's `xmlBase`, the files that `server.xml` includes, and that of `-config`. No fix was attempted.
+
+**Test.** `faults/tomcat-settings-elsewhere-are-not-read`, an expected failure.
