@@ -1,11 +1,13 @@
-# Precompiled pages can be left out of the build (open)
+# Precompiled pages were left out of the build
 
 **Found by** a model tester.
 
-**Shows as.** A release ships precompiled pages in `WEB-INF/classes/org/apache/jsp`. Its `web.xml` has a `scratchdir` for `WEB-INF/classes` in a comment, so Tomcat writes nothing there. The pages do not count, and two releases are one build.
+**Showed as.** A release ships precompiled pages in `WEB-INF/classes/org/apache/jsp`. Its `web.xml` has a `scratchdir` for `WEB-INF/classes` in a comment, so Tomcat writes nothing there. The pages do not count, and two releases are one build.
 
-**Cause.** `TomcatContexts.addScratchFolders` searches the raw text, comments included, and `CompiledPages` then leaves out the whole package, though the application's loader takes classes from it.
+**Cause.** The search for a `scratchdir` took comments for settings. And `--code BASE/webapps` did not bring the pages back, since that tree had been walked already.
 
-**Left to try.** Telling a `scratchdir` in a comment, or one for `WEB-INF/classes`, from a work folder. No fix was attempted.
+**Fix.** Comments are dropped first, and a tree of `--code` is walked again with its pages.
 
-**Test.** `faults/precompiled-pages-are-left-out`, an expected failure.
+**Cost.** Such a tree is read twice. Not measured. If a `scratchdir` that is in force names `WEB-INF/classes`, precompiled pages there still count only with `--code`: they lie among those that Tomcat compiles, which may hold secrets.
+
+**Test.** `faults/precompiled-pages-are-left-out`, and `FingerprintTest.compiledPages_inANamedTreeThatCountsAnyway_count`.

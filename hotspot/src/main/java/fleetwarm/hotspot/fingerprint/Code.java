@@ -51,6 +51,7 @@ final class Code implements Roots {
   private final @Nullable Coverage coverage;
   private final Set<Inode> entries = new HashSet<>();
   private final Set<Inode> trees = new HashSet<>();
+  private final Set<Inode> wholeTrees = new HashSet<>();
   private final Set<Inode> linked = new HashSet<>();
   private final List<Inode> ancestors = new ArrayList<>();
 
@@ -170,6 +171,11 @@ final class Code implements Roots {
   @Override
   public void addWholeTree(File root) throws IOException {
     CompiledPages leftOut = pages;
+    Inode inode = Inode.of(root);
+    if (leftOut != null && inode != null && wholeTrees.add(inode)) {
+      // An earlier walk has passed over its pages.
+      trees.remove(inode);
+    }
     pages = null;
     addTree(root);
     pages = leftOut;

@@ -223,7 +223,8 @@ final class TomcatContexts {
   }
 
   /** A parameter of the servlet for JSPs takes the place of a context's work folder. */
-  private void addScratchFolders(String servlets) {
+  private void addScratchFolders(String text) {
+    String servlets = withoutComments(text);
     int at = servlets.indexOf(SCRATCH_FOLDER);
     for (; at >= 0; at = servlets.indexOf(SCRATCH_FOLDER, at + 1)) {
       int nameEnd = servlets.indexOf('<', at);
@@ -234,6 +235,20 @@ final class TomcatContexts {
         pages.addContext(new File(launch.expand(path)));
       }
     }
+  }
+
+  private static String withoutComments(String text) {
+    StringBuilder rest = new StringBuilder();
+    int from = 0;
+    for (int at = text.indexOf("<!--"); at >= 0; at = text.indexOf("<!--", from)) {
+      int end = text.indexOf("-->", at + "<!--".length());
+      if (end < 0) {
+        break;
+      }
+      rest.append(text, from, at);
+      from = end + "-->".length();
+    }
+    return rest.append(text, from, text.length()).toString();
   }
 
   private void addResources(List<String> tags) {

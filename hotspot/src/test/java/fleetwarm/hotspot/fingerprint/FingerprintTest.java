@@ -563,6 +563,17 @@ class FingerprintTest {
   }
 
   @Test
+  void compiledPages_inANamedTreeThatCountsAnyway_count() throws IOException {
+    write("conf/server.xml", "<Host workDir='webapps'>");
+    write("webapps/ROOT/org/apache/jsp/a_jsp.class", "one");
+    Hash build = launched("-Dcatalina.base=DIR", "--code=DIR/webapps").get();
+
+    write("webapps/ROOT/org/apache/jsp/a_jsp.class", "two");
+
+    assertThat(launched("-Dcatalina.base=DIR", "--code=DIR/webapps").get()).isNotEqualTo(build);
+  }
+
+  @Test
   void ownAgentAndExports_doNotCount() throws IOException {
     jar("own.jar", MANIFEST, "Premain-Class: fleetwarm.hotspot.agent.Agent\n", "A.class", "one");
 
