@@ -1,11 +1,13 @@
-# A second link to a package makes another build (open)
+# A second link to a package made another build
 
 **Found by** a model tester.
 
-**Shows as.** A folder of the class path has two links, `shop` and `latest`, to one package's folder. Hosts that list them in different orders have different fingerprints, so a seeder's code does not reach them all.
+**Showed as.** A folder of the class path has two links, `shop` and `latest`, to one package's folder. Hosts that list them in different orders have different fingerprints, so a seeder's code does not reach them all.
 
-**Cause.** `Code.ofChild` follows only the first link to a folder that it meets (`linked`). Now that `ofPlace` counts a class's place, it matters which link that was.
+**Cause.** Only the first link to a folder was followed. Once [a class's place counted](swapped-classes-are-one-build.md), it mattered which link was listed first.
 
-**Left to try.** Counting a class's place through each link. No fix was attempted.
+**Fix.** Below a class path's folder, each link to a folder with classes is followed. A folder without any is still walked through one link alone.
 
-**Test.** `faults/second-link-makes-another-build`, an expected failure.
+**Cost.** Such classes are read once for each link. Not measured. Beyond 1,000 such links, or where links form a circle, the order can still matter. Other trees still follow only the first link.
+
+**Test.** `faults/second-link-makes-another-build`.

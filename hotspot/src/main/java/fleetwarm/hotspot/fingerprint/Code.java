@@ -45,6 +45,7 @@ final class Code implements Roots {
   // These bound the memory, the descriptors and the stack that a folder of data can take.
   private static final int MOST_DEPTH = 64;
   private static final int MOST_LINKS = 10_000;
+  private static final int MOST_SECOND_LINKS = 1_000;
   private static final int MOST_SEARCHED_BYTES = 1 << 20;
 
   private final Start start;
@@ -53,6 +54,7 @@ final class Code implements Roots {
   private final Set<Inode> trees = new HashSet<>();
   private final Set<Inode> wholeTrees = new HashSet<>();
   private final Set<Inode> linked = new HashSet<>();
+  private final Set<Inode> linkedWithClasses = new HashSet<>();
   private final List<Inode> ancestors = new ArrayList<>();
 
   private final Map<File, File> warsByFolder = new HashMap<>();
@@ -70,6 +72,7 @@ final class Code implements Roots {
   private final Set<Inode> jarsInTrees = new HashSet<>();
   private boolean followsTree;
   private int keptJars;
+  private int secondLinks;
   private long digest;
   private boolean hasChanged;
 
@@ -241,6 +244,8 @@ final class Code implements Roots {
 
   private void addFolder(File root, Inode inode, Walk walk) throws IOException {
     linked.clear();
+    linkedWithClasses.clear();
+    secondLinks = 0;
     add(ofFolder(root, inode, walk, ""));
   }
 
@@ -274,12 +279,15 @@ final class Code implements Roots {
               : ofFile(file, inode, walk, place);
     } else if (inode.isFolder()
         && mayHoldCode(file, inode, walk)
-        && (!named.isLink() || (linked.size() < MOST_LINKS && linked.add(inode)))) {
+        && (!named.isLink() || followsLinkTo(inode, walk))) {
       File war = warsByFolder.getOrDefault(file, new File(file + ".war"));
       sum =
           walk == Walk.TREE && unpacked == null && war.isFile()
               ? ofUnpacked(file, inode, war, place + "/")
               : ofFolder(file, inode, walk, place + "/");
+      if (walk == Walk.CLASSES && named.isLink() && sum != 0) {
+        linkedWithClasses.add(inode);
+      }
     }
     hasChanged |= sum != 0 && !named.isFile() && start.isNew(file, named);
     if (walk == Walk.TREE
@@ -288,6 +296,14 @@ final class Code implements Roots {
       partsOfTree.put(place, sum);
     }
     return sum;
+  }
+
+  /** On a class path each link gives classes another place, and any may be listed first. */
+  private boolean followsLinkTo(Inode folder, Walk walk) {
+    if (walk == Walk.CLASSES && linkedWithClasses.contains(folder)) {
+      return secondLinks++ < MOST_SECOND_LINKS;
+    }
+    return linked.size() < MOST_LINKS && linked.add(folder);
   }
 
   /** Only what differs from the archive counts, so that unpacking does not change the build. */
