@@ -1,11 +1,13 @@
-# A property of `catalina.properties` hides a context (open)
+# A property of `catalina.properties` hid a context
 
 **Found by** a model tester.
 
-**Shows as.** Tomcat makes each line of `conf/catalina.properties` a system property, which is a usual way to fill in `${...}` in its settings. With `docBase="${shop.home}"` from there, the application is not in the fingerprint, and all its releases are one build.
+**Showed as.** Tomcat makes each line of `conf/catalina.properties` a system property, which is a usual way to fill in `${...}` in its settings. With `docBase="${shop.home}"` from there, the application is not in the fingerprint, and all its releases are one build.
 
-**Cause.** `Launch.expand` knows only the JVM's properties and the environment. `appBase`, `base` and `workDir` go through it too.
+**Cause.** `Launch.expand` knew only the JVM's properties and the environment.
 
-**Left to try.** Reading that file before Tomcat's other settings. No fix was attempted.
+**Fix.** That file is read before Tomcat's other settings. Its values come before the JVM's, and may name others.
 
-**Test.** `faults/tomcat-own-properties-hide-a-context`, an expected failure.
+**Cost.** One more read of a small file. Not measured.
+
+**Test.** `faults/tomcat-own-properties-hide-a-context`, and `FingerprintTest.tomcatsOwnProperties_fillInItsSettings`.

@@ -16,6 +16,7 @@ public final class Launch {
   private final UnaryOperator<String> environment;
   private final List<String> arguments;
   private final List<File> named;
+  private Properties ofContainer = new Properties();
 
   /**
    * Notes which files the paths lead to, and reads none of them. Make it as early as can be.
@@ -50,6 +51,11 @@ public final class Launch {
     return properties.getProperty(name, "");
   }
 
+  /** Names the system properties that a container sets as it starts, over those of the JVM. */
+  void expectProperties(Properties settings) {
+    ofContainer = settings;
+  }
+
   /** Puts the values of system properties in place of {@code ${name}}. */
   String expand(String text) {
     int start = text.indexOf("${");
@@ -68,11 +74,22 @@ public final class Launch {
   private String valueOf(String text) {
     int colon = text.indexOf(':');
     String name = colon < 0 ? text : text.substring(0, colon);
-    String value = name.isEmpty() ? "" : setting(name);
+    String value = name.isEmpty() ? "" : latestSetting(name);
     if (value.isEmpty() && colon >= 0) {
       value = text.substring(colon + (text.startsWith(":-", colon) ? 2 : 1));
     }
     return value.isEmpty() ? "${" + text + "}" : value;
+  }
+
+  /** A container's value may name others. It is away meanwhile, in case it names itself. */
+  private String latestSetting(String name) {
+    String value = (String) ofContainer.remove(name);
+    if (value == null) {
+      return setting(name);
+    }
+    String expanded = expand(value);
+    ofContainer.setProperty(name, value);
+    return expanded;
   }
 
   /** A property, or else a variable, as Spring Boot's PropertiesLauncher spells it. */

@@ -169,7 +169,7 @@ final class Layouts {
     return settings;
   }
 
-  private static Properties read(File file) throws IOException {
+  static Properties read(File file) throws IOException {
     Properties settings = new Properties();
     if (file.isFile() && file.canRead()) {
       settings.load(new ByteArrayInputStream(new Region(file).read(0, file.length())));

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,11 @@ final class TomcatContexts {
   private TomcatContexts(Launch launch) throws IOException {
     this.launch = launch;
     base = new File(launch.property("catalina.base"));
+    Properties own = Layouts.read(new File(base, "conf/catalina.properties"));
+    // Tomcat has found its folders before it reads that file.
+    own.remove("catalina.base");
+    own.remove("catalina.home");
+    launch.expectProperties(own);
     webapps = new File(base, "webapps");
     appBases.put(webapps.getCanonicalFile(), webapps);
     readServer();

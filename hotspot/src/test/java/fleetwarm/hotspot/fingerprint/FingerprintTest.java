@@ -574,6 +574,18 @@ class FingerprintTest {
   }
 
   @Test
+  void tomcatsOwnProperties_fillInItsSettings() throws IOException {
+    write("conf/catalina.properties", "shop=${all}/shop\nall=${catalina.base}\nloop=${loop}");
+    write("conf/server.xml", "<Context path='' docBase='${shop}' workDir='${loop}'/>");
+    write("shop/WEB-INF/classes/A.class", "one");
+    Hash build = launched("-Dcatalina.base=DIR", "-Dshop=absent").get();
+
+    write("shop/WEB-INF/classes/A.class", "two");
+
+    assertThat(launched("-Dcatalina.base=DIR", "-Dshop=absent").get()).isNotEqualTo(build);
+  }
+
+  @Test
   void ownAgentAndExports_doNotCount() throws IOException {
     jar("own.jar", MANIFEST, "Premain-Class: fleetwarm.hotspot.agent.Agent\n", "A.class", "one");
 
