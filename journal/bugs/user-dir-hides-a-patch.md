@@ -1,11 +1,13 @@
-# `user.dir` hides a module's patch (open)
+# `user.dir` hid a module's patch
 
 **Found by** a model tester.
 
-**Shows as.** The JDK finds a relative patch for a service's module below `user.dir`. The fingerprint looks below the current folder, so an instance installs the other release's entries. Outputs stayed right.
+**Showed as.** The JDK finds a relative patch for a service's module below `user.dir`. The fingerprint looks below the current folder, so an instance installs the other release's entries. Outputs stayed right.
 
-**Cause.** `Launch.addPath` does not call `inUserFolder`. By reading, nor does `Layouts` for `loader.home`, `jetty.base` and the file of `java Main.java`.
+**Cause.** The fingerprint looked only below the current folder.
 
-**Left to try.** Looking for a patch below `user.dir`. No fix was attempted.
+**Fix.** A relative patch counts below both folders, since the VM itself reads those of the boot loader's modules.
 
-**Test.** `faults/user-dir-hides-a-patch`, an expected failure.
+**Cost.** If both folders have that path, both count. By reading, `loader.home`, `jetty.base` and the file of `java Main.java` still start at the current folder. That was not tested.
+
+**Test.** `faults/user-dir-hides-a-patch`.

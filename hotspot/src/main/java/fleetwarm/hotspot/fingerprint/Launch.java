@@ -108,7 +108,11 @@ public final class Launch {
       addPath(path, roots);
     }
     for (String patch : values("--patch-module=")) {
-      addPath(patch.substring(patch.indexOf('=') + 1), roots);
+      for (String entry : patch.substring(patch.indexOf('=') + 1).split(File.pathSeparator)) {
+        // The VM reads the patches of the boot loader's modules, and Java code those of the rest.
+        roots.addEntry(new File(entry));
+        roots.addEntry(inUserFolder(new File(entry)));
+      }
     }
     for (File entry : classPath) {
       roots.addEntry(inUserFolder(entry));
