@@ -1,11 +1,13 @@
-# Dots or a colon in a manifest hide a jar (open)
+# Dots or a colon in a manifest hid a jar
 
 **Found by** a model tester.
 
-**Shows as.** The JVM loads `link/../lib/pricing.jar`, `absent/../lib/pricing.jar` and `pricing_12:30.jar` from a `Class-Path`. None counts, and an instance installs the other release's entries. Outputs stayed right.
+**Showed as.** The JVM loads `link/../lib/pricing.jar`, `absent/../lib/pricing.jar` and `pricing_12:30.jar` from a `Class-Path`. None counts, and an instance installs the other release's entries. Outputs stayed right.
 
-**Cause.** A URL drops `name/..` from the text, but `Jar.files` leaves that to the kernel unless the jar itself is a link. And `fileOnClassPath` takes all before a colon for a scheme, where `URL` takes only a letter followed by letters, digits, `+`, `-` and `.`.
+**Cause.** A URL drops `name/..` from the text, but `Jar.files` left that to the kernel. And all before a colon was taken for a scheme.
 
-**Left to try.** Dropping `name/..` from the text, and taking only what `URL` does for a scheme. No fix was attempted.
+**Fix.** The path without its dots counts too, and a scheme is only what `URL` takes for one.
 
-**Test.** `faults/dots-in-a-manifest-hide-a-jar`, an expected failure.
+**Cost.** If the kernel finds another jar at the path with the dots, that still counts as well.
+
+**Test.** `faults/dots-in-a-manifest-hide-a-jar`.

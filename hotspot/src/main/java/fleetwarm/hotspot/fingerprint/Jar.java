@@ -156,7 +156,11 @@ final class Jar {
         files.add(named);
       } else if (named != null) {
         File real = path.getCanonicalFile();
-        files.add(new File(real.getParentFile(), named.getPath()));
+        File beside = new File(real.getParentFile(), named.getPath());
+        if (isClassPath && named.getPath().contains("..")) {
+          files.add(withoutDots(beside));
+        }
+        files.add(beside);
         if (alsoAsNamed && !real.equals(path.getAbsoluteFile())) {
           files.add(withoutDots(new File(path.getAbsoluteFile().getParentFile(), named.getPath())));
         }
@@ -185,7 +189,7 @@ final class Jar {
   private static @Nullable File fileOnClassPath(String url) {
     String path = url.indexOf('#') < 0 ? url : url.substring(0, url.indexOf('#'));
     int colon = path.indexOf(':');
-    if (colon >= 0 && path.lastIndexOf('/', colon) < 0) {
+    if (colon > 0 && isScheme(path.substring(0, colon))) {
       if (!path.regionMatches(true, 0, "file:", 0, 5)) {
         return null;
       }
@@ -209,6 +213,15 @@ final class Jar {
       bytes[length++] = (byte) next;
     }
     return length == 0 ? null : new File(new String(bytes, 0, length, UTF_8));
+  }
+
+  private static boolean isScheme(String name) {
+    for (int i = 1; i < name.length(); i++) {
+      if (!Character.isLetterOrDigit(name.charAt(i)) && "+-.".indexOf(name.charAt(i)) < 0) {
+        return false;
+      }
+    }
+    return Character.isLetter(name.charAt(0));
   }
 
   private static int hex(byte digit) {
