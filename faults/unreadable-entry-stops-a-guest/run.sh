@@ -1,5 +1,5 @@
 #!/bin/sh
-# A guest does not start if its class path names a folder that it may not enter, or holds an unused folder of mode 711.
+# A guest does not start if its class path holds an unused folder of mode 111.
 . "$(dirname "$0")/../common.sh"
 . "$here/../lib-small/small.sh"
 echo 'public class Hello { public static void main(String[] a) { System.out.println("hello"); } }' >Hello.java

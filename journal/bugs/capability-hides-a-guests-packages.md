@@ -1,11 +1,13 @@
-# A capability hides a guest's packages (open)
+# A capability hides a guest's packages
 
-**Found by** a model tester.
+**Found by** a model tester. It came with the fix for [an unreadable folder](unreadable-folder-stops-a-guest.md).
 
-**Shows as.** A guest that may read its classes only through `CAP_DAC_READ_SEARCH` lacks their packages.
+**Showed as.** A guest that could read its classes only through `CAP_DAC_READ_SEARCH` lacked their packages.
 
-**Cause.** `ClassFolder.walk` asks `access(2)`, which ignores capabilities.
+**Cause.** `ClassFolder.walk` asked `access(2)`, which ignores capabilities.
 
-**Left to try.** List the folder first. No fix was attempted.
+**Fix.** It lists the folder. Only if that fails does it look up `.` there, which shows whether this process may enter. That also holds for an entry of the class path itself.
 
-**Test.** `faults/capability-hides-a-guests-packages`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `faults/capability-hides-a-guests-packages`.

@@ -2,10 +2,10 @@
 
 **Found by** a model tester.
 
-**Shows as.** A guest does not start if its class path names a folder that the user may not enter, or holds one that can be entered but not listed.
+**Shows as.** A guest does not start if its class path holds a folder that the user may enter but not list. So it was for an entry that cannot be entered, which [is now passed over](capability-hides-a-guests-packages.md).
 
-**Cause.** `ClassFolder.walk` passes over only folders below the entry, and only those that cannot be entered.
+**Cause.** All classes are read at the start, for the fingerprint. `java` could load classes from such a folder that cannot be found here.
 
-**Left to try.** Pass over the entry too. A folder that cannot be listed may hold classes, which the fingerprint could not cover. No fix was attempted.
+**Left to try.** Pass over the folder, and fail only when a missing class is in its package. That was not attempted.
 
 **Test.** `faults/unreadable-entry-stops-a-guest`, which is expected to fail.

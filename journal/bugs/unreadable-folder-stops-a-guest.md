@@ -8,6 +8,6 @@
 
 **Fix.** A folder that the user may not enter is passed over: `java` loads nothing from it either.
 
-**Cost.** One more system call for each folder. A folder that can be entered but not listed is still refused, because `java` could load classes from it that cannot be found here.
+**Cost.** A folder that can be entered but not listed is still refused, because `java` could load classes from it that cannot be found here.
 
 **Test.** `faults/unreadable-folder-stops-a-guest`.

@@ -48,14 +48,17 @@ final class ClassFolder {
     }
     String[] names = folder.list();
     if (names == null) {
-      throw new IOException("cannot list " + folder);
+      // Java loads nothing from a folder that it may not enter. canExecute ignores capabilities.
+      if (!folder.isDirectory() || new File(folder, ".").exists()) {
+        throw new IOException("cannot list " + folder);
+      }
+      names = new String[0];
     }
     for (String name : names) {
       File file = new File(folder, name);
       if (name.endsWith(SUFFIX) && file.isFile()) {
         classes.put(prefix + withoutSuffix(name), readClass(file));
-      } else if (file.isDirectory() && file.canExecute()) {
-        // Java loads nothing from a folder that the user may not enter.
+      } else if (file.isDirectory()) {
         walk(file, prefix + name + "/");
       }
     }
