@@ -1,11 +1,13 @@
-# A seeder that was cut off loses its share (open)
+# A seeder that was cut off loses its share
 
-**Found by** a model tester.
+**Found by** a model tester. It came with the fix for [a failed seeder](failed-seeder-undoes-anothers-share.md).
 
-**Shows as.** A `--seed` run that ends well just after a cut loses its share, so `await` fails, if another seeder of its name started and failed during the cut.
+**Showed as.** A `--seed` run that ended well just after a cut lost its share, so `await` failed, if another seeder of its name had started and failed during the cut.
 
-**Cause.** Each seeder opens a new series of rounds, of which the first learns only from its feed. If its publisher is back before its follower, it saves its share in the old series and exits.
+**Cause.** Each seeder opens a new series of rounds, of which the first learned only from its feed. If its publisher was back before its follower, it saved its share in the old series and exited.
 
-**Left to try.** Ask the nodes for the last round before the share is kept. No fix was attempted.
+**Fix.** Before it stores the share that it keeps, a seeder asks a majority for the last round. Without an answer the share stays owed, so `save` waits.
 
-**Test.** `faults/cut-off-seeder-loses-its-kept-share`, which is expected to fail.
+**Cost.** One more status request to each node as a seeder ends well.
+
+**Test.** `AnnouncerTest`, and `faults/cut-off-seeder-loses-its-kept-share`, whose verdict rests on the clock.

@@ -9,6 +9,6 @@
 **Fix.** A seeder that has worked and succeeds stores its share in the last round of its series, as on [the small runtime](failed-instance-undoes-the-seeding.md).
 And every seeder begins a new series. Otherwise such a share, if only a minority had it as the next seeder started, could later outrank that seeder's own.
 
-**Cost.** A seeder that ends before its feed has told it of a later one does not count. One that a signal stops [can still lose its share](failed-seeder-undoes-a-stopped-ones-share.md).
+**Cost.** A seeder [must ask for the last round](cut-off-seeder-loses-its-kept-share.md) as it ends. One that a signal stops [can still lose its share](failed-seeder-undoes-a-stopped-ones-share.md).
 
 **Test.** `faults/failed-seeder-undoes-anothers-share`, `AnnouncerTest`.

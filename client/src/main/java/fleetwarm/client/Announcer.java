@@ -86,6 +86,18 @@ final class Announcer {
     keepsShare = true;
   }
 
+  synchronized boolean keepsShare() {
+    return keepsShare;
+  }
+
+  /** Takes the last round that the nodes show, which the feed may not have brought yet. */
+  synchronized void learnRound(long last) {
+    if (last > round) {
+      round = last;
+      storedPercent = 0;
+    }
+  }
+
   private long lastOfSeries() {
     return round - round % SERIES + SERIES - 1;
   }

@@ -277,8 +277,9 @@ final class Publisher extends Thread {
     }
     boolean mayTellShare =
         announcer.owesShare() && borrowed.size() == 0 && witnesses.areStillSaved(courier);
+    boolean knowsRound = mayTellShare && announcer.keepsShare() && learnRound();
     List<Note> notes = announcer.news(mayTellShare);
-    if (mayTellShare && borrowed.size() > 0) {
+    if (mayTellShare && (borrowed.size() > 0 || (announcer.keepsShare() && !knowsRound))) {
       notes = announcer.news(false); // The share may have risen by what was borrowed meanwhile.
     }
     if (!notes.isEmpty() && courier.deliver(notes)) {
@@ -286,6 +287,16 @@ final class Publisher extends Thread {
         announcer.saw(note);
       }
     }
+  }
+
+  /**
+   * A share that is kept is the run's last word, so it cannot wait for the feed to tell of a later
+   * seeder. Returns false if no majority answered.
+   */
+  private boolean learnRound() throws InterruptedException {
+    List<NodeStatus> statuses = courier.survey();
+    announcer.learnRound(Forerunners.in(statuses, config.name(), config.fingerprint()).round());
+    return !statuses.isEmpty();
   }
 
   private void sendReport() throws InterruptedException {

@@ -65,6 +65,9 @@ final class FakeNode implements AutoCloseable {
   volatile long epoch;
   volatile Consumer<Request> onRequest = request -> {};
 
+  /** What a status shows, whatever the feed has. */
+  volatile List<NodeStatus.Build> builds = List.of();
+
   /** A longer request is cut off after a while, as on a slow link. */
   volatile int longestBody = Integer.MAX_VALUE;
 
@@ -261,7 +264,7 @@ final class FakeNode implements AutoCloseable {
     } else if (request instanceof Request.FetchName fetch) {
       return found(entries.stream().filter(entry -> entry.name().equals(fetch.name())));
     } else if (request instanceof Request.Status) {
-      return new NodeStatus(member, true, true, "ready", 0, 0, List.of(), List.of());
+      return new NodeStatus(member, true, true, "ready", 0, 0, List.of(), builds);
     } else if (request instanceof Request.Retire retire) {
       epoch += retire.step() == Request.Retire.Step.VOTE && retire.epoch() == epoch ? 1 : 0;
       var build = new NodeStatus.Build(retire.fingerprint(), epoch, 0, 0, 0, 0, BuildNotes.NONE);
