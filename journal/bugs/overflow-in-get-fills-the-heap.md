@@ -1,11 +1,13 @@
-# An overflow in `get` fills the heap (open)
+# An overflow in `get` fills the heap
 
 **Found by** a model tester.
 
-**Shows as.** After a `StackOverflowError` within `KeyedCache.get`, nothing may be saved any more, and the publisher then fills the heap.
+**Showed as.** After one `StackOverflowError` within `KeyedCache.get`, nothing was saved any more, and the publisher filled the heap.
 
-**Cause.** `Schedule` can be left with a publish that has no place, which `due` then copies at each round.
+**Cause.** `Schedule.add` overflowed between storing a publish and giving it its place. It could then not be removed, so `due` copied it at each round.
 
-**Left to try.** Make the schedule's changes safe against an error at any call. No fix was attempted.
+**Fix.** Each change of the schedule first finds its place, and is then made by a method that calls nothing. A publish whose time changes moves without leaving the schedule.
 
-**Test.** `faults/overflow-in-get-fills-the-heap`, which is expected to fail.
+**Cost.** None was measured. An overflow at the wrong call can still leave one publish out of order, or out of the outbox's count of bytes.
+
+**Test.** `ScheduleTest`, and `faults/overflow-in-get-fills-the-heap`, whose verdict rests on the clock.

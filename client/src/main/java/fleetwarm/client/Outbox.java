@@ -73,7 +73,7 @@ final class Outbox {
   }
 
   synchronized void move(Publication publication, long dueNs) {
-    if (shutAs == null && queue.remove(publication)) {
+    if (shutAs == null && publication.place != Schedule.ABSENT) {
       publication.dueNs = dueNs;
       enqueue(publication);
     }

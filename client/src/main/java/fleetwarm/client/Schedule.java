@@ -1,42 +1,55 @@
 package fleetwarm.client;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Publishes by the time when they are due, and then by number, as a binary heap. The JDK's cannot
  * remove quickly, and a tree's comparator would enter the profile of the service's own trees. It
  * belongs to the outbox, under whose lock it is called.
+ *
+ * <p>The program's threads add and remove, and any call may overflow their stack. So each change
+ * first finds its place, and is then made without a further call.
  */
 final class Schedule {
   static final int ABSENT = -1;
 
-  private List<Publication> heap = new ArrayList<>();
+  private static final int FIRST_CAPACITY = 16;
+
+  private Publication[] heap = new Publication[FIRST_CAPACITY];
+  private int size;
 
   int size() {
-    return heap.size();
+    return size;
   }
 
   Publication first() {
-    return heap.get(0);
+    return heap[0];
   }
 
+  /** One that is here already moves to where it is due now. */
   void add(Publication publication) {
-    heap.add(publication);
-    rise(publication, heap.size() - 1);
+    if (publication.place != ABSENT) {
+      settle(publication, publication.place, size);
+      return;
+    }
+    if (size == heap.length) {
+      heap = Arrays.copyOf(heap, 2 * size);
+    }
+    put(publication, size, placeAbove(publication, size));
+    size++;
   }
 
   /** Returns whether it was here. */
+  @SuppressWarnings("NullAway") // No place past the size is read.
   boolean remove(Publication publication) {
-    int place = publication.place;
-    if (place == ABSENT) {
+    int gap = publication.place;
+    if (gap == ABSENT) {
       return false;
     }
-    Publication last = heap.remove(heap.size() - 1);
-    if (place < heap.size()) {
-      sink(last, place);
-      rise(last, last.place);
-    }
+    settle(heap[size - 1], gap, size - 1);
+    heap[--size] = null;
     publication.place = ABSENT;
     return true;
   }
@@ -57,45 +70,63 @@ final class Schedule {
   /** Makes all due by now. */
   void release(long nowNs) {
     for (int place = size() - 1; place >= 0; place--) {
-      Publication publication = heap.get(place);
+      Publication publication = heap[place];
       publication.dueNs = Clock.earlier(publication.dueNs, nowNs);
     }
     for (int place = size() / 2 - 1; place >= 0; place--) {
-      sink(heap.get(place), place);
+      put(heap[place], place, placeBelow(heap[place], place, size));
     }
   }
 
   /** Drops all in one step. They keep their places, so none may be given to it again. */
   void clear() {
-    heap = new ArrayList<>();
+    size = 0;
+    heap = new Publication[FIRST_CAPACITY];
   }
 
-  private void rise(Publication publication, int from) {
-    int place = from;
-    for (; place > 0 && precedes(publication, heap.get((place - 1) / 2)); place = (place - 1) / 2) {
-      put(heap.get((place - 1) / 2), place);
+  private void settle(Publication publication, int gap, int end) {
+    int above = placeAbove(publication, gap);
+    put(publication, gap, above < gap ? above : placeBelow(publication, gap, end));
+  }
+
+  private int placeAbove(Publication publication, int gap) {
+    int place = gap;
+    while (place > 0 && precedes(publication, heap[(place - 1) / 2])) {
+      place = (place - 1) / 2;
     }
-    put(publication, place);
+    return place;
   }
 
-  private void sink(Publication publication, int from) {
-    int place = from;
-    for (int child = 2 * place + 1; child < size(); child = 2 * place + 1) {
-      if (child + 1 < size() && precedes(heap.get(child + 1), heap.get(child))) {
+  private int placeBelow(Publication publication, int gap, int end) {
+    int place = gap;
+    for (int child = 2 * place + 1; child < end; child = 2 * place + 1) {
+      if (child + 1 < end && precedes(heap[child + 1], heap[child])) {
         child++;
       }
-      if (!precedes(heap.get(child), publication)) {
+      if (!precedes(heap[child], publication)) {
         break;
       }
-      put(heap.get(child), place);
       place = child;
     }
-    put(publication, place);
+    return place;
   }
 
-  private void put(Publication publication, int place) {
-    heap.set(place, publication);
-    publication.place = place;
+  /** Those on the way from the place to the gap move up or down by one. It must call nothing. */
+  private void put(Publication publication, int gap, int place) {
+    for (int at = gap; at > place; at = (at - 1) / 2) {
+      heap[at] = heap[(at - 1) / 2];
+      heap[at].place = at;
+    }
+    Publication moving = publication;
+    int at = place;
+    for (; at > gap; at = (at - 1) / 2) {
+      Publication next = heap[at];
+      heap[at] = moving;
+      moving.place = at;
+      moving = next;
+    }
+    heap[at] = moving;
+    moving.place = at;
   }
 
   private static boolean precedes(Publication one, Publication other) {
