@@ -1,11 +1,13 @@
-# `user.dir` refuses the statistics (open)
+# `user.dir` refuses the statistics
 
 **Found by** a model tester.
 
-**Shows as.** With `-Duser.dir`, a relative `--stats` is checked in another folder than it is written to, so the service may run as plain `java`.
+**Showed as.** With `-Duser.dir`, a relative `--stats` could be refused, and the service ran as plain `java`.
 
-**Cause.** `StatisticsFile.writable` makes the path absolute, which starts at `user.dir`. The file is opened by its relative path.
+**Cause.** `StatisticsFile.writable` made the path absolute, which starts at `user.dir`. The file is opened by its relative path.
 
-**Left to try.** Check the relative path. No fix was attempted.
+**Fix.** It checks the relative path.
 
-**Test.** `faults/user-dir-refuses-the-statistics`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `StatisticsFileTest`, and `faults/user-dir-refuses-the-statistics`, whose verdict rests on the clock.

@@ -31,11 +31,13 @@ public final class StatisticsFile {
 
   /** The file is written only at exit, which is too late to learn that it cannot be. */
   public static File writable(File file) throws UsageException {
-    File folder = file.getAbsoluteFile().getParentFile();
+    // An absolute path would start at user.dir, but the file is opened from the current folder.
+    String parent = file.getParent();
+    File folder = new File(parent == null ? "." : parent);
     boolean writable =
         file.exists()
             ? file.canWrite() && !file.isDirectory()
-            : folder != null && folder.isDirectory() && folder.canWrite();
+            : folder.isDirectory() && folder.canWrite();
     if (!writable || file.getPath().isEmpty()) {
       throw new UsageException("--stats needs a file that can be written, not '" + file + "'");
     }
