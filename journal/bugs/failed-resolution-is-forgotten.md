@@ -9,6 +9,6 @@
 **Fix.** `Tripwires` hooks the place where the VM records such a failure. If the loader has that class by then, all compiled code is taken out of use and claims are checked anew.
 To claim that each entry is resolved would have held back code for every path that a service with a loader of its own has not yet taken.
 
-**Cost.** A reference to a class that is loaded but may not be accessed also discards all code, once. A class that is simply missing discards none.
+**Cost.** A reference to an array of a class that is loaded but may not be accessed also discards all code, once. [That class itself](probe-overflows-a-recursion.md), or one that is simply missing, discards none.
 
 **Test.** `faults/failed-resolution-is-forgotten`.

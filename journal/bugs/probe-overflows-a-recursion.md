@@ -1,12 +1,14 @@
-# Discarding all code overflows a deep recursion (open)
+# A refused access discarded all code, and a deep recursion overflowed
 
 **Found by** a model tester.
 
-**Shows as.** An instance serves a deep request, catches an `IllegalAccessError` in unrelated code, and overflows the stack on the same request. Plain `java` serves both.
+**Showed as.** An instance served a deep request, caught an `IllegalAccessError` in unrelated code, and overflowed the stack on the same request. Plain `java` served both.
 
-**Cause.** Both hooks of `Tripwires` discard all compiled code, the local compilers' too. The next descent runs in the interpreter, whose frames are larger.
+**Cause.** `Tripwires` discarded all compiled code whenever an instruction failed to resolve a class that is loaded. The next descent ran in the interpreter, whose frames are larger.
 
-**What is left to try.** No fix has been tried. A hook could discard only shared code that holds a method with the failed instruction. It would have to find those methods in machine code, on the service's thread,
-and one that it missed would give a wrong answer. A recursion in the discarded code could still overflow.
+**Fix.** Once the failure is on record, the hook asks the VM whether the class is still out of reach, and if so discards nothing. Access is never taken away, so the claims of code with that instruction cannot have held.
+An install whose claims hold later finds the failure. [The other discards](static-search-overflows-a-recursion.md) are still open.
 
-**Test.** `faults/probe-overflows-a-recursion`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `faults/refused-access-discards-all-code`, and `faults/probe-overflows-a-recursion`, which waits for the compilers by the clock.

@@ -26,8 +26,8 @@ import java.lang.reflect.Modifier;
 /**
  * Hooks for two rare events that break a claim, and that HotSpot does not watch for its own code:
  * the service finds a static final in order to overwrite it, or an instruction fails for good to
- * resolve a class that is loaded. Each runs on the service's thread, in the VM, and takes all
- * compiled code out of use before that thread goes on.
+ * resolve a class that is loaded and accessible. Each runs on the service's thread, in the VM, and
+ * takes all compiled code out of use before that thread goes on.
  */
 public final class Tripwires {
   /** More than a {@code DeoptimizationScope} takes. */
@@ -45,6 +45,9 @@ public final class Tripwires {
   private static final int KIND_BITS = 0xF << KIND_SHIFT;
   private static final int SETS_STATIC_FINAL =
       MethodHandleInfo.REF_putStatic << KIND_SHIFT | Modifier.FINAL;
+
+  /** The word that describes a class's layout is negative for an array. */
+  private static final long ARRAY_LAYOUT = 1L << 31;
 
   private static boolean areLaid;
 
@@ -227,10 +230,24 @@ public final class Tripwires {
             p.call(Libjvm.symbol("_ZNK12ConstantPool13klass_name_atEi"), pool, index),
             p.load(data, VmTables.offset("ClassLoaderData::_class_loader")));
     p.jumpIfZero(loaded, done);
+    jumpIfInaccessible(p, user, loaded, done);
     p.call(discardAll);
     p.mark(done);
     p.give(Word.ZERO);
     detours.redirectIn(original, p.finish(), "_ZN12ConstantPool13klass_at_impl");
+  }
+
+  /**
+   * Access is never taken away, so no claim can have held for a class that is still out of reach.
+   * An install whose claims hold later finds the failure, which is on record by now.
+   */
+  private static void jumpIfInaccessible(Procedure p, Word user, Word klass, Label target) {
+    Label array = p.label();
+    Word layout = p.load(klass, VmTables.offset("Klass::_layout_helper"), 4);
+    p.jumpUnlessZero(p.and(layout, ARRAY_LAYOUT), array);
+    long check = Libjvm.symbol("_ZN10Reflection19verify_class_accessEPK5KlassPK13InstanceKlassb");
+    p.jumpUnlessZero(p.low(p.call(check, user, klass, Word.ONE), 4), target);
+    p.mark(array);
   }
 
   /**
