@@ -6,10 +6,10 @@
 
 **Cause.** `ldc` and both compilers store a literal in its class's pool, which keeps it alive. An install does not. Code and the VM's table of strings hold it weakly, so it died once the instance had dropped its names.
 
-**Fix.** `Installation` keeps each interned string that an entry names.
+**Fix.** `Installation` stores each literal of an entry in the pool of the class that loads it.
 
-**Cost.** One look-up for each such string. No entry is refused for it. The strings outlive their classes, but there are no more of them than the build's entries name.
+**Cost.** One look-up for each string, and a pass over the entry's methods. No entry is refused for it.
 
-**What failed.** Nothing. Storing into the pool would end with the class, but each install would have to decode all methods that it has inlined.
+**What failed.** A table that kept them for good: they [outlived a plugin](literal-outlives-its-plugin.md).
 
 **Test.** `faults/literal-is-collected`.

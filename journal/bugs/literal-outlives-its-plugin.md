@@ -1,11 +1,13 @@
-# A plugin's literals outlive the plugin (open)
+# A plugin's literals outlived the plugin
 
 **Found by** a model tester.
 
-**Shows as.** A `WeakHashMap` keeps an entry whose key is a literal of an unloaded plugin, if the plugin had cached code. Plain `java` frees it.
+**Showed as.** A `WeakHashMap` kept an entry whose key is a literal of an unloaded plugin, if the plugin had cached code. Plain `java` frees it.
 
-**Cause.** `Installation` keeps each literal of an entry for good, since [the fix](literal-is-collected.md) for those that died too early.
+**Cause.** `Installation` kept each literal of an entry for good, since [the fix](literal-is-collected.md) for those that died too early.
 
-**Left to try.** No fix was attempted. Store each literal in the pool of the class that loads it.
+**Fix.** An install stores each literal in the pool of the class whose method loads it, inlined or not, as `ldc` does. Only a literal that none of them loads, such as C2's own `"null"`, is kept for good.
 
-**Test.** `faults/literal-outlives-its-plugin`, which is expected to fail.
+**Cost.** An entry that names an interned string has its methods decoded once more. The time was not measured.
+
+**Test.** `faults/literal-outlives-its-plugin` and `faults/literal-is-collected`.

@@ -11,7 +11,10 @@ import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
 import fleetwarm.hotspot.vm.VmStrings;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes an image, whose claims all hold, the code of its method. */
@@ -46,7 +49,7 @@ public final class Installation {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final long PROCEDURE = new InstallProcedure().finish();
 
-  /** By their names' ids. They outlast each {@link World}, as the code does. */
+  /** Those of no class, which C2 adds to join strings. By their names' ids. */
   private static final LongMap<String> LITERALS = new LongMap<>();
 
   private Installation() {}
@@ -76,7 +79,7 @@ public final class Installation {
       if (Exclusions.limitsIntrinsics(method) || hasForbiddenInlining(image, method, found)) {
         return new Result(Outcome.FORBIDDEN, 0);
       }
-      keepLiterals(image, found);
+      keepLiterals(image, world, found);
       Plan.write(plan, image, world.vm.redefinitions(), yields);
       outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];
       if (outcome == Outcome.INSTALLED) {
@@ -117,14 +120,33 @@ public final class Installation {
    * A class keeps each literal that it has loaded. Shared code loads one without its class, and
    * neither code nor the VM's table of strings keeps an object alive.
    */
-  private static synchronized void keepLiterals(Image image, Object[] found) {
+  private static synchronized void keepLiterals(Image image, World world, Object[] found) {
+    List<VmSite> loads = null;
     for (int i = 0; i < found.length; i++) {
-      if (found[i] instanceof String text
-          && LITERALS.get(image.symbols()[i]) == null
-          && VmStrings.interned(text) == found[i]) {
-        LITERALS.put(image.symbols()[i], text);
+      if (found[i] instanceof String text && VmStrings.mayBeLiteral(text)) {
+        loads = loads == null ? loadsOfLiterals(image, found) : loads;
+        if (!VmSite.resolveLiteral(loads, text) && world.isLiteral(image.symbols()[i])) {
+          LITERALS.put(image.symbols()[i], text);
+        }
       }
     }
+  }
+
+  /** In the image's method, and in those that it has inlined. */
+  private static List<VmSite> loadsOfLiterals(Image image, Object[] found) {
+    List<VmSite> loads = new ArrayList<>();
+    for (int i = 0; i < found.length; i++) {
+      if ((i == 0 || image.forms()[i] == Image.INLINED)
+          && found[i] instanceof VmMethod method
+          && VmClass.isLinked(method.holder.mirror())) {
+        for (VmSite site : method.bytecode().sites()) {
+          if (site.loadsObject() && site.loadsLiteral()) {
+            loads.add(site);
+          }
+        }
+      }
+    }
+    return loads;
   }
 
   private static boolean hasForbiddenInlining(Image image, VmMethod method, Object[] found) {

@@ -87,6 +87,12 @@ public final class World {
     return bound instanceof VmMethod method && !method.holder.pin() ? null : bound;
   }
 
+  /** Tells whether the name with this id has been found, and is a {@link Literal}. */
+  public boolean isLiteral(long id) {
+    byte[] spelling = spellings.get(id);
+    return spelling != null && spelling[0] == Names.LITERAL;
+  }
+
   /** Tells whether what was found is one of the service's objects. */
   public static boolean isObject(Object found) {
     return found != VmField.NULL

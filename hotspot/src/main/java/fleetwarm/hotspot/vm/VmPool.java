@@ -152,9 +152,22 @@ public final class VmPool {
 
   /** The object that a constant or a call's appendix has been resolved to, or null. */
   @Nullable Object reference(int row) {
-    Object[] references =
-        (Object[]) Raw.UNSAFE.getUncompressedObject(Raw.word(cache() + REFERENCES));
-    return VmField.readElement(references, row);
+    return VmField.readElement(references(), row);
+  }
+
+  /** As in the VM, the first object stays. */
+  void resolveReference(int row, Object object) {
+    Object[] references = references();
+    if (row < references.length) {
+      long at =
+          Raw.UNSAFE.arrayBaseOffset(Object[].class)
+              + (long) row * Raw.UNSAFE.arrayIndexScale(Object[].class);
+      Raw.UNSAFE.compareAndSetReference(references, at, null, object);
+    }
+  }
+
+  private Object[] references() {
+    return (Object[]) Raw.UNSAFE.getUncompressedObject(Raw.word(cache() + REFERENCES));
   }
 
   private Transcript writeText(int index, Transcript out) {

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Raw;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One instruction, and what the VM made of it when the service first ran it. */
@@ -110,6 +111,22 @@ public final class VmSite {
   /** What this instruction pushes, once it has run. */
   public @Nullable Object constant() {
     return loadsObject() && code.isRewritten(bci) ? pool.reference(code.tableIndex(bci)) : null;
+  }
+
+  /**
+   * Stores a literal in the pool of each of these loads that has its text, as running them would.
+   * Tells whether there was one. See {@link VmStrings#mayBeLiteral}.
+   */
+  public static boolean resolveLiteral(List<VmSite> loads, String literal) {
+    byte[] text = VmSymbol.bytesOf(literal);
+    boolean isLoaded = false;
+    for (VmSite load : loads) {
+      if (VmSymbol.is(load.pool.symbolAt(load.index), text)) {
+        load.pool.resolveReference(load.code.tableIndex(load.bci), literal);
+        isLoaded = true;
+      }
+    }
+    return isLoaded;
   }
 
   private int classEntry() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The VM's table of interned strings. */
 public final class VmStrings {
+  private static final int MOST_LITERAL_BYTES = 0xFFFF;
   private static final long LOOK_UP = lookUp();
 
   private VmStrings() {}
@@ -15,6 +16,23 @@ public final class VmStrings {
   /** The interned string with this text, or null. Unlike {@link String#intern}, it adds none. */
   public static @Nullable String interned(String text) {
     return (String) Native.fetch(LOOK_UP, text.toCharArray(), null, text.length(), 0);
+  }
+
+  /** Tells whether this very object is interned, and a class file has room for its text. */
+  public static boolean mayBeLiteral(String text) {
+    Object object = text;
+    return fitsClassFile(text) && interned(text) == object;
+  }
+
+  private static boolean fitsClassFile(String text) {
+    int bytes = text.length();
+    if (bytes > MOST_LITERAL_BYTES / 3) {
+      for (int i = 0; i < text.length() && bytes <= MOST_LITERAL_BYTES; i++) {
+        char c = text.charAt(i);
+        bytes += c >= 0x800 ? 2 : c >= 0x80 || c == 0 ? 1 : 0;
+      }
+    }
+    return bytes <= MOST_LITERAL_BYTES;
   }
 
   /** The search does not block, so the array stays where it is. */
