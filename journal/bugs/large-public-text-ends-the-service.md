@@ -1,11 +1,13 @@
-# A large constant text ends the service (open)
+# A large constant text ended the service
 
 **Found by** a model tester.
 
-**Shows as.** An instance with 128 MB of heap dies under `-XX:+ExitOnOutOfMemoryError` if a static final that `--public` names holds a text of 50 MB.
+**Showed as.** An instance with 128 MB of heap died under `-XX:+ExitOnOutOfMemoryError` if a static final that `--public` names held a text of 50 MB.
 
-**Cause.** `SameText` copies the whole text three times for its digest, and `Installation` once more.
+**Cause.** `SameText` copied the whole text three times for its digest, and `Installation` once more.
 
-**Left to try.** No fix was attempted. Copy no text that is longer than a literal can be.
+**Fix.** `SameText` hashes a long text in pieces, to the same digest. `Installation` looks up no text that is too long for a class file.
 
-**Test.** `faults/large-public-text-ends-the-service`, which is expected to fail.
+**Cost.** A text of over 8,192 chars is encoded twice, as its length in bytes comes first.
+
+**Test.** `faults/large-public-text-ends-the-service`, `SameTextTest` and `StubCryptoTest`.

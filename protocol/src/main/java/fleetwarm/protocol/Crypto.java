@@ -1,5 +1,6 @@
 package fleetwarm.protocol;
 
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,9 @@ public abstract class Crypto {
 
   /** The digest of {@code prefix} followed by a range of {@code bytes}. */
   public abstract byte[] sha256(byte[] prefix, byte[] bytes, int at, int length);
+
+  /** The digest of all pieces, one after the other. */
+  public abstract byte[] sha256(Iterator<byte[]> pieces);
 
   /** Bytes that are fit to be a key. */
   public abstract byte[] random(int length);

@@ -5,6 +5,7 @@ import fleetwarm.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 digest: the name of an entry or a chunk, or the fingerprint of a build. */
@@ -30,6 +31,11 @@ public final class Hash implements Comparable<Hash> {
   /** Hashes {@code content}. */
   public static Hash of(byte[] content) {
     return new Hash(Crypto.current().sha256(NO_PREFIX, content, 0, content.length));
+  }
+
+  /** Hashes content that is too large to be held whole. */
+  public static Hash ofPieces(Iterator<byte[]> pieces) {
+    return new Hash(Crypto.current().sha256(pieces));
   }
 
   /** Takes 32 bytes that are a digest already. */

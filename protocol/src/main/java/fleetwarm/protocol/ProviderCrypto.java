@@ -10,6 +10,7 @@ import java.security.spec.NamedParameterSpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.security.spec.XECPrivateKeySpec;
 import java.util.HexFormat;
+import java.util.Iterator;
 import javax.crypto.KeyAgreement;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,24 @@ public final class ProviderCrypto extends Crypto {
 
   @Override
   public byte[] sha256(byte[] prefix, byte[] bytes, int at, int length) {
+    MessageDigest sha = newSha256();
+    sha.update(prefix);
+    sha.update(bytes, at, length);
+    return sha.digest();
+  }
+
+  @Override
+  public byte[] sha256(Iterator<byte[]> pieces) {
+    MessageDigest sha = newSha256();
+    while (pieces.hasNext()) {
+      sha.update(pieces.next());
+    }
+    return sha.digest();
+  }
+
+  private static MessageDigest newSha256() {
     try {
-      MessageDigest sha = MessageDigest.getInstance("SHA-256");
-      sha.update(prefix);
-      sha.update(bytes, at, length);
-      return sha.digest();
+      return MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every Java platform has SHA-256", e);
     }

@@ -1,13 +1,17 @@
 package fleetwarm.hotspot.claims;
 
 import fleetwarm.claims.Verdict;
+import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.protocol.Hash;
+import java.util.Iterator;
 
 /** A constant is a string with this text. C2 copies from strings without recording it. */
 public final class SameText extends NameClaim {
+  static final int PIECE_CHARS = 8 << 10;
+
   private final ClaimedDigest digest;
 
   public SameText(Name string, Hash digest) {
@@ -20,7 +24,14 @@ public final class SameText extends NameClaim {
   }
 
   public static Hash digestOf(String text) {
-    return Hash.of(new ByteWriter().string(text).toByteArray());
+    if (text.length() <= PIECE_CHARS) {
+      return Hash.of(new ByteWriter().string(text).toByteArray());
+    }
+    long size = 0;
+    for (Pieces pieces = new Pieces(new byte[0], text); pieces.hasNext(); ) {
+      size += pieces.next().length;
+    }
+    return Hash.ofPieces(new Pieces(new ByteWriter().unsigned(size).toByteArray(), text));
   }
 
   @Override
@@ -41,5 +52,37 @@ public final class SameText extends NameClaim {
   @Override
   public String describe() {
     return subject + " has the text " + digest;
+  }
+
+  /** A prefix, and then a text's bytes. The heap may have no room for a copy of the whole. */
+  private static final class Pieces implements Iterator<byte[]> {
+    private final byte[] prefix;
+    private final String text;
+    private int at = -1;
+
+    Pieces(byte[] prefix, String text) {
+      this.prefix = prefix;
+      this.text = text;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return at < text.length();
+    }
+
+    @Override
+    public byte[] next() {
+      if (at < 0) {
+        at = 0;
+        return prefix;
+      }
+      int from = at;
+      at += Math.min(PIECE_CHARS, text.length() - from);
+      if (at < text.length() && Character.isHighSurrogate(text.charAt(at - 1))) {
+        at--;
+      }
+      byte[] framed = new ByteWriter().string(text.substring(from, at)).toByteArray();
+      return new ByteReader(framed).bytes();
+    }
   }
 }

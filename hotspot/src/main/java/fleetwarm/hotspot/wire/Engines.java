@@ -6,6 +6,7 @@ import java.security.Key;
 import java.security.MessageDigestSpi;
 import java.security.SecureRandom;
 import java.security.spec.AlgorithmParameterSpec;
+import java.util.Iterator;
 import java.util.Objects;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -68,6 +69,15 @@ final class Engines implements Crypto.Aes {
     Object sha = make(SHA);
     call(sha, DIGEST_UPDATE, prefix, 0, prefix.length);
     call(sha, DIGEST_UPDATE, bytes, at, length);
+    return (byte[]) Objects.requireNonNull(call(sha, DIGEST));
+  }
+
+  static byte[] sha256(Iterator<byte[]> pieces) {
+    Object sha = make(SHA);
+    while (pieces.hasNext()) {
+      byte[] piece = pieces.next();
+      call(sha, DIGEST_UPDATE, piece, 0, piece.length);
+    }
     return (byte[]) Objects.requireNonNull(call(sha, DIGEST));
   }
 

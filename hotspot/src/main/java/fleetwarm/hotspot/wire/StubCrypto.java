@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Crypto;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,7 @@ final class StubCrypto extends Crypto {
     long state = UNSAFE.allocateMemory(SHA_BYTES + room + 4L * SHA_BLOCK);
     try {
       long data = state + SHA_BYTES;
-      for (int i = 0; i < SHA_START.length; i++) {
-        UNSAFE.putInt(state + (long) i * Integer.BYTES, SHA_START[i]);
-      }
+      start(state);
       Memory.write(data, prefix, 0, prefix.length);
       int filled = prefix.length;
       int done = 0;
@@ -55,6 +54,44 @@ final class StubCrypto extends Crypto {
       return digestAt(state);
     } finally {
       UNSAFE.freeMemory(state);
+    }
+  }
+
+  @Override
+  public byte[] sha256(Iterator<byte[]> pieces) {
+    if (!stubs.hasSha256()) {
+      return Engines.sha256(pieces);
+    }
+    long state = UNSAFE.allocateMemory(SHA_BYTES + PIECE_BYTES + 4L * SHA_BLOCK);
+    try {
+      long data = state + SHA_BYTES;
+      start(state);
+      long total = 0;
+      int filled = 0;
+      while (pieces.hasNext()) {
+        byte[] piece = pieces.next();
+        total += piece.length;
+        for (int done = 0; done < piece.length; ) {
+          int count = Math.min(piece.length - done, PIECE_BYTES - filled);
+          Memory.write(data + filled, piece, done, count);
+          done += count;
+          filled += count;
+          if (filled == PIECE_BYTES) {
+            stubs.sha256(state, data, PIECE_BYTES);
+            filled = 0;
+          }
+        }
+      }
+      stubs.sha256(state, data, pad(data, filled, total));
+      return digestAt(state);
+    } finally {
+      UNSAFE.freeMemory(state);
+    }
+  }
+
+  private static void start(long state) {
+    for (int i = 0; i < SHA_START.length; i++) {
+      UNSAFE.putInt(state + (long) i * Integer.BYTES, SHA_START[i]);
     }
   }
 

@@ -7,6 +7,7 @@ import fleetwarm.protocol.Crypto;
 import fleetwarm.protocol.ProviderCrypto;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,22 @@ class StubCryptoTest {
     assertThat(ours.sha256(NONE, "abc".getBytes(US_ASCII), 0, 3))
         .isEqualTo(
             HEX.parseHex("ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"));
+  }
+
+  @Test
+  void sha256_inPieces_isThatOfTheWhole() {
+    for (int length : lengths()) {
+      byte[] bytes = bytes(length);
+      List<byte[]> pieces =
+          List.of(
+              Arrays.copyOf(bytes, length / 3),
+              NONE,
+              Arrays.copyOfRange(bytes, length / 3, length));
+      byte[] whole = jdk.sha256(NONE, bytes, 0, length);
+      assertThat(ours.sha256(pieces.iterator())).as("%d bytes", length).isEqualTo(whole);
+      assertThat(Engines.sha256(pieces.iterator())).as("%d bytes", length).isEqualTo(whole);
+      assertThat(jdk.sha256(pieces.iterator())).as("%d bytes", length).isEqualTo(whole);
+    }
   }
 
   @Test
