@@ -1,11 +1,13 @@
-# A seeder reads a large jar's directory whole (open)
+# A seeder read a large jar's directory whole
 
 **Found by** a model tester.
 
-**Shows as.** A jar of 250,000 entries ends a seeder under `-XX:+ExitOnOutOfMemoryError`, with 20 MB of a heap of 50 free.
+**Showed as.** A jar of 250,000 entries ended a seeder under `-XX:+ExitOnOutOfMemoryError`, with 20 MB of a heap of 50 free.
 
-**Cause.** `secrets.Jar` reads the directory into one array.
+**Cause.** `secrets.Jar` read the directory into one array.
 
-**Left to try.** No fix was attempted. Read it in pieces.
+**Fix.** It walks the directory in pieces of 200 KB. The index still takes eight bytes an entry.
 
-**Test.** `faults/seeder-reads-a-large-jars-index-whole`, which is expected to fail.
+**Cost.** The directory is read twice, first to count its entries.
+
+**Test.** `faults/seeder-reads-a-large-jars-index-whole` and the `JarTest` of `secrets`.

@@ -61,7 +61,10 @@ final class Jar {
     directory = file.part(directoryStart, size);
     // An executable jar begins with a script, which its offsets may leave out.
     archive = file.part(directoryStart - offset, offset);
-    index = indexOf(directory.read(0, size));
+    if (size < 0 || size > Integer.MAX_VALUE) {
+      throw new IOException("a zip archive claims a directory of " + size + " bytes");
+    }
+    index = readIndex();
   }
 
   private static byte[] tailOf(Region file, long most) throws IOException {
@@ -77,31 +80,26 @@ final class Jar {
     return at;
   }
 
-  private long[] indexOf(byte[] headers) throws IOException {
-    long[] entries = new long[headers.length / HEADER_SIZE];
+  private long[] readIndex() throws IOException {
     int count = 0;
-    for (int at = 0; at + HEADER_SIZE <= headers.length; at = next(headers, at)) {
-      int name = at + HEADER_SIZE;
-      int length = (int) number(headers, at + 28, 2);
-      if (name + length > headers.length) {
-        throw new IOException("a zip archive's directory ends early");
-      }
-      entries[count++] = (long) hash(headers, name, length) << 32 | at;
-      hasVersions |=
-          length > VERSIONS.length()
-              && headers[name] == 'M'
-              && hash(headers, name, VERSIONS.length()) == VERSIONS_HASH;
+    for (Headers headers = new Headers(directory); headers.advance(); ) {
+      count++;
     }
-    entries = Arrays.copyOf(entries, count);
+    long[] entries = new long[count];
+    Headers headers = new Headers(directory);
+    for (int i = 0; i < count; i++) {
+      if (!headers.advance()) {
+        throw new IOException("a zip archive has changed");
+      }
+      byte[] piece = headers.piece;
+      entries[i] = (long) hash(piece, headers.name, headers.nameLength) << 32 | headers.place;
+      hasVersions |=
+          headers.nameLength > VERSIONS.length()
+              && piece[headers.name] == 'M'
+              && hash(piece, headers.name, VERSIONS.length()) == VERSIONS_HASH;
+    }
     Arrays.sort(entries);
     return entries;
-  }
-
-  private static int next(byte[] headers, int at) {
-    long name = number(headers, at + 28, 2);
-    return at
-        + HEADER_SIZE
-        + (int) (name + number(headers, at + 30, 2) + number(headers, at + 32, 2));
   }
 
   private static int hash(byte[] bytes, int from, int length) {
@@ -122,9 +120,8 @@ final class Jar {
 
   List<String> names() throws IOException {
     List<String> names = new ArrayList<>();
-    byte[] headers = directory.read(0, directory.length);
-    for (int at = 0; at + HEADER_SIZE <= headers.length; at = next(headers, at)) {
-      names.add(new String(headers, at + HEADER_SIZE, (int) number(headers, at + 28, 2), UTF_8));
+    for (Headers headers = new Headers(directory); headers.advance(); ) {
+      names.add(new String(headers.piece, headers.name, headers.nameLength, UTF_8));
     }
     return names;
   }
@@ -184,5 +181,50 @@ final class Jar {
       }
     }
     return null;
+  }
+
+  /** Walks a directory, of which it holds one piece at a time. */
+  private static final class Headers {
+    private static final int LONGEST = HEADER_SIZE + 0xFFFF;
+    private static final int PIECE_SIZE = 3 * LONGEST;
+
+    private final Region directory;
+    private long pieceStart;
+    private long next;
+
+    byte[] piece = new byte[0];
+
+    /** Of the header, in the directory. */
+    long place;
+
+    /** Where its name starts in the piece. */
+    int name;
+
+    int nameLength;
+
+    Headers(Region directory) {
+      this.directory = directory;
+    }
+
+    /** Goes to the next header, if there is one. */
+    boolean advance() throws IOException {
+      place = next;
+      long left = directory.length - place;
+      if (left < HEADER_SIZE) {
+        return false;
+      }
+      if (place + Math.min(LONGEST, left) > pieceStart + piece.length) {
+        pieceStart = place;
+        piece = directory.read(place, Math.min(PIECE_SIZE, left));
+      }
+      int at = (int) (place - pieceStart);
+      name = at + HEADER_SIZE;
+      nameLength = (int) number(piece, at + 28, 2);
+      if (name + nameLength > piece.length) {
+        throw new IOException("a zip archive's directory ends early");
+      }
+      next += HEADER_SIZE + nameLength + number(piece, at + 30, 2) + number(piece, at + 32, 2);
+      return true;
+    }
   }
 }
