@@ -1,13 +1,13 @@
-# Nodes stayed at a peer's address that hung
+# Nodes stay at a peer's address that hangs (open)
 
 **Found by** a model tester.
 
-**Showed as.** If the first of a member's addresses accepted connections and never answered, its peers never tried the second, and no cluster formed.
+**Shows as.** If the first of a member's addresses accepts connections and never answers, its peers never try the second, and no cluster forms.
 
-**Cause.** `PeerLink.connect` went on to the next address only if the connection failed, and each new try began with the first.
+**Cause.** `PeerLink.connect` goes on to the next address only if the connection fails, and each new try begins with the first.
 
-**Fix.** If a call is given up on an open connection, and the peer has sent nothing for 3 s, new connections begin with the next address. The one that hung comes last until it answers.
+**What failed.** Putting an address last once it had hung, until it answered. That passed this case, but [one outage could then cut nodes off for good](one-outage-leaves-peers-at-a-wrong-address.md), so it was taken back.
 
-**Cost.** Each address that hangs takes a call's 10 s. Nothing changes for a name with one address.
+**Left to try.** Go on to the next address after every call that fails, whatever the way.
 
-**Test.** `faults/peers-stay-at-an-address-that-hangs`.
+**Test.** `faults/peers-stay-at-an-address-that-hangs`, which is expected to fail.

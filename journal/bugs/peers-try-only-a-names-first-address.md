@@ -8,6 +8,6 @@
 
 **Fix.** Each new connection tries the addresses in their order. All but the last get 3 s to accept.
 
-**Cost.** Behind a silent address, each new connection is 3 s late. An address that accepts and then hangs needed [another fix](peers-stay-at-an-address-that-hangs.md).
+**Cost.** Behind a silent address, each new connection is 3 s late. An address that accepts and then hangs still hides those after it.
 
 **Test.** `faults/peers-try-only-a-names-first-address`.

@@ -30,12 +30,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,11 +71,6 @@ final class PeerLink {
   private boolean lookingUp;
   private boolean mayHaveMoved;
   private long lookedUpNs = System.nanoTime();
-  private long heardNs = System.nanoTime();
-
-  /** The last address that accepted and then hung. It is tried last, until it answers. */
-  private @Nullable InetAddress hung;
-
   private int refusals;
   private boolean complained;
 
@@ -131,26 +124,14 @@ final class PeerLink {
 
   void giveUp(Exchange exchange) {
     awaitingLookup.remove(exchange);
-    // A try is also given up because another was answered first.
-    boolean isSilent =
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNs) >= NEXT_ADDRESS_MS;
     for (Channel channel : List.copyOf(exchanges.keySet())) {
       if (exchanges.remove(channel, exchange)) {
-        if (isSilent && channel.isActive()) {
-          hung = addressOf(channel);
-        }
         var unused = channel.close();
       }
     }
   }
 
-  private static @Nullable InetAddress addressOf(Channel channel) {
-    return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null;
-  }
-
-  private void onLookup(List<InetAddress> found) {
-    List<InetAddress> resolved = new ArrayList<>(found);
-    Collections.rotate(resolved, -1 - resolved.indexOf(hung));
+  private void onLookup(List<InetAddress> resolved) {
     lookingUp = false;
     mayHaveMoved = false;
     lookedUpNs = System.nanoTime();
@@ -212,10 +193,6 @@ final class PeerLink {
     if (answered != null && response.status().equals(HttpResponseStatus.OK)) {
       exchanges.remove(channel);
       keep(channel);
-      if (hung != null && hung.equals(addressOf(channel))) {
-        hung = null;
-      }
-      heardNs = System.nanoTime();
       complained = false;
       answered.onReply(ByteBufUtil.getBytes(response.content()));
       return;
@@ -268,7 +245,6 @@ final class PeerLink {
     public void channelReadComplete(ChannelHandlerContext context) {
       Exchange unfinished = exchanges.get(context.channel());
       if (unfinished != null) {
-        heardNs = System.nanoTime();
         unfinished.onProgress();
       }
     }
