@@ -78,7 +78,8 @@ final class Inventory {
     try {
       if (name.endsWith("CURRENT")) {
         // It names a new manifest before RocksDB lists that.
-        long named = manifestNumber(Files.readString(file, ISO_8859_1));
+        String line = Files.readString(file, ISO_8859_1);
+        long named = line.endsWith("\n") ? manifestNumber(line) : -1;
         return live.files.stream().anyMatch(listed -> manifestNumber(listed) > named);
       }
       BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
