@@ -147,7 +147,8 @@ final class Resolution {
       return false;
     }
     if (Origins.isOfTheJdk(type) && type.getName().startsWith("java.")) {
-      return to.isNamed() && from != Object.class.getModule();
+      // Other modules have such packages that they do not export.
+      return from != Object.class.getModule();
     }
     return to.isNamed() || from.isNamed();
   }
