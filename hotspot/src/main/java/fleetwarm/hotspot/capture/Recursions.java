@@ -100,6 +100,10 @@ final class Recursions {
         site.opcode == Bytecode.INVOKEVIRTUAL || site.opcode == Bytecode.INVOKEINTERFACE;
     return named == null
         || holder.isAssignableFrom(named)
-        || (selects && named.isAssignableFrom(holder));
+        || (selects && mayShareASubclass(named, holder));
+  }
+
+  private static boolean mayShareASubclass(Class<?> named, Class<?> holder) {
+    return named.isAssignableFrom(holder) || named.isInterface() || holder.isInterface();
   }
 }
