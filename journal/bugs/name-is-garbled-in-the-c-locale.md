@@ -6,6 +6,8 @@
 
 **Cause.** The agent gets its options as UTF-8, but the tools' JVM decodes its arguments by the locale, which gives U+FFFD.
 
-**Left to try.** Decode the arguments as UTF-8, or refuse such a name at once. No fix was attempted.
+**What failed.** Looking for a garbled argument's bytes in `/proc/self/cmdline` passed this case. It was left out, since it guesses, and since a name that the small runtime stored garbled could no longer be typed.
+
+**Left to try.** Have the launcher start the tools in a UTF-8 locale, or refuse such a name at once.
 
 **Test.** `faults/name-is-garbled-in-the-c-locale`, which is expected to fail.

@@ -1,0 +1,11 @@
+# A refused array type discards all code (open)
+
+**Found by** a model tester, as a gap in the fix for [a refused class](probe-overflows-a-recursion.md).
+
+**Shows as.** After a caught `IllegalAccessError` for an array type, a recursion that an instance has served overflows the stack.
+
+**Cause.** `Tripwires.jumpIfInaccessible` does not check arrays, so it discards all code, and the next descent runs in the interpreter.
+
+**Left to try.** Check the class of the array's elements, as the VM does. No fix was attempted.
+
+**Test.** `faults/refused-array-discards-all-code`, which is expected to fail.
