@@ -6,6 +6,8 @@
 
 **Cause.** With a limit on open files, RocksDB opens only 16 tables at a start, and the others when they are read. A deleted table that is not open is gone.
 
-**Left to try.** No fix was attempted. The store could open its tables at a start, as far as its descriptors allow. Or a node could serve its peers what it still has.
+**Fix in part.** After a start the upkeep thread opens the tables, as far as the store's descriptors allow. The case then passed its one run, with 25 of 25 open.
 
-**Test.** `faults/deleted-tables-were-never-opened`, which is expected to fail.
+**Left to try.** Repeat it, also on a slow disk and with a low `ulimit -n`. Tables stay closed just after a start, and in a large store; by reading, RocksDB's sharded cache closes some before the limit. A node could serve its peers what it still has.
+
+**Test.** `faults/deleted-tables-were-never-opened`, which stays listed as open until it has been repeated.

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -16,10 +17,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -127,6 +131,33 @@ public final class RocksDisk implements Disk, AutoCloseable {
     keepUp(0, this::tend);
     keepUp(0, this::reclaim);
     keepUp(0, this::scrub);
+    keepUp(0, this::openTables);
+  }
+
+  /**
+   * RocksDB opens only 16 tables at a start, and peers can recover from a deleted one only if it is
+   * open. Each is a chore of its own, so a slow disk delays neither the start nor all upkeep.
+   */
+  private void openTables() {
+    openNext(
+        db.getLiveFilesMetaData().stream()
+            .limit(tuning.options.maxOpenFiles())
+            .map(LiveFileMetaData::smallestKey)
+            .iterator());
+  }
+
+  private void openNext(Iterator<byte[]> firstKeys) {
+    if (!firstKeys.hasNext()) {
+      return;
+    }
+    byte[] key = firstKeys.next();
+    try (Slice end = new Slice(Arrays.copyOf(key, key.length + 1));
+        ReadOptions oneKey = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
+        RocksIterator pairs = db.newIterator(oneKey)) {
+      // Unlike a get, a seek enters every level. Damage is left to the scrubber and to real reads.
+      pairs.seek(key);
+    }
+    keepUp(0, () -> openNext(firstKeys));
   }
 
   private Opened openOrReplace(Options options, long scrubMs) throws RocksDBException, IOException {
