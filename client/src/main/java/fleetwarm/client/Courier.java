@@ -108,6 +108,11 @@ final class Courier {
 
   /** The statuses of a majority, which between them show all that is saved; or else none. */
   List<NodeStatus> survey() throws InterruptedException {
+    return survey(/* onlyReady= */ true);
+  }
+
+  /** Nodes that are cut off from each other are not ready, but they still save. */
+  List<NodeStatus> survey(boolean onlyReady) throws InterruptedException {
     Broadcast broadcast = new Broadcast(links, new Request.Status(), patience.begin());
     Set<Integer> heard = new HashSet<>();
     Member[] members = new Member[links.size()];
@@ -115,7 +120,7 @@ final class Courier {
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof NodeStatus status
-          && status.ready()) {
+          && (status.ready() || !onlyReady)) {
         members[event.call().link.index] = status.member();
         if (!PublishAttempt.isTheCluster(status.member(), members)) {
           continue;

@@ -294,7 +294,7 @@ final class Publisher extends Thread {
    * seeder. Returns false if no majority answered.
    */
   private boolean learnRound() throws InterruptedException {
-    List<NodeStatus> statuses = courier.survey();
+    List<NodeStatus> statuses = courier.survey(/* onlyReady= */ false);
     announcer.learnRound(Forerunners.in(statuses, config.name(), config.fingerprint()).round());
     return !statuses.isEmpty();
   }
