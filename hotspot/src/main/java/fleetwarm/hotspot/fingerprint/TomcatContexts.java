@@ -21,6 +21,7 @@ final class TomcatContexts {
   private static final String WAR = ".war";
   private static final String OWN_SETTINGS = "META-INF/context.xml";
   private static final String SERVLETS = "WEB-INF/web.xml";
+  private static final String PROPERTY_SOURCE = "org.apache.tomcat.util.digester.PROPERTY_SOURCE";
   private static final String SCRATCH_FOLDER = "scratchdir";
   private static final String VALUE = "<param-value>";
 
@@ -46,11 +47,15 @@ final class TomcatContexts {
   private TomcatContexts(Launch launch) throws IOException {
     this.launch = launch;
     base = new File(launch.property("catalina.base"));
-    Properties own = Layouts.read(new File(base, "conf/catalina.properties"));
+    Properties own =
+        launch.property("catalina.config").isEmpty()
+            ? Layouts.read(new File(base, "conf/catalina.properties"))
+            : new Properties();
     // Tomcat has found its folders before it reads that file.
     own.remove("catalina.base");
     own.remove("catalina.home");
-    launch.expectProperties(own);
+    String sources = own.getProperty(PROPERTY_SOURCE, launch.property(PROPERTY_SOURCE));
+    launch.expectProperties(own, sources.contains("EnvironmentPropertySource"));
     webapps = new File(base, "webapps");
     appBases.put(webapps.getCanonicalFile(), webapps);
     readServer();
