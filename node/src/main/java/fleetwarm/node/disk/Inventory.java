@@ -80,7 +80,8 @@ final class Inventory {
         // It names a new manifest before RocksDB lists that.
         String line = Files.readString(file, ISO_8859_1);
         long named = line.endsWith("\n") ? manifestNumber(line) : -1;
-        return live.files.stream().anyMatch(listed -> manifestNumber(listed) > named);
+        long listed = live.files.stream().mapToLong(Inventory::manifestNumber).max().orElse(-1);
+        return named < listed || (named > listed && Files.notExists(store.resolve(line.strip())));
       }
       BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
       return MANIFEST.matcher(name).matches()

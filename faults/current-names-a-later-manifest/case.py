@@ -1,0 +1,33 @@
+import time
+
+from rig import Clients, Rig, case, could_not_run
+
+
+def loses(title, bits):
+    """A lone node is its own majority, so what it acknowledges is saved."""
+    r = Rig(1)
+    c = Clients(r, "256m")
+    assert c("publish", "pay", "early", 1, 100)
+    current = r.data(0) / "store/CURRENT"
+    line = bytearray(current.read_bytes())
+    line[len("MANIFEST-")] ^= bits
+    with open(current, "r+b") as file:
+        file.write(line)
+    time.sleep(3)
+    saved = c("publish", "pay", "r", 1, 100, 5_000)
+    r.kill(0)
+    r.start(0, flags=["--accept-loss"])
+    r.ready(0)
+    lost = [digest for digest in saved if digest not in c("fetch", "pay", digest, 30_000)]
+    print(f"{title}: expected no save that a restart loses; got {len(saved)} saved, {len(lost)} lost")
+    c.close(), r.close()
+    return bool(lost)
+
+
+def main():
+    if loses("control, no bit is flipped", 0) or loses("control, a digit becomes a letter", 0x40):
+        could_not_run("a control failed")
+    return loses("a 0 becomes a 1", 1)
+
+
+case(main)
