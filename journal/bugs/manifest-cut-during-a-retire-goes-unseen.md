@@ -1,0 +1,11 @@
+# A manifest that is cut during a retire goes unseen (open)
+
+**Found by** a model tester, as a gap in the fix for [a copied manifest](manifest-put-back-acknowledges-saves.md).
+
+**Shows as.** The node stays ready, and acknowledges saves that its next start drops with the store.
+
+**Cause.** A cut shows only until RocksDB appends to the file. While nothing is published, the thread that would look is the one that compacts, and that ends with an append.
+
+**Left to try.** Look for zeros at the manifest's start and its last known end, as for the log. No fix was attempted.
+
+**Test.** `faults/manifest-cut-during-a-retire-goes-unseen`, which is expected to fail.
