@@ -151,11 +151,14 @@ public final class RocksDisk implements Disk, AutoCloseable {
       return;
     }
     byte[] key = firstKeys.next();
+    waits.begin();
     try (Slice end = new Slice(Arrays.copyOf(key, key.length + 1));
         ReadOptions oneKey = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
         RocksIterator pairs = db.newIterator(oneKey)) {
       // Unlike a get, a seek enters every level. Damage is left to the scrubber and to real reads.
       pairs.seek(key);
+    } finally {
+      waits.end();
     }
     keepUp(0, () -> openNext(firstKeys));
   }
