@@ -1,0 +1,11 @@
+# `user.dir` hides the sources of `java Main.java` (open)
+
+**Found by** a model, from what [an earlier fix](user-dir-hides-a-patch.md) left.
+
+**Shows as.** `java -Duser.dir=RELEASE --source 25 Main.java` runs the file below `user.dir`. Started from another folder, two releases are one build, and the second installs the first's entries. Outputs stayed right.
+
+**Cause.** `Layouts.addSources` looks for the file only below the current folder.
+
+**Left to try.** Resolve the path with `Launch.inUserFolder`, as for the class path.
+
+**Test.** `faults/user-dir-hides-the-sources`, which is expected to fail.
