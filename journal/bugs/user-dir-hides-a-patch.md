@@ -8,6 +8,6 @@
 
 **Fix.** A relative patch counts below both folders, since the VM itself reads those of the boot loader's modules.
 
-**Cost.** If both folders have that path, both count. By reading, `loader.home`, `jetty.base` and the file of `java Main.java` still start at the current folder. That was not tested.
+**Cost.** If both folders have that path, both count. [Spring Boot's home](user-dir-hides-loader-home.md), [Jetty's base](user-dir-hides-jetty-base.md) and [the file of `java Main.java`](user-dir-hides-the-sources.md) still start at the current folder.
 
 **Test.** `faults/user-dir-hides-a-patch`.
