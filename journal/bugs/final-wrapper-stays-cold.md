@@ -1,13 +1,11 @@
-# A final wrapper stayed cold
+# A final wrapper stays cold (open)
 
-**Found by** a model tester. It came with the fix for [a subclass's interface](inherited-method-overflows-a-recursion.md).
+**Found by** a model tester. It came with the fix for [a subclass's interface](inherited-method-overflows-a-recursion.md), which stays, as that bug was a wrong answer.
 
-**Showed as.** A final class's method was refused as a recursion if it called a namesake through an interface that the class lacks.
+**Shows as.** A final class's method with a large frame is refused as a recursion if it calls a namesake through an interface that the class lacks.
 
-**Cause.** `Recursions` supposed that a subclass could join the two.
+**Cause.** `Recursions` supposes that the call may lead back.
 
-**Fix.** A final class has none.
+**What failed.** Sparing final classes. [A method reference does lead back](final-step-overflows-a-recursion.md), so that was taken back.
 
-**Cost.** None.
-
-**Test.** `faults/final-wrapper-stays-cold`.
+**Test.** `faults/final-wrapper-stays-cold`, which is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** `Recursions` wanted the type that a call names to be related to the method's class. A subclass can join the two.
 
-**Fix.** If either is an interface and the other is [not final](final-wrapper-stays-cold.md), the call may select the method.
+**Fix.** If either is an interface, the call may select the method.
 
-**Cost.** A few more methods with large frames may be refused; they were not counted.
+**Cost.** [More methods](final-wrapper-stays-cold.md) with large frames may be refused. With javac as the load it was 6 of 3,306 compiles, before and after.
 
 **Test.** `faults/inherited-method-overflows-a-recursion`.

@@ -1,13 +1,13 @@
-# `catalina.properties` hid a variable
+# `catalina.properties` hides a variable (open)
 
-**Found by** a model tester. It came with the fix that [reads that file](tomcat-own-properties-hide-a-context.md).
+**Found by** a model tester. It came with the fix that [reads that file](tomcat-own-properties-hide-a-context.md), which stays, as that bug takes no special setting.
 
-**Showed as.** Two releases had one fingerprint if a variable named a context's `docBase`, and that file had a default for it.
+**Shows as.** Two releases have one fingerprint if that file has a default for a context's `docBase`, and a variable or `-Dcatalina.config` overrides it.
 
-**Cause.** The file's values came before all others. Tomcat asks its `EnvironmentPropertySource` first, and with `-Dcatalina.config` it reads another file.
+**Cause.** The file's values come before all others. Tomcat asks its `EnvironmentPropertySource` first, and with that option it reads another file.
 
-**Fix.** Variables come first if that source is named. With `-Dcatalina.config` only the JVM's properties and the environment fill in settings.
+**What failed.** Putting variables first if that source is named, and reading no file under that option. That passed this case but [broke three others](tomcat-config-option-hides-own-properties.md), so it was taken back.
 
-**Cost.** None.
+**Left to try.** Read the file that the option names, and follow the order of the sources.
 
-**Test.** `faults/tomcat-own-properties-hide-a-variable`.
+**Test.** `faults/tomcat-own-properties-hide-a-variable`, which is expected to fail.

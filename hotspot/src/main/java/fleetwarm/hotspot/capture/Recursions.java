@@ -9,7 +9,6 @@ import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.Unsigned5;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
-import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -105,8 +104,6 @@ final class Recursions {
   }
 
   private static boolean mayShareASubclass(Class<?> named, Class<?> holder) {
-    return named.isAssignableFrom(holder)
-        || (named.isInterface() && !Modifier.isFinal(holder.getModifiers()))
-        || (holder.isInterface() && !Modifier.isFinal(named.getModifiers()));
+    return named.isAssignableFrom(holder) || named.isInterface() || holder.isInterface();
   }
 }

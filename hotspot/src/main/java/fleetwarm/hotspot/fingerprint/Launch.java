@@ -17,7 +17,6 @@ public final class Launch {
   private final List<String> arguments;
   private final List<File> named;
   private Properties ofContainer = new Properties();
-  private boolean variablesComeFirst;
 
   /**
    * Notes which files the paths lead to, and reads none of them. Make it as early as can be.
@@ -53,9 +52,8 @@ public final class Launch {
   }
 
   /** Names the system properties that a container sets as it starts, over those of the JVM. */
-  void expectProperties(Properties settings, boolean variablesComeFirst) {
+  void expectProperties(Properties settings) {
     ofContainer = settings;
-    this.variablesComeFirst = variablesComeFirst;
   }
 
   /** Puts the values of system properties in place of {@code ${name}}. */
@@ -85,9 +83,6 @@ public final class Launch {
 
   /** A container's value may name others. It is away meanwhile, in case it names itself. */
   private String latestSetting(String name) {
-    if (variablesComeFirst && !environment.apply(name).isEmpty()) {
-      return environment.apply(name);
-    }
     String value = (String) ofContainer.remove(name);
     if (value == null) {
       return setting(name);

@@ -21,7 +21,6 @@ final class TomcatContexts {
   private static final String WAR = ".war";
   private static final String OWN_SETTINGS = "META-INF/context.xml";
   private static final String SERVLETS = "WEB-INF/web.xml";
-  private static final String PROPERTY_SOURCE = "org.apache.tomcat.util.digester.PROPERTY_SOURCE";
   private static final String SCRATCH_FOLDER = "scratchdir";
   private static final String VALUE = "<param-value>";
 
@@ -47,15 +46,11 @@ final class TomcatContexts {
   private TomcatContexts(Launch launch) throws IOException {
     this.launch = launch;
     base = new File(launch.property("catalina.base"));
-    Properties own =
-        launch.property("catalina.config").isEmpty()
-            ? Layouts.read(new File(base, "conf/catalina.properties"))
-            : new Properties();
+    Properties own = Layouts.read(new File(base, "conf/catalina.properties"));
     // Tomcat has found its folders before it reads that file.
     own.remove("catalina.base");
     own.remove("catalina.home");
-    String sources = own.getProperty(PROPERTY_SOURCE, launch.property(PROPERTY_SOURCE));
-    launch.expectProperties(own, sources.contains("EnvironmentPropertySource"));
+    launch.expectProperties(own);
     webapps = new File(base, "webapps");
     appBases.put(webapps.getCanonicalFile(), webapps);
     readServer();
