@@ -23,6 +23,11 @@ public sealed interface Answer
         NodeStatus {
   void write(ByteWriter out);
 
+  /** The same without whatever a client of the protocol's first revision could not read. */
+  default Answer forFirstRevision() {
+    return this;
+  }
+
   /** Reads a whole answer, or throws {@link MalformedException}. */
   static Answer decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);

@@ -67,7 +67,7 @@ public record BuildNotes(List<Note> notes) {
     return switch (kind) {
       case NAME, CANNOT_SEED -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, MINORITY -> 1;
+      case PIN, MINORITY, SERVICE, PROGRAM -> 1;
       case TRAITS -> 0;
     };
   }
@@ -172,6 +172,15 @@ public record BuildNotes(List<Note> notes) {
 
   private static Note unpinNote(long cluster, long number) {
     return new Note(Note.Kind.PIN, Long.toHexString(cluster), number);
+  }
+
+  /** The text of the highest note of a kind, or the empty string. */
+  public String textOf(Note.Kind kind) {
+    return notes.stream()
+        .filter(note -> note.kind() == kind)
+        .map(Note::text)
+        .findFirst()
+        .orElse("");
   }
 
   /** When an instance last found that it names a minority of the nodes; 0 for never. */

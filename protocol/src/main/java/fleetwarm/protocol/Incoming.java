@@ -62,7 +62,7 @@ public final class Incoming {
   /** The body of the response. */
   public byte[] answer(Answer answer) {
     ByteWriter out = new ByteWriter();
-    answer.write(out);
+    (Sealer.revision(body) == 0 ? answer.forFirstRevision() : answer).write(out);
     // Another reader could put its own request behind the same nonce, so all of it is the context.
     return toReader == null
         ? Conversation.CACHE.sealAnswer(sealer, body, out.toByteArray())

@@ -67,6 +67,11 @@ public record NodeStatus(
           notes.and(other.notes));
     }
 
+    Build with(BuildNotes other) {
+      return new Build(
+          fingerprint, epoch, entries, bytes, lastUsedEpochMs, lastSeenInUseEpochMs, other);
+    }
+
     static Build read(ByteReader in) {
       return new Build(
           Hash.read(in),
@@ -105,6 +110,12 @@ public record NodeStatus(
   /** How many distinct members have answered so. */
   public static long members(List<NodeStatus> statuses, Predicate<NodeStatus> counts) {
     return statuses.stream().filter(counts).map(NodeStatus::member).distinct().count();
+  }
+
+  @Override
+  public NodeStatus forFirstRevision() {
+    return new NodeStatus(
+        member, ready, confirmed, state, diskBytes, followers, peers, OldestNotes.of(builds));
   }
 
   static NodeStatus read(ByteReader in) {

@@ -32,7 +32,11 @@ public record Note(Kind kind, String text, long number) {
     /** The text is the {@link Traits} of an instance that saved code. */
     TRAITS,
     /** See {@link Note#cannotSeed}. */
-    CANNOT_SEED;
+    CANNOT_SEED,
+    /** The text names the service that owns the build. Only nodes write it. */
+    SERVICE,
+    /** The text is the build's main class. A node takes it from the traits, for its status. */
+    PROGRAM;
 
     public String routine() {
       return MARK + name();

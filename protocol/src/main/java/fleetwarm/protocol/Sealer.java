@@ -11,13 +11,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frame is its length (4 bytes, counting these too), the format version (1), the key's id (4),
  * a nonce (24), and the ciphertext with its tag (16). The nonce is 16 bytes that the sealer drew at
- * random and a counter, so none repeats however many senders share the key. The <em>context</em> is
- * not sent: a frame opens only under the context that it was sealed with, which says what kind of
- * message it is and what it answers.
+ * random, its {@link #REVISION} and a counter, so none repeats however many senders share the key.
+ * The <em>context</em> is not sent: a frame opens only under the context that it was sealed with,
+ * which says what kind of message it is and what it answers.
  */
 public final class Sealer {
   public static final int LENGTH_BYTES = 4;
   public static final int NONCE_BYTES = Xaes.NONCE_BYTES;
+
+  /**
+   * Tells a node which answers the sender can read. It stands in the nonce, where it is
+   * authenticated and a node of an earlier release overlooks it. Releases up to ad5bf258 have 0.
+   */
+  private static final long REVISION = 1;
 
   private static final int VERSION_AT = LENGTH_BYTES;
   private static final int KEY_ID_AT = VERSION_AT + 1;
@@ -29,7 +35,7 @@ public final class Sealer {
   private final Xaes[] keys;
   private final int[] keyIds;
   private final byte[] salt = Crypto.current().random(NONCE_BYTES - Long.BYTES);
-  private final AtomicLong sealed = new AtomicLong();
+  private final AtomicLong sealed = new AtomicLong(REVISION << 56);
 
   public Sealer(FleetKey fleetKey) {
     secrets = fleetKey.secrets();
@@ -152,6 +158,11 @@ public final class Sealer {
   /** The nonce of a frame, which no frame with another content has. */
   public static byte[] nonce(byte[] frame) {
     return Arrays.copyOfRange(frame, NONCE_AT, HEADER_BYTES);
+  }
+
+  /** The {@link #REVISION} of whoever sealed a request. */
+  static int revision(byte[] frame) {
+    return frame[HEADER_BYTES - Long.BYTES] & 0xFF;
   }
 
   private static byte[] gcmNonce(byte[] frame) {
