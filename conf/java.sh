@@ -19,21 +19,25 @@ took_options=yes
 
 options='' seeding='' aot='' limits_avx='' boots=''
 while [ "${1---}" != -- ]; do
-  case $1 in
-  --help | -h) run_instance -cp "$home/lib/instance.jar" fleetwarm.app.Main java ;;
-  --seed) option=$1 seeding=yes ;;
-  --cache | --key-file | --cohort | --stats | --public | --name | --code | --metrics | --aot)
+  kind=unknown
+  if is_listed flag "$1"; then kind=flag; elif is_listed value "${1%%=*}"; then kind=value; fi
+  case $kind:$1 in
+  unknown:--help | unknown:-h) run_instance -cp "$home/lib/instance.jar" fleetwarm.app.Main java ;;
+  flag:--seed) option=$1 seeding=yes ;;
+  flag:* | value:*=* | unknown:--aot=*) option=$1 ;;
+  value:* | unknown:--aot)
     [ "${2---}" != -- ] || usage "$1 needs a value"
     option=$1=$2
     shift
     ;;
-  --cache=* | --key-file=* | --cohort=* | --stats=* | --public=* | --name=*) option=$1 ;;
-  --code=* | --metrics=* | --aot=*) option=$1 ;;
   *) usage "java has no option $1; the JVM's own arguments go after --" ;;
   esac
   case $option in
   --aot=*) aot=${option#*=} ;;
-  *\;*) usage "a semicolon cannot stand in $option" ;;
+  *[\;%]*)
+    option=$(printf '%s.' "$option" | LC_ALL=C sed 's/%/%25/g; s/;/%3B/g')
+    options=${options:+$options;}${option%.}
+    ;;
   *) options=${options:+$options;}$option ;;
   esac
   shift

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.Address;
 import fleetwarm.hotspot.wire.Environment;
+import fleetwarm.sharing.cli.AgentWords;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.StatisticsFile;
@@ -22,10 +23,9 @@ final class Options {
   @Nullable File statsFile;
   @Nullable Address metrics;
 
-  /** Takes the words with semicolons between them. */
+  /** Takes the text of {@link AgentWords}. */
   Options(String words, PrintStream log) throws UsageException {
-    Arguments arguments =
-        new Arguments(words.isEmpty() ? new String[] {"java"} : ("java;" + words).split(";", -1));
+    Arguments arguments = AgentWords.parse(words);
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
       switch (option) {
         case "--seed" -> seed = true;

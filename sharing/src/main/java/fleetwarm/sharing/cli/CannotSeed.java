@@ -24,7 +24,7 @@ public final class CannotSeed {
   /** Takes the reason, and the options of {@code fleetwarm java} with semicolons between them. */
   public static void main(String[] words) throws UsageException, IOException, InterruptedException {
     CacheOptions cache = new CacheOptions();
-    Arguments arguments = new Arguments(("java;" + words[1]).split(";", -1));
+    Arguments arguments = AgentWords.parse(words[1]);
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
       if (option.equals("--name")) {
         cache.setName(arguments.value());
