@@ -273,7 +273,7 @@
                 </includes>
                 <excludes>
                   <!-- The formatter cannot read a name with a letter past U+FFFF. -->
-                  <exclude>faults/name-beyond-the-bmp-skips-initializer/Rates.java</exclude>
+                  <exclude>faults/claims/name-beyond-the-bmp-skips-initializer/Rates.java</exclude>
                 </excludes>
                 <googleJavaFormat>
                   <version>${formatter.version}</version>

@@ -23,8 +23,8 @@ which code runs. The tests wait for such events and never for a time.
 | A failed link was forgotten | A call failed with `ClassFormatError` or `IllegalAccessError`. The class came later, or its export, so the entry went in. The JVM must throw the same error at that call for good. | An install refuses code in which an instruction has failed to resolve. | `LateClassesIT`, `ExportsIT` |
 | A lost bet outlived its loader | An entry that met a subclass in one copy of a plugin was banned for every later copy. | `Installer.Outcome.REFUTED`: it gets another chance with the next loader. | `InstallRacesTest` |
 | A small code cache | With 2,496 KB, javac ran under plain `java` and failed beside the agent, for want of room for a method handle's adapter. With 3 MB, a seeder made the VM print its warning on standard output. | Under 16 MB the service runs plain. | `PlainStartIT` |
-| A seeder that could compile no more | With its compilers stopped by a full code cache, it waited a minute at its exit. | It waits for no compile then. | `faults/seeder-runs-out-of-room` |
-| A seeder that met a full heap | Its reader ended in silence. As no more compiles came, it would have reported itself mature. Found by reading. | It says that it cannot seed. | `faults/seeder-runs-out-of-room` |
+| A seeder that could compile no more | With its compilers stopped by a full code cache, it waited a minute at its exit. | It waits for no compile then. | `faults/seeder/seeder-runs-out-of-room` |
+| A seeder that met a full heap | Its reader ended in silence. As no more compiles came, it would have reported itself mature. Found by reading. | It says that it cannot seed. | `faults/seeder/seeder-runs-out-of-room` |
 
 The failed link was already part of a method's digest, which is why it looked covered. But a claim that holds is final, and this one
 can be checked before the call fails. Three fixes were weighed:

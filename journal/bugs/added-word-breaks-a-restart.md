@@ -13,4 +13,4 @@ if [only the agent can hand on a variable](long-command-renames-dotted-variables
 
 **What failed.** Writing over the line: the kernel gives its whole length, zeros included. `prctl(PR_SET_MM_MAP)` was not built: it also sets the end of the C heap, which another thread may be moving.
 
-**Test.** `faults/added-word-breaks-a-restart`. Its other half was [a bracket](bracket-breaks-a-restart.md).
+**Test.** `faults/launcher/added-word-breaks-a-restart`. Its other half was [a bracket](bracket-breaks-a-restart.md).

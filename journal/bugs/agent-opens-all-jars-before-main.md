@@ -12,4 +12,4 @@
 
 **What failed.** `Boot-Class-Path` serves [only some starts](jar-properties-set-in-main.md): an archive of classes wants the boot class path that it was made with.
 
-**Test.** `faults/agent-opens-all-jars-before-main` and `faults/launcher-starts-another-service`.
+**Test.** `faults/agent/agent-opens-all-jars-before-main` and `faults/launcher/launcher-starts-another-service`.

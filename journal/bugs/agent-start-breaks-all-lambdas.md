@@ -9,4 +9,4 @@ remembers a failed resolution for good.
 
 **Fix.** [The JDK's classes that we need are loaded before `main`](agent-start-deadlocks-with-a-transformer.md).
 
-**Test.** `faults/agent-start-breaks-all-lambdas`.
+**Test.** `faults/agent/agent-start-breaks-all-lambdas`.

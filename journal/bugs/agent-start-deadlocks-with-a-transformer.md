@@ -16,4 +16,4 @@ need are loaded before `main` (`JdkClasses`), where an agent finds them and can 
 
 **What failed.** Hiding our threads altogether, which [left JDK classes unwoven](weaver-misses-jdk-class-of-the-agents.md).
 
-**Test.** `faults/agent-start-deadlocks-with-a-transformer` and `faults/seeder-deadlocks-with-a-transformer`.
+**Test.** `faults/agent/agent-start-deadlocks-with-a-transformer` and `faults/seeder/seeder-deadlocks-with-a-transformer`.

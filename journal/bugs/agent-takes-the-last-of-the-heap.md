@@ -20,4 +20,4 @@ program, but `Runtime.maxMemory()` then says 36,503,552 for 32,440,320. So every
 
 **Why no fix is possible.** In a heap of the same size even an empty agent takes room.
 
-**Test.** `faults/agent-takes-the-last-of-the-heap`, which is expected to fail.
+**Test.** `faults/agent/agent-takes-the-last-of-the-heap`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** The service sees the higher limit, and may use what the agent leaves of it.
 
-**Test.** `faults/agent-takes-the-services-metaspace`.
+**Test.** `faults/agent/agent-takes-the-services-metaspace`.

@@ -1,6 +1,6 @@
 # The agent's failed allocations cost the service its next one
 
-**Found by** a model, as `faults/full-heap-ends-client-silently` could not run once in 25 times.
+**Found by** a model, as `faults/client/full-heap-ends-client-silently` could not run once in 25 times.
 
 **Showed as.** A request filled the heap and let go. The next small allocation of `main` threw `OutOfMemoryError`, with nearly all of the heap free.
 
@@ -13,4 +13,4 @@ just then, 3 of 6 runs were refused, each at a count of five in `-Xlog:gc=debug`
 
 **Limits.** A failure of ours before the gate's thread has noticed still counts, until the next collection.
 
-**Test.** `faults/agent-uses-up-the-overhead-limit`, in which `GCTimeLimit=0` takes the clock out.
+**Test.** `faults/agent/agent-uses-up-the-overhead-limit`, in which `GCTimeLimit=0` takes the clock out.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/agents-manifest-hides-the-services`.
+**Test.** `faults/agent/agents-manifest-hides-the-services`.

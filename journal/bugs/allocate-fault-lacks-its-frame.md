@@ -8,4 +8,4 @@
 
 **Fix.** The same as for [the checks that it left out](unused-allocation-skips-an-initializer.md), which has the cost.
 
-**Test.** `faults/allocate-fault-lacks-its-frame`.
+**Test.** `faults/claims/allocate-fault-lacks-its-frame`.

@@ -10,4 +10,4 @@
 
 **Cost.** The JVM makes its adapters at each start. Not measured.
 
-**Test.** `faults/aot-cache-crashes-on-older-processor`.
+**Test.** `faults/aot/aot-cache-crashes-on-older-processor`.

@@ -13,5 +13,5 @@
 
 **What failed.** One more class before a node has answered passed `PlainStartIT`'s limit of 50. Now `LaterAgents` is loaded only beside another agent.
 
-**Test.** `faults/aot-child-runs-stale-classes` and `faults/child-gets-the-launchers-options`. The first has one more control: its child writes over the parent's log of classes, so the check
+**Test.** `faults/aot/aot-child-runs-stale-classes` and `faults/launcher/child-gets-the-launchers-options`. The first has one more control: its child writes over the parent's log of classes, so the check
 that the cache was used had looked at the child.

@@ -12,4 +12,4 @@
 
 **What failed.** Extracting only jars of the usual launcher, whose files the copy keeps, mended [`loader.path`](aot-drops-loader-path.md) and [wars](aot-drops-pages-of-a-war.md). But the copy lies elsewhere, and no check can tell whether a service minds.
 
-**Test.** `faults/aot-drops-boot-jars-class-path`.
+**Test.** `faults/aot/aot-drops-boot-jars-class-path`.

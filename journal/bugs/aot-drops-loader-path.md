@@ -10,4 +10,4 @@
 
 **Cost.** For the `ZIP` layout the cache holds only the JDK's and the launcher's classes.
 
-**Test.** `faults/aot-drops-loader-path`.
+**Test.** `faults/aot/aot-drops-loader-path`.

@@ -10,4 +10,4 @@
 
 **Cost.** For a war the cache holds only the JDK's and the launcher's classes.
 
-**Test.** `faults/aot-drops-pages-of-a-war`.
+**Test.** `faults/aot/aot-drops-pages-of-a-war`.

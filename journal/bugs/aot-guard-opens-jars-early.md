@@ -11,4 +11,4 @@ loads from the cache.
 
 **Cost.** Until all jars are open, the name of each class is read once more; not measured.
 
-**Test.** `faults/aot-guard-opens-jars-early`.
+**Test.** `faults/aot/aot-guard-opens-jars-early`.

@@ -10,4 +10,4 @@
 
 **Cost.** Services with an agent lose `--aot`.
 
-**Test.** `faults/aot-hides-classes-from-agents`.
+**Test.** `faults/aot/aot-hides-classes-from-agents`.

@@ -10,4 +10,4 @@
 
 **Cost.** The cache saves less of a start. Not measured yet.
 
-**Test.** `faults/aot-hides-classes-from-later-agents`.
+**Test.** `faults/aot/aot-hides-classes-from-later-agents`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/aot-ignores-classes-that-appear`.
+**Test.** `faults/aot/aot-ignores-classes-that-appear`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/aot-ignores-options-that-choose-classes`.
+**Test.** `faults/aot/aot-ignores-options-that-choose-classes`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a service loses `--aot`, even if its paths are absolute.
 
-**Test.** `faults/aot-ignores-user-dir`, `faults/user-dir-hides-the-class-path`, and `FingerprintTest.relativePath_startsAtUserDir`.
+**Test.** `faults/aot/aot-ignores-user-dir`, `faults/fingerprint/user-dir-hides-the-class-path`, and `FingerprintTest.relativePath_startsAtUserDir`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/aot-is-unchecked-without-dev-null`.
+**Test.** `faults/aot/aot-is-unchecked-without-dev-null`.

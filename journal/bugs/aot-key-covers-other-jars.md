@@ -10,4 +10,4 @@
 
 **Cost.** Each start reads the cache and all jars once.
 
-**Test.** `faults/aot-key-covers-other-jars`.
+**Test.** `faults/aot/aot-key-covers-other-jars`.

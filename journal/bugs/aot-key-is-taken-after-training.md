@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/aot-key-is-taken-after-training`.
+**Test.** `faults/aot/aot-key-is-taken-after-training`.

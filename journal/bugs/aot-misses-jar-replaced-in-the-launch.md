@@ -11,4 +11,4 @@ A lone jar is checked again once it is open.
 
 **Cost.** One run of `stat`, which must give nanoseconds. Not timed.
 
-**Test.** `faults/aot-misses-jar-replaced-in-the-launch`.
+**Test.** `faults/aot/aot-misses-jar-replaced-in-the-launch`.

@@ -15,4 +15,4 @@ against 221 without `--aot`; after a seeder with `--aot` it refused none. A jar 
 
 **What failed.** Not built: refusing `--aot` for jars that the service can write would take it from every service that runs as root.
 
-**Test.** `faults/aot-misses-jar-that-main-updates`, and `faults/aot-misses-other-changes-by-main` for deleted and new jars, folders and modules.
+**Test.** `faults/aot/aot-misses-jar-that-main-updates`, and `faults/aot/aot-misses-other-changes-by-main` for deleted and new jars, folders and modules.

@@ -10,4 +10,4 @@
 
 **Cost.** Such layouts lose `--aot`.
 
-**Test.** `faults/aot-moves-a-linked-jars-code-source`.
+**Test.** `faults/aot/aot-moves-a-linked-jars-code-source`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a start reads the file once.
 
-**Test.** `faults/aot-runs-stale-classes-of-a-linked-image`.
+**Test.** `faults/aot/aot-runs-stale-classes-of-a-linked-image`.

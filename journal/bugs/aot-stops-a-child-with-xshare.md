@@ -10,4 +10,4 @@
 
 **Cost.** Such a child has no AOT cache.
 
-**Test.** `faults/aot-stops-a-child-with-xshare`.
+**Test.** `faults/aot/aot-stops-a-child-with-xshare`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/aot-with-busybox-fits-any-jar`.
+**Test.** `faults/aot/aot-with-busybox-fits-any-jar`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/aot-with-xshare-stops-the-start`.
+**Test.** `faults/aot/aot-with-xshare-stops-the-start`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/aot-without-cksum-fits-any-jar`. The launcher now looks in `/usr/bin` too, so the case puts a failing `cksum` first on `PATH` where it used to remove it.
+**Test.** `faults/aot/aot-without-cksum-fits-any-jar`. The launcher now looks in `/usr/bin` too, so the case puts a failing `cksum` first on `PATH` where it used to remove it.

@@ -13,4 +13,4 @@ Loading the classes only when they are needed was how it used to be: they were s
 **Why no fix is possible.** Showing such a class to the new transformer takes a redefinition, which may add no field or method, so a weaver that does would fail. The rest is to load no class that the
 service has not. But an agent that only has `redefineModule` open the JDK's internals to it, as we must, already loads 30 more than an empty one.
 
-**Test.** `faults/attached-agent-misses-jdk-classes`, which is expected to fail.
+**Test.** `faults/agent/attached-agent-misses-jdk-classes`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** An unfit seeder that starts in the same second as a sound one does not close the gate.
 
-**Test.** `faults/await-fails-after-a-step-that-cannot-seed`.
+**Test.** `faults/seeding/await-fails-after-a-step-that-cannot-seed`.

@@ -10,4 +10,4 @@
 
 **Cost.** Beside three or more health checks a second, a timer that reads as often counts as work.
 
-**Test.** `faults/await-counts-each-way-of-input`, on many cores.
+**Test.** `faults/seeding/await-counts-each-way-of-input`, on many cores.

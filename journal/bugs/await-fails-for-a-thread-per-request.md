@@ -10,4 +10,4 @@
 
 **Cost.** None more.
 
-**Test.** `faults/await-fails-for-a-thread-per-request`.
+**Test.** `faults/seeding/await-fails-for-a-thread-per-request`.

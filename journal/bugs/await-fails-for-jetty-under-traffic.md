@@ -10,4 +10,4 @@
 
 **Cost.** Several timers that between them are awake at every look count as work.
 
-**Test.** `faults/await-fails-for-jetty-under-traffic`, `TrafficTest`.
+**Test.** `faults/seeding/await-fails-for-jetty-under-traffic`, `TrafficTest`.

@@ -9,4 +9,4 @@
 **Left to try.** Count the last reading of a thread that a look saw read, and that has ended since. It was not coded. It would also count a timer's threads that read a file,
 or any beside a health check in a JVM that is not dumpable, so `await` would pass for more seeders without traffic. And it misses what a thread does after its last look.
 
-**Test.** `faults/await-fails-for-long-requests-on-new-threads`, which is expected to fail.
+**Test.** `faults/seeding/await-fails-for-long-requests-on-new-threads`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** `await` tells of a seeder that cannot seed 10 s later.
 
-**Test.** `faults/await-fails-for-mended-seeder`.
+**Test.** `faults/seeding/await-fails-for-mended-seeder`.

@@ -10,4 +10,4 @@
 
 **Cost.** One system call for each thread at such a look.
 
-**Test.** `faults/await-fails-for-short-threads-in-light-traffic`.
+**Test.** `faults/seeding/await-fails-for-short-threads-in-light-traffic`.

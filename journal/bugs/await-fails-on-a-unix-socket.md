@@ -6,8 +6,8 @@
 
 **Cause.** Only TCP and UDP sockets are asked, and the threads that have read are gone at the next look.
 
-**What failed.** Taking a Unix listener, a new thread and a write for input. The case then passed, but the JVM listens so itself after one `jcmd`, and an idle seeder matured: `faults/await-passes-after-a-jcmd`. It was taken out.
+**What failed.** Taking a Unix listener, a new thread and a write for input. The case then passed, but the JVM listens so itself after one `jcmd`, and an idle seeder matured: `faults/seeding/await-passes-after-a-jcmd`. It was taken out.
 
 **Left to try.** The same without the JVM's own socket, or the reads of ended threads from the process's counts.
 
-**Test.** `faults/await-fails-on-a-unix-socket`, which is expected to fail.
+**Test.** `faults/seeding/await-fails-on-a-unix-socket`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Those reads count again.
 
-**Test.** `faults/await-misses-a-scheduled-pool`. Its verdict rests on the clock, so it is only reported.
+**Test.** `faults/seeding/await-misses-a-scheduled-pool`. Its verdict rests on the clock, so it is only reported.

@@ -10,4 +10,4 @@
 
 **Left to try.** A hook on the C library's `accept`.
 
-**Test.** `faults/await-misses-a-shared-event-loop`, which is expected to fail.
+**Test.** `faults/seeding/await-misses-a-shared-event-loop`, which is expected to fail.

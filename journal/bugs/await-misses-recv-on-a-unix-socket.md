@@ -11,4 +11,4 @@ but `MSG_PEEK` then found nothing, so it changes what the service reads.
 
 **Left to try.** A hook on the C library's `recv`.
 
-**Test.** `faults/await-misses-recv-on-a-unix-socket`, which is expected to fail.
+**Test.** `faults/seeding/await-misses-recv-on-a-unix-socket`, which is expected to fail.

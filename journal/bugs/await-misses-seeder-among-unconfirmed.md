@@ -10,4 +10,4 @@
 
 **Cost.** In that state it does not pass for a share of 100%, or for a name that several builds have. A seeder that follows at a node which `await` cannot ask is still not heard.
 
-**Test.** `faults/await-misses-seeder-among-unconfirmed`.
+**Test.** `faults/seeding/await-misses-seeder-among-unconfirmed`.

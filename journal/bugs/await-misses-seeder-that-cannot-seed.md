@@ -10,4 +10,4 @@
 
 **Cost.** One unfit seeder closes the gate for its name, even if another has finished.
 
-**Test.** `faults/await-misses-seeder-that-cannot-seed`.
+**Test.** `faults/seeding/await-misses-seeder-that-cannot-seed`.

@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `faults/await-misses-uneven-requests`, `TrafficTest`.
+**Test.** `faults/seeding/await-misses-uneven-requests`, `TrafficTest`.

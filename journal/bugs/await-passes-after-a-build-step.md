@@ -10,4 +10,4 @@
 
 **Cost.** A build that stands at 100% makes `await` wait for a seeder that is started again, under any name. The state takes up to 20 s to arrive.
 
-**Test.** `faults/await-passes-after-a-build-step`. A server that fails has [a file of its own](await-passes-for-a-lone-build-step.md).
+**Test.** `faults/seeding/await-passes-after-a-build-step`. A server that fails has [a file of its own](await-passes-for-a-lone-build-step.md).

@@ -8,4 +8,4 @@
 
 **Left to try.** Let go of the guest's data before the exit, or hold memory back for it. Neither was coded: tiering and claims refer to that data, and a reserve would make every guest run out sooner.
 
-**Test.** `faults/await-passes-after-a-full-heap`, which is expected to fail.
+**Test.** `faults/seeding/await-passes-after-a-full-heap`, which is expected to fail.

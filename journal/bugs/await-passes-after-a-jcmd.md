@@ -8,4 +8,4 @@
 
 **Fix.** That attempt was taken out, so its bug is open again.
 
-**Test.** `faults/await-passes-after-a-jcmd`. Its verdict rests on the clock, so it is only reported.
+**Test.** `faults/seeding/await-passes-after-a-jcmd`. Its verdict rests on the clock, so it is only reported.

@@ -11,4 +11,4 @@ that.
 
 **Cost.** One more request for each share that is sent. A loss of under 2% of the entries may go unnoticed.
 
-**Test.** `faults/await-passes-after-accepted-loss`.
+**Test.** `faults/seeding/await-passes-after-accepted-loss`.

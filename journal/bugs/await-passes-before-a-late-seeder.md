@@ -7,6 +7,6 @@
 **Cause.** `await` knows only the name.
 
 **No fix is possible** with these arguments. Until the new seeder's process exists, `await` has the same arguments and gets the same answers as one that is run after a seeder has ended.
-That one must pass: it is how a batch program is seeded, and `faults/await-follows-the-exit-status` checks it. A longer wait only moves the limit. A new name for each build is safe, as the case's control shows.
+That one must pass: it is how a batch program is seeded, and `faults/seeding/await-follows-the-exit-status` checks it. A longer wait only moves the limit. A new name for each build is safe, as the case's control shows.
 
-**Test.** `faults/await-passes-before-a-late-seeder`, which is expected to fail.
+**Test.** `faults/seeding/await-passes-before-a-late-seeder`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/await-passes-beside-a-lone-node` and `CourierTest`.
+**Test.** `faults/seeding/await-passes-beside-a-lone-node` and `CourierTest`.

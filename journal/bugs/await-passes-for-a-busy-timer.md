@@ -12,4 +12,4 @@
 
 **What failed.** Leaving out those threads altogether. A service that works from a timer then stayed at 0%.
 
-**Test.** `faults/await-passes-for-a-busy-timer`, `TrafficTest`.
+**Test.** `faults/seeding/await-passes-for-a-busy-timer`, `TrafficTest`.

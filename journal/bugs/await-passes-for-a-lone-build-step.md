@@ -11,4 +11,4 @@ so earlier releases read these notes as they did.
 
 **Cost.** A seeder asks a majority for its status once. After a build's only seeder is started again, `await` waits for it to mature anew; `status` still shows the highest share.
 
-**Test.** `faults/await-passes-for-a-lone-build-step`, `PipelineTest`.
+**Test.** `faults/seeding/await-passes-for-a-lone-build-step`, `PipelineTest`.

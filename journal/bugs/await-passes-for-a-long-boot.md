@@ -11,4 +11,4 @@ While such a boot runs, or if it loads from a socket, it [cannot be told from wo
 
 **Cost.** A batch program without sockets that does not end well is now at 0% however mature it was, and so are others of its name that [a signal has stopped](failed-seeder-undoes-a-stopped-ones-share.md) since it started.
 
-**Test.** `faults/await-passes-for-a-long-boot`.
+**Test.** `faults/seeding/await-passes-for-a-long-boot`.

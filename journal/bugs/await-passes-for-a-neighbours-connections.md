@@ -11,6 +11,6 @@ No count is tied to the listener, so housekeeping that does one of these three t
 
 **Cost.** A server that reads with `recv`, and accepts on the same thread or on one that logs, counts only those short connections that a look finds open.
 
-**What failed.** Leaving out the reads of timers' threads. A server on a scheduled pool then stayed at 0%: `faults/await-misses-a-scheduled-pool`.
+**What failed.** Leaving out the reads of timers' threads. A server on a scheduled pool then stayed at 0%: `faults/seeding/await-misses-a-scheduled-pool`.
 
-**Test.** `faults/await-passes-for-a-neighbours-connections`.
+**Test.** `faults/seeding/await-passes-for-a-neighbours-connections`.

@@ -6,11 +6,11 @@
 
 **Cause.** Work on input counts as serving. So does a thread of the service's own that computes without pause.
 
-**No fix is possible.** The case runs the same code on the same file as the control of `faults/await-passes-for-a-busy-timer`, which takes its orders that way and must pass. Only the names differ.
-Likewise a loop that keeps house without pause is the server of `faults/await-passes-after-a-build-step`.
+**No fix is possible.** The case runs the same code on the same file as the control of `faults/seeding/await-passes-for-a-busy-timer`, which takes its orders that way and must pass. Only the names differ.
+Likewise a loop that keeps house without pause is the server of `faults/seeding/await-passes-after-a-build-step`.
 A long boot is such a loop too, for as long as it runs.
 
 **A related limit.** Housekeeping that logs, and reads, wakes an event loop or starts a thread, three times a second, counts while [another program takes connections](await-passes-for-a-neighbours-connections.md).
 Without that guess, servers with short connections never matured. What is left to try is to count the service's calls of `accept`, which takes a hook in the C library.
 
-**Test.** `faults/await-passes-for-a-timer-that-reads`, which is expected to fail.
+**Test.** `faults/seeding/await-passes-for-a-timer-that-reads`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A server whose threads end between two looks needs about five requests a second, however busy it is. That is [an open bug](await-fails-for-long-requests-on-new-threads.md).
 
-**Test.** `faults/await-passes-for-a-timers-threads`.
+**Test.** `faults/seeding/await-passes-for-a-timers-threads`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/await-passes-for-changed-files`.
+**Test.** `faults/seeding/await-passes-for-changed-files`.

@@ -14,4 +14,4 @@ JDK's dispatcher. Any other exit reports the measured share.
 
 **Not taken.** A handler for uncaught exceptions shows to the service, which may replace it. A hook in the VM goes in too late for a `main` that fails at once.
 
-**Test.** `faults/await-passes-for-crashed-seeder`, and `faults/await-follows-the-exit-status` for six ways to end.
+**Test.** `faults/seeding/await-passes-for-crashed-seeder`, and `faults/seeding/await-follows-the-exit-status` for six ways to end.

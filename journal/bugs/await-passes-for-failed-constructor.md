@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/await-passes-for-failed-constructor`.
+**Test.** `faults/seeding/await-passes-for-failed-constructor`.

@@ -10,4 +10,4 @@
 
 **Cost.** A named run that fails after it has told a share also ends those of earlier runs.
 
-**Test.** `faults/await-passes-for-guest-that-never-served`, `PipelineTest`.
+**Test.** `faults/seeding/await-passes-for-guest-that-never-served`, `PipelineTest`.

@@ -13,4 +13,4 @@
 
 **Not taken.** A share of a core alone cannot tell a light load from a timer. Counts of reads miss servers that use `recv` or io_uring.
 
-**Test.** `faults/await-passes-for-idle-seeder`, `TrafficTest`.
+**Test.** `faults/seeding/await-passes-for-idle-seeder`, `TrafficTest`.

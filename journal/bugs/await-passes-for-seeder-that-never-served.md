@@ -10,4 +10,4 @@
 
 **Cost.** None. A step that exits with 0 has [a file of its own](await-passes-after-a-build-step.md).
 
-**Test.** `faults/await-passes-for-seeder-that-never-served`.
+**Test.** `faults/seeding/await-passes-for-seeder-that-never-served`.

@@ -13,6 +13,6 @@ and has written, and its network namespace has accepted one.
 **Cost.** Four times a second a seeder asks each descriptor, and reads up to two files in `/proc` for each thread. Fewer than about five requests a second count only if they keep half a core busy.
 Where the kernel keeps no counts of reads, any thread that ran is taken to have read.
 
-**What failed.** Asking only the open sockets. Netty's native transport, with a connection for each request, then stayed at 0%: `faults/await-counts-short-connections`.
+**What failed.** Asking only the open sockets. Netty's native transport, with a connection for each request, then stayed at 0%: `faults/seeding/await-counts-short-connections`.
 
-**Tests.** `faults/await-passes-for-timer-on-event-loop`, `TrafficTest`, and `faults/await-counts-each-way-of-input` for servers on virtual threads, NIO2 and UDP, which passed before too.
+**Tests.** `faults/seeding/await-passes-for-timer-on-event-loop`, `TrafficTest`, and `faults/seeding/await-counts-each-way-of-input` for servers on virtual threads, NIO2 and UDP, which passed before too.

@@ -10,4 +10,4 @@
 
 **Cost.** That of the other fix. Five or more checks a second over TLS are traffic.
 
-**Test.** `faults/await-passes-for-tls-health-checks`, `TrafficTest`.
+**Test.** `faults/seeding/await-passes-for-tls-health-checks`, `TrafficTest`.

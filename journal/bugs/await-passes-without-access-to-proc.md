@@ -10,4 +10,4 @@
 
 **Cost.** There a seeder serves only on TCP or UDP sockets that a look finds open. A batch program still seeds by its exit.
 
-**Test.** `faults/await-passes-without-access-to-proc`.
+**Test.** `faults/seeding/await-passes-without-access-to-proc`.

@@ -22,4 +22,4 @@ nothing and took 6.5 to 7.7 s, against over 1,800 methods and 2.8 to 4.2 s. A th
 
 **Not tried.** Low priority on threads of their own, for the start alone. A large guest was not timed again.
 
-**Test.** `faults/start-is-late-on-one-core`, which counts CPU time and is expected to fail. `faults/lib-start-delay` measures by the clock.
+**Test.** `faults/claims/start-is-late-on-one-core`, which counts CPU time and is expected to fail. `faults/lib/start-delay` measures by the clock.

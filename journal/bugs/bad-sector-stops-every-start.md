@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/bad-sector-stops-every-start`, and `RocksDiskTest.open_fileIsGone_setsTheStoreAside`.
+**Test.** `faults/disk/bad-sector-stops-every-start`, and `RocksDiskTest.open_fileIsGone_setsTheStoreAside`.

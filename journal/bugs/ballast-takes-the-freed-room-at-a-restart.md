@@ -10,4 +10,4 @@
 
 **Cost.** A restart no longer lets a short ballast grow below 768 MiB free.
 
-**Test.** `faults/ballast-takes-the-freed-room-at-a-restart`.
+**Test.** `faults/disk/ballast-takes-the-freed-room-at-a-restart`.

@@ -10,4 +10,4 @@
 
 **Cost.** On such a disk it stays short until there is that much room.
 
-**Test.** `faults/ballast-takes-the-freed-room`.
+**Test.** `faults/disk/ballast-takes-the-freed-room`.

@@ -12,4 +12,4 @@
 
 **What failed.** An assignment before `exec`, and a local variable: bash changes and exports those too.
 
-**Test.** `faults/bash-changes-the-shell-level`.
+**Test.** `faults/launcher/bash-changes-the-shell-level`.

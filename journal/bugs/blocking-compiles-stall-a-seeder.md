@@ -13,4 +13,4 @@
 **Not taken.** Refusing to seed would miss directives that `jcmd` adds later. Sparing only the reader would leave a waiting thread that holds a lock which the
 reader needs.
 
-**Test.** `faults/blocking-compiles-stall-a-seeder`.
+**Test.** `faults/seeder/blocking-compiles-stall-a-seeder`.

@@ -10,4 +10,4 @@
 
 **Cost.** `ps` shows commas for them.
 
-**Test.** `faults/bracket-breaks-a-restart`.
+**Test.** `faults/launcher/bracket-breaks-a-restart`.

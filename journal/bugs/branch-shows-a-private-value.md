@@ -10,4 +10,4 @@
 a private static, as the same value may come as an argument, in a field or as the class of an object. What is published must then not depend on what ran at all. That is compiling every method
 with no profile, which is not this cache. Only seeders publish, so an instance's values never show, and seeders can be given made-up ones.
 
-**Test.** `faults/branch-shows-a-private-value`, which is expected to fail.
+**Test.** `faults/secrets/branch-shows-a-private-value`, which is expected to fail.

@@ -11,4 +11,4 @@
 **What failed.** Packs in the order of arrival, so that a build which grows keeps its pack's beginning. The case then passed. But a pack must bring [the hottest routines first](../../docs/guarantees.md),
 and nodes get entries in different orders, so a follower that moves would always start over.
 
-**Test.** `faults/broken-download-starts-over`, which is expected to fail.
+**Test.** `faults/client/broken-download-starts-over`, which is expected to fail.

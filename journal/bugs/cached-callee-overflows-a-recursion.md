@@ -8,4 +8,4 @@
 
 **Left to try.** Hold back the callees of a refused recursion until it has C1's code. No fix was attempted.
 
-**Test.** `faults/cached-callee-overflows-a-recursion`, which is expected to fail, and whose verdict rests on the clock.
+**Test.** `faults/stack/cached-callee-overflows-a-recursion`, which is expected to fail, and whose verdict rests on the clock.

@@ -10,4 +10,4 @@
 
 **Cost.** Under a low `ulimit -n`, more clients wait in the kernel's queue.
 
-**Test.** `faults/cached-code-stops-serve-without-descriptors`.
+**Test.** `faults/small/cached-code-stops-serve-without-descriptors`.

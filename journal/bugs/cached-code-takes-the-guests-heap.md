@@ -10,4 +10,4 @@
 
 **Cost.** Routines that get hot afterwards may be compiled locally.
 
-**Test.** `faults/cached-code-takes-the-guests-heap`.
+**Test.** `faults/small/cached-code-takes-the-guests-heap`.

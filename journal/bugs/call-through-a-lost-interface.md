@@ -13,4 +13,4 @@ keeps one where HotSpot's own compilers run, as C1's code lets the call through 
 
 **What failed.** Refusing by the record: it does not say which class of a profile belongs to which call.
 
-**Test.** `faults/call-through-a-lost-interface`. `ChangedInterfaceIT` again has a seeder that lacks the interface too, and expects cached code to throw.
+**Test.** `faults/claims/call-through-a-lost-interface`. `ChangedInterfaceIT` again has a seeder that lacks the interface too, and expects cached code to throw.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/capability-hides-a-guests-packages`.
+**Test.** `faults/small/capability-hides-a-guests-packages`.

@@ -1,6 +1,6 @@
 # Three cases signalled process ids that they had given up
 
-**Found by** a model, looking for why the node of `faults/agent-threads-start-jdk-classes` refused a connection in one run of 30.
+**Found by** a model, looking for why the node of `faults/agent/agent-threads-start-jdk-classes` refused a connection in one run of 30.
 
 **Showed as.** Only that run. Its logs are gone, so this is a suspect and no proven cause.
 

@@ -10,4 +10,4 @@
 
 **Cost.** [Measured with the other fixes to the claims](../stricter-claims.md).
 
-**Test.** `faults/caught-class-has-no-export-claim`.
+**Test.** `faults/claims/caught-class-has-no-export-claim`.

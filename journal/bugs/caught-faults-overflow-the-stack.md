@@ -13,4 +13,4 @@ A seeder whose method has lost its code at one instruction three times compiles 
 
 **What failed.** Doing so for code with no handler too left `first-exception-has-no-message` without an entry. There the frame ends with the fault, so it need not.
 
-**Test.** `faults/caught-faults-overflow-the-stack`.
+**Test.** `faults/stack/caught-faults-overflow-the-stack`.

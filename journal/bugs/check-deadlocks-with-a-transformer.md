@@ -8,4 +8,4 @@
 
 **Fix.** [Beside another agent a check loads no class](check-loads-jdk-class-before-its-weaver.md), and [our own class loading keeps clear of transformers](agent-start-deadlocks-with-a-transformer.md).
 
-**Test.** `faults/check-deadlocks-with-a-transformer`.
+**Test.** `faults/agent/check-deadlocks-with-a-transformer`.

@@ -10,4 +10,4 @@
 
 **Cost.** [Measured with the other rule for checks](check-loads-jdk-class-before-its-weaver.md).
 
-**Test.** `faults/check-interns-literals`.
+**Test.** `faults/agent/check-interns-literals`.

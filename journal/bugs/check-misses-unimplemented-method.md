@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/check-misses-unimplemented-method`.
+**Test.** `faults/small/check-misses-unimplemented-method`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/checkout-on-path-hangs-in-its-build`.
+**Test.** `faults/launcher/checkout-on-path-hangs-in-its-build`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a child runs as plain `java`.
 
-**Test.** `faults/child-inherits-the-agents-boot-path`.
+**Test.** `faults/launcher/child-inherits-the-agents-boot-path`.

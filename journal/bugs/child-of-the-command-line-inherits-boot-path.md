@@ -10,4 +10,4 @@
 
 **Cost.** Such a child has that one property, and runs as plain `java`. `ps` shows the commas.
 
-**Test.** `faults/child-of-the-command-line-inherits-boot-path` and `faults/child-gets-the-launchers-options`.
+**Test.** `faults/launcher/child-of-the-command-line-inherits-boot-path` and `faults/launcher/child-gets-the-launchers-options`.

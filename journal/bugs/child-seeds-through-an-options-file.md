@@ -12,4 +12,4 @@ descendant inherits it.
 **Cost.** `ulimit -x` shows a huge number in place of `unlimited`, below a JVM that has `--seed`, `--name`, `--stats` or `--metrics`. Under a finite hard limit
 only the old search works.
 
-**Test.** `faults/child-seeds-through-an-options-file`, `faults/detached-child-seeds`.
+**Test.** `faults/launcher/child-seeds-through-an-options-file`, `faults/launcher/detached-child-seeds`.

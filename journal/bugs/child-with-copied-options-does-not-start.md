@@ -10,4 +10,4 @@
 
 **Cost.** Such a child runs as plain `java`.
 
-**Test.** `faults/child-with-copied-options-does-not-start`.
+**Test.** `faults/launcher/child-with-copied-options-does-not-start`.

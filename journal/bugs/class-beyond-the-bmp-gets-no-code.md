@@ -8,4 +8,4 @@
 
 **Fix.** It uses `VmSymbol`'s encoding, at no cost.
 
-**Test.** `faults/class-beyond-the-bmp-gets-no-code`, which also checks that such code waits for the class's initializer.
+**Test.** `faults/claims/class-beyond-the-bmp-gets-no-code`, which also checks that such code waits for the class's initializer.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/class-file-version-has-no-claim`.
+**Test.** `faults/claims/class-file-version-has-no-claim`.

@@ -10,4 +10,4 @@
 
 **Cost.** A jar beside a link counts even if no loader takes it.
 
-**Test.** `faults/class-path-in-a-tree-is-miscounted`. `FingerprintTest.jarsThatATreeNames_countInTheirOrder` replaces a test that asked for the sum.
+**Test.** `faults/fingerprint/class-path-in-a-tree-is-miscounted`. `FingerprintTest.jarsThatATreeNames_countInTheirOrder` replaces a test that asked for the sum.

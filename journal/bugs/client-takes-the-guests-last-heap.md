@@ -13,4 +13,4 @@ and would lie outside the heap's limit in a container.
 
 **Left to try.** A limit on the guest's own objects that the runtime counts, so that the host's heap never decides.
 
-**Test.** `faults/client-takes-the-guests-last-heap`, which is expected to fail.
+**Test.** `faults/small/client-takes-the-guests-last-heap`, which is expected to fail.

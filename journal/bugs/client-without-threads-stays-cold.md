@@ -10,4 +10,4 @@
 
 **Cost.** The JVM logs each try that fails. A client that nobody calls has no thread to try on.
 
-**Test.** `faults/client-without-threads-stays-cold`.
+**Test.** `faults/client/client-without-threads-stays-cold`.

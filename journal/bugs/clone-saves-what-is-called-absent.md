@@ -10,4 +10,4 @@
 
 **Cost.** The same as there.
 
-**Test.** `faults/clone-saves-what-is-called-absent`.
+**Test.** `faults/cluster/clone-saves-what-is-called-absent`.

@@ -13,4 +13,4 @@ The rest are abandoned in one step: a publish that has not ended takes its state
 
 **What failed.** The heap alone. On four cores that also ran three builds, `close` still took 221 to 240 ms, as it ended the publishes one by one after the flush's 160.
 
-**Test.** `faults/close-is-late-with-many-publishes`, `ScheduleTest`, `FlushTest` and `PublishTest`.
+**Test.** `faults/client/close-is-late-with-many-publishes`, `ScheduleTest`, `FlushTest` and `PublishTest`.

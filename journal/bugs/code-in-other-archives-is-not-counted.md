@@ -12,4 +12,4 @@
 
 **What failed.** Opening every file to see whether it is an archive was not tried: it would open the service's databases and their lock files.
 
-**Test.** `faults/code-in-other-archives-is-not-counted`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/code-in-other-archives-is-not-counted`, and `FingerprintTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** A `.zip` that is only a resource in a jar now counts too, as it does in a folder.
 
-**Test.** `faults/code-in-unusual-places-is-not-counted`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/code-in-unusual-places-is-not-counted`, and `FingerprintTest`.

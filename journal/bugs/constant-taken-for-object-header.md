@@ -15,4 +15,4 @@ entry.
 
 **What failed.** Noting the headers that C2 asks for was dropped unbuilt: C2 merges equal constants, so one instruction can serve both a header and a number.
 
-**Test.** `faults/constant-taken-for-object-header`. `PatchesIT` had a kind of patch for headers. It now drops the class's address from the same allocation.
+**Test.** `faults/claims/constant-taken-for-object-header`. `PatchesIT` had a kind of patch for headers. It now drops the class's address from the same allocation.

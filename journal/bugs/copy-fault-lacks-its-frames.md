@@ -21,4 +21,4 @@ In a method that fails all the time, the refusal can come in one seeding and not
 - A hook that had `inline_arraycopy` decline left arrays full of nulls in the seeder. That function is the only one of its neighbours that the caller does not jump to, so the
   C++ compiler has probably found that it always succeeds, and the copy was dropped. A hook's result may be ignored wherever caller and callee are of one source file.
 
-**Test.** `faults/copy-fault-lacks-its-frames`.
+**Test.** `faults/claims/copy-fault-lacks-its-frames`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/copy-to-no-array-stops-the-instance`.
+**Test.** `faults/small/copy-to-no-array-stops-the-instance`.

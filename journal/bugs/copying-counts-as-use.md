@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/copying-counts-as-use`.
+**Test.** `faults/cluster/copying-counts-as-use`.

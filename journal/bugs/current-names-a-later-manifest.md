@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/current-names-a-later-manifest`.
+**Test.** `faults/disk/current-names-a-later-manifest`.

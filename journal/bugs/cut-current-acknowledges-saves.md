@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/cut-current-acknowledges-saves`.
+**Test.** `faults/disk/cut-current-acknowledges-saves`.

@@ -10,4 +10,4 @@
 
 **Cost.** `retire` fails while a member is cut off.
 
-**Test.** `faults/cut-off-node-serves-retired-pack`. It needed a retire to succeed beside a cut-off node. Now it cuts the node off before a retire and right after one, and holds the boot to the status.
+**Test.** `faults/cluster/cut-off-node-serves-retired-pack`. It needed a retire to succeed beside a cut-off node. Now it cuts the node off before a retire and right after one, and holds the boot to the status.

@@ -10,4 +10,4 @@
 
 **Cost.** One more status request to each node as a seeder ends well.
 
-**Test.** `AnnouncerTest`, and `faults/cut-off-seeder-loses-its-kept-share`, whose verdict rests on the clock.
+**Test.** `AnnouncerTest`, and `faults/seeding/cut-off-seeder-loses-its-kept-share`, whose verdict rests on the clock.

@@ -10,4 +10,4 @@
 
 **Cost.** If one of them is unconfirmed, the seeder can miss the last round, and lose its share as in that bug.
 
-**Test.** `faults/cut-peers-lose-a-seeders-share`.
+**Test.** `faults/seeding/cut-peers-lose-a-seeders-share`.

@@ -10,4 +10,4 @@
 
 **Cost.** Each start reads it once.
 
-**Test.** `faults/damaged-aot-cache-crashes-the-service`.
+**Test.** `faults/aot/damaged-aot-cache-crashes-the-service`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a jar is read again at each search, as it may be in the middle of a copy. A class with a wrong checksum is missing too, where `java` would define it from the wrong bytes.
 
-**Test.** `faults/damaged-class-hides-its-jar`.
+**Test.** `faults/small/damaged-class-hides-its-jar`.

@@ -10,4 +10,4 @@
 
 **Cost.** On such a disk the damaged store is no longer whole for a later look.
 
-**Test.** `faults/damaged-copy-blocks-recovery`.
+**Test.** `faults/disk/damaged-copy-blocks-recovery`.

@@ -10,4 +10,4 @@
 
 **Cost.** The walk still takes time, and the instance is cold until it ends. Code beyond those bounds is not covered, and so not shared.
 
-**Test.** `faults/data-folder-fills-service-heap`.
+**Test.** `faults/fingerprint/data-folder-fills-service-heap`.

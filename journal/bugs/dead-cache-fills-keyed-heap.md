@@ -10,4 +10,4 @@
 
 **Cost.** Values that are compiled past that bound are not published, and `save` says so.
 
-**Test.** `faults/dead-cache-fills-keyed-heap`.
+**Test.** `faults/client/dead-cache-fills-keyed-heap`.

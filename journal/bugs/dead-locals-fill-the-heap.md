@@ -10,4 +10,4 @@
 
 **Cost.** [The lesser bug that it fixed](locals-die-from-the-third-call.md) is back.
 
-**Test.** `faults/dead-locals-fill-the-heap`.
+**Test.** `faults/claims/dead-locals-fill-the-heap`.

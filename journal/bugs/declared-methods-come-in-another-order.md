@@ -16,4 +16,4 @@ We gave three classes a getter that is named as one of `java.instrument`'s, and 
 
 So even an empty agent moves the order, and plain `java` does not always repeat its own.
 
-**Test.** `faults/declared-methods-come-in-another-order`, which is expected to fail.
+**Test.** `faults/agent/declared-methods-come-in-another-order`, which is expected to fail.

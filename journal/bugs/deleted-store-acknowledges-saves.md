@@ -11,4 +11,4 @@ If only the log is gone, its content is written as a table before the commit is 
 
 **Cost.** Two `stat` calls for each commit. Not measured. [A deleted table](deleted-table-acknowledges-saves.md) needed a fix of its own.
 
-**Test.** `faults/deleted-store-acknowledges-saves`, and `RocksDiskTest` for an idle store.
+**Test.** `faults/disk/deleted-store-acknowledges-saves`, and `RocksDiskTest` for an idle store.

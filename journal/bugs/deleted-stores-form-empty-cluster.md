@@ -10,4 +10,4 @@
 
 **Cost.** To start anew, empty the whole folder, or give `--accept-loss`.
 
-**Test.** `faults/deleted-stores-form-empty-cluster` and `RecoveryTest`.
+**Test.** `faults/disk/deleted-stores-form-empty-cluster` and `RecoveryTest`.

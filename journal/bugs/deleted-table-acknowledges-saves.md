@@ -15,4 +15,4 @@ A file that is overwritten in place, as by a backup, is still found only by a re
 
 **What failed.** Exiting. With the tables deleted under all three nodes, as by one job on every machine, all exited at once and the saved entry was lost.
 
-**Test.** `faults/deleted-table-acknowledges-saves`, `faults/deleted-tables-outlast-restarts-in-turn`, `RocksDiskTest`, and `InventoryTest` for compactions.
+**Test.** `faults/disk/deleted-table-acknowledges-saves`, `faults/disk/deleted-tables-outlast-restarts-in-turn`, `RocksDiskTest`, and `InventoryTest` for compactions.

@@ -8,4 +8,4 @@
 
 **Left to try.** One shard, and a node that serves its peers what it still has. What is deleted on all nodes and open on none cannot be kept.
 
-**Test.** `faults/deleted-tables-exceed-the-open-ones`, which is expected to fail.
+**Test.** `faults/disk/deleted-tables-exceed-the-open-ones`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** One seek for each table. With 2.4 GB, a start on a shared machine took 3.3 s against 2.9.
 
-**Test.** `faults/deleted-tables-were-never-opened`, whose verdict rests on the clock.
+**Test.** `faults/disk/deleted-tables-were-never-opened`, whose verdict rests on the clock.

@@ -11,4 +11,4 @@ and then three nodes by the unit. The files needed no change. The first run did 
 
 **Cost.** The case takes about a minute. It shows nothing of the base images, control groups, seccomp, Kubernetes' names or systemd's own sandbox.
 
-**Test.** `faults/deployment-files-run`.
+**Test.** `faults/cluster/deployment-files-run`.

@@ -12,4 +12,4 @@
 
 **Limits.** HotSpot walks each path too, though much faster: it took 0.12 s for 20 levels and 0.53 s for 24. `Declared.field` still does, as the VM does to resolve the same field.
 
-**Test.** `faults/diamonds-stall-the-agent`.
+**Test.** `faults/agent/diamonds-stall-the-agent`.

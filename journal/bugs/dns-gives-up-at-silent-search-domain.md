@@ -10,4 +10,4 @@
 
 **Cost.** Each new connection waits a second for the silent domain, for each name server.
 
-**Test.** `faults/dns-gives-up-at-silent-search-domain` and `NameServersTest`.
+**Test.** `faults/client/dns-gives-up-at-silent-search-domain` and `NameServersTest`.

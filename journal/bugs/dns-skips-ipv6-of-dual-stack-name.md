@@ -10,4 +10,4 @@
 
 **Cost.** More questions while a node is down. Always asking for both would delay every connection where AAAA is dropped.
 
-**Test.** `faults/dns-skips-ipv6-of-dual-stack-name` and `NameServersTest`.
+**Test.** `faults/client/dns-skips-ipv6-of-dual-stack-name` and `NameServersTest`.

@@ -14,4 +14,4 @@ A method that calls one of its own name counts as inlined in itself. The fuzzer'
 
 **What failed.** Refusing code that names a method which may not be inlined passed the case. But code also names methods that it only calls, so entries of a seeder with the same option were refused too. Its dependencies name such methods as well, which `PatchesIT` showed. So only what C2 parsed is marked.
 
-**Tests.** `faults/disabled-intrinsic-is-ignored` and `faults/dontinline-is-ignored`.
+**Tests.** `faults/claims/disabled-intrinsic-is-ignored` and `faults/claims/dontinline-is-ignored`.

@@ -10,4 +10,4 @@
 
 **Cost.** None without that option.
 
-**Test.** `faults/dontinline-misses-a-handle`.
+**Test.** `faults/claims/dontinline-misses-a-handle`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/dot-on-class-path-hides-code`.
+**Test.** `faults/fingerprint/dot-on-class-path-hides-code`.

@@ -10,4 +10,4 @@
 
 **Cost.** If the kernel finds another jar at the path with the dots, that still counts as well.
 
-**Test.** `faults/dots-in-a-manifest-hide-a-jar`.
+**Test.** `faults/fingerprint/dots-in-a-manifest-hide-a-jar`.

@@ -12,4 +12,4 @@
 
 **What failed.** Two cases have no fix in a shell script. Debian's BusyBox drops such names too, and its `env` takes values only from its command line, where other users can read them; in an image with no other `env` the launcher names each variable that is lost. And dash stops before its first line if `OPTIND` is no number.
 
-**Test.** `faults/dotted-variables-are-dropped`, and `faults/launcher-starts-another-service`, which compares the bytes under dash, bash and BusyBox.
+**Test.** `faults/launcher/dotted-variables-are-dropped`, and `faults/launcher/launcher-starts-another-service`, which compares the bytes under dash, bash and BusyBox.

@@ -10,4 +10,4 @@
 
 **Cost.** In such an environment the order of the variables is the shell's. Beyond some 3,000 odd names, [the agent](dotted-variables-without-gnu-env.md) must put them back.
 
-**Test.** `faults/dotted-variables-in-a-huge-environment`.
+**Test.** `faults/launcher/dotted-variables-in-a-huge-environment`.

@@ -12,4 +12,4 @@ the environment before ours starts. The launcher says so.
 **No fix is possible** with what such a machine has, short of showing the values. Of the tools of POSIX only `env` and `sh` set a variable and then become a command. Such an `env` takes the value only from its command line, where every user of the
 machine can read it, and these variables hold passwords. `JDK_JAVA_OPTIONS` needs no shell.
 
-**Test.** `faults/dotted-variables-without-env-or-agent`, an expected failure.
+**Test.** `faults/launcher/dotted-variables-without-env-or-agent`, an expected failure.

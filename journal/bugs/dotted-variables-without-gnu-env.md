@@ -10,6 +10,6 @@
 
 **Cost.** Each start through the launcher looks at the first byte of each variable; not timed. `/proc/PID/environ` has a few zero bytes more.
 
-**What failed.** Moving only the C library's pointer: `faults/launcher-starts-another-service` reads `/proc`.
+**What failed.** Moving only the C library's pointer: `faults/launcher/launcher-starts-another-service` reads `/proc`.
 
-**Test.** `faults/dotted-variables-without-gnu-env`.
+**Test.** `faults/launcher/dotted-variables-without-gnu-env`.

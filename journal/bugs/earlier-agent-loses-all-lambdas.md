@@ -13,4 +13,4 @@ whose own lambda needed the same class. The VM remembers such a failure for good
 
 **Limits.** A transformer that uses a lambda for those very classes alone still fails, as it does under plain `java` at the service's first lambda. Our thread cannot be hidden yet, as that takes the same call.
 
-**Test.** `faults/earlier-agent-loses-all-lambdas`.
+**Test.** `faults/agent/earlier-agent-loses-all-lambdas`.

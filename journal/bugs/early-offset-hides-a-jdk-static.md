@@ -10,4 +10,4 @@
 
 **Left.** [The JDK's handles, offsets and internals](final-of-a-public-object-is-trusted.md).
 
-**Test.** `faults/early-offset-hides-a-jdk-static`.
+**Test.** `faults/claims/early-offset-hides-a-jdk-static`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a path or name gets no shared code.
 
-**Test.** `faults/emoji-in-path-stops-the-start`.
+**Test.** `faults/launcher/emoji-in-path-stops-the-start`.

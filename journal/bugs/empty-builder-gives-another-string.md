@@ -10,4 +10,4 @@
 
 **Cost.** Shared code runs such chains as they are written. The speed was not measured.
 
-**Test.** `faults/empty-builder-gives-another-string`.
+**Test.** `faults/claims/empty-builder-gives-another-string`.

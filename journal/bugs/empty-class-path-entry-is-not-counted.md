@@ -10,4 +10,4 @@
 
 **Cost.** A service with no `-cp` has its current folder walked.
 
-**Test.** `faults/empty-class-path-entry-is-not-counted`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/empty-class-path-entry-is-not-counted`, and `FingerprintTest`.

@@ -11,4 +11,4 @@ A `discard` that runs out of stack or heap is called again. Whatever one listene
 
 **Cost.** A fact has one more field. Code that was waiting for a claim when the error struck may never go in. The call that throws may not have discarded its code, as it has no room to, so the caller must repeat it.
 
-**Test.** `faults/error-in-changed-ends-all-watching`, and four tests of errors in `LedgerTest`. In a one-off run that began a breaking change at each of the stack's last 60 frames and repeated it after an overflow, 1,169 of 3,000 tries left code in before the fix, and none after.
+**Test.** `faults/client/error-in-changed-ends-all-watching`, and four tests of errors in `LedgerTest`. In a one-off run that began a breaking change at each of the stack's last 60 frames and repeated it after an overflow, 1,169 of 3,000 tries left code in before the fix, and none after.

@@ -10,4 +10,4 @@
 
 **Cost.** Ask from inside the service's container, with the same release of fleetwarm as it runs.
 
-**Test.** `faults/explain-answers-for-another-container`.
+**Test.** `faults/agent/explain-answers-for-another-container`.

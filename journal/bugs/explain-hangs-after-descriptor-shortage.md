@@ -10,4 +10,4 @@
 
 **Cost.** Without a writable `/tmp`, two failed system calls every three seconds.
 
-**Test.** `faults/explain-hangs-after-descriptor-shortage`.
+**Test.** `faults/agent/explain-hangs-after-descriptor-shortage`.

@@ -10,4 +10,4 @@
 
 **Cost.** None. While another user holds the folder, `explain` says so and has no answer.
 
-**Test.** `faults/explain-trusts-another-users-socket`, which now waits for conditions and demands the refusal.
+**Test.** `faults/agent/explain-trusts-another-users-socket`, which now waits for conditions and demands the refusal.

@@ -10,4 +10,4 @@
 
 **Cost.** Their classes are read twice.
 
-**Test.** `faults/exploded-boot-jar-hides-its-libraries`.
+**Test.** `faults/fingerprint/exploded-boot-jar-hides-its-libraries`.

@@ -12,4 +12,4 @@ and nothing to the last, so it loses in whichever order the two arrive. The next
 **Cost.** One more note at a seeder's exit, which it waits for as for its code. Once a seeder has ended well, a higher share of a run that then fails stays, which only a `--percent` above 95 can tell.
 The share of a run without `--seed`, or of a seeder that was killed, still goes with another's failure.
 
-**Test.** `faults/failed-instance-undoes-the-seeding`, `PipelineTest`.
+**Test.** `faults/seeding/failed-instance-undoes-the-seeding`, `PipelineTest`.

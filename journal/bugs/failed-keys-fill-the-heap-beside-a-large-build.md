@@ -8,4 +8,4 @@
 
 **Left to try.** Forget a wanted key once its fetch has found nothing. No fix was attempted.
 
-**Test.** `faults/failed-keys-fill-the-heap-beside-a-large-build`, which is expected to fail.
+**Test.** `faults/client/failed-keys-fill-the-heap-beside-a-large-build`, which is expected to fail.

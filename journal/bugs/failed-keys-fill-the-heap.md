@@ -10,4 +10,4 @@
 
 **Cost.** A miss takes the lock once more. A failed key still keeps its item if the cache has named it, if it was asked for while the boot pack was awaited, or if its hash is that of an entry that the budget left out.
 
-**Test.** `faults/failed-keys-fill-the-heap`.
+**Test.** `faults/client/failed-keys-fill-the-heap`.

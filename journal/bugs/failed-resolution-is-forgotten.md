@@ -11,4 +11,4 @@ To claim that each entry is resolved would have held back code for every path th
 
 **Cost.** A reference to an array of a class that is loaded but may not be accessed also discards all code, once. [That class itself](probe-overflows-a-recursion.md), or one that is simply missing, discards none.
 
-**Test.** `faults/failed-resolution-is-forgotten`.
+**Test.** `faults/claims/failed-resolution-is-forgotten`.

@@ -21,4 +21,4 @@ A lost answer looks like a lost request, so a retire whose votes were sent can f
 
 **What failed.** Two designs, on paper. If the tool counts the votes, its last request can be held up while a voter's disk is replaced. If only confirmed nodes vote, a node with no room to catch up blocks the retire that makes room.
 
-**Test.** `faults/failed-retire-drops-later-saves`, which now cuts after each step, `VotesTest`, and the simulation and `lab faults`, where no retire may drop a later save. Tests that retired with a node down now expect that to drop nothing.
+**Test.** `faults/cluster/failed-retire-drops-later-saves`, which now cuts after each step, `VotesTest`, and the simulation and `lab faults`, where no retire may drop a later save. Tests that retired with a node down now expect that to drop nothing.

@@ -9,4 +9,4 @@
 **Left to try.** Call `keepSeeded` after a signal too. It was not coded: if two seeders are in [a long boot](await-passes-for-a-long-boot.md), and one is stopped and the other fails, `await` would pass.
 It would also give every mature seeder one more note to save after its signal.
 
-**Test.** `faults/failed-seeder-undoes-a-stopped-ones-share`, which is expected to fail.
+**Test.** `faults/seeding/failed-seeder-undoes-a-stopped-ones-share`, which is expected to fail.

@@ -11,4 +11,4 @@ And every seeder begins a new series. Otherwise such a share, if only a minority
 
 **Cost.** A seeder [must ask for the last round](cut-off-seeder-loses-its-kept-share.md) as it ends. One that a signal stops [can still lose its share](failed-seeder-undoes-a-stopped-ones-share.md).
 
-**Test.** `faults/failed-seeder-undoes-anothers-share`, `AnnouncerTest`.
+**Test.** `faults/seeding/failed-seeder-undoes-anothers-share`, `AnnouncerTest`.

@@ -12,4 +12,4 @@
 
 **What failed.** Reserving a number for both commands, on paper: a pin that fails would then unpin another's for a moment.
 
-**Test.** `faults/failed-unpin-undoes-later-pin` and `BuildNotesTest`.
+**Test.** `faults/cluster/failed-unpin-undoes-later-pin` and `BuildNotesTest`.

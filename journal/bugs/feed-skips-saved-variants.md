@@ -11,4 +11,4 @@ the log itself.
 
 **Cost:** A follower that moves to a replaced node reads every variant of the build, unless the pack has them all.
 
-**Test:** `faults/feed-skips-saved-variants`.
+**Test:** `faults/cluster/feed-skips-saved-variants`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Hold those strings weakly, and find them again. No fix was attempted.
 
-**Test.** `faults/few-names-keep-a-plugins-literal`, which is expected to fail.
+**Test.** `faults/agent/few-names-keep-a-plugins-literal`, which is expected to fail.

@@ -19,4 +19,4 @@ With the Vector API's module, where [it is folded](vector-mask-crashes-the-seede
 
 **Left.** What is still folded [keeps its value](final-of-a-public-object-is-trusted.md), and [is published](secret-in-a-jdk-internal-is-published.md).
 
-**Tests.** `faults/final-of-a-jdk-object-is-trusted` and `faults/literals-and-boxes-keep-their-old-values`.
+**Tests.** `faults/claims/final-of-a-jdk-object-is-trusted` and `faults/claims/literals-and-boxes-keep-their-old-values`.

@@ -13,4 +13,4 @@ its class's object for the old value, the instance kept 5 where plain `java` had
 **No fix is possible** for what `--public` names. The option's one purpose is to put the value into the code. The write is one store instruction, and the service need ask the VM for nothing, so no hook sees it.
 Comparing the values later would leave wrong answers until then, and comparing them at each use is the load that the option removes. Without the option the answers are right, as the case's control shows.
 
-**Test.** `faults/final-of-a-public-object-is-trusted`, which is expected to fail.
+**Test.** `faults/claims/final-of-a-public-object-is-trusted`, which is expected to fail.

@@ -15,4 +15,4 @@ hooks, an instance goes by the traces that a seeder uses.
 **Left.** [Final fields of objects](final-of-a-public-object-is-trusted.md); an offset that is guessed, or that JVMTI gives after the check; one that was
 asked for before the hooks, if the class's lists of members have since been collected and begun anew.
 
-**Test.** `faults/final-overwritten-after-install`: each of the three functions after the install, and `Unsafe` before it.
+**Test.** `faults/claims/final-overwritten-after-install`: each of the three functions after the install, and `Unsafe` before it.

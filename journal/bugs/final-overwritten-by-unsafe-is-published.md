@@ -12,4 +12,4 @@
 
 **Since replaced** by [a stricter rule](guarded-final-is-published.md), which needs no trace outside the JDK.
 
-**Test.** `faults/final-overwritten-by-unsafe-is-published`, and `PublicityTest`.
+**Test.** `faults/secrets/final-overwritten-by-unsafe-is-published`, and `PublicityTest`.

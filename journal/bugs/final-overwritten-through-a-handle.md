@@ -12,4 +12,4 @@
 
 **Left.** [A setter that was made before the hooks](final-of-a-public-object-is-trusted.md).
 
-**Tests.** `faults/final-overwritten-through-a-handle` and `faults/final-set-through-a-handle-is-published`.
+**Tests.** `faults/claims/final-overwritten-through-a-handle` and `faults/secrets/final-set-through-a-handle-is-published`.

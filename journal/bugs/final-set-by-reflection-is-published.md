@@ -10,4 +10,4 @@
 
 **Cost.** A static that is computed from an enum's own fields is private.
 
-**Test.** `faults/final-set-by-reflection-is-published`, and `PublicityTest`.
+**Test.** `faults/secrets/final-set-by-reflection-is-published`, and `PublicityTest`.

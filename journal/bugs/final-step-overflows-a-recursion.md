@@ -10,4 +10,4 @@
 
 **Cost.** That wrapper stays cold.
 
-**Test.** `faults/final-step-overflows-a-recursion`.
+**Test.** `faults/stack/final-step-overflows-a-recursion`.

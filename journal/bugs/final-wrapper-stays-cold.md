@@ -8,4 +8,4 @@
 
 **What failed.** Sparing final classes. [A method reference does lead back](final-step-overflows-a-recursion.md), so that was taken back.
 
-**Test.** `faults/final-wrapper-stays-cold`, which is expected to fail.
+**Test.** `faults/stack/final-wrapper-stays-cold`, which is expected to fail.

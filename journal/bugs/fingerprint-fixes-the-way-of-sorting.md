@@ -10,4 +10,4 @@
 
 **Cost.** None was measured.
 
-**Test.** `faults/fingerprint-fixes-the-way-of-sorting`, for the wildcard.
+**Test.** `faults/fingerprint/fingerprint-fixes-the-way-of-sorting`, for the wildcard.

@@ -12,4 +12,4 @@
 
 **What failed.** A thread with a table of descriptors of its own was not tried: it could load no class from the agent's jar.
 
-**Test.** `faults/fingerprint-releases-lock-on-jar`.
+**Test.** `faults/fingerprint/fingerprint-releases-lock-on-jar`.

@@ -12,5 +12,5 @@ more, so code that holds one is refused.
 **Cost.** Each such fault in shared code deoptimizes its frame, for as long as the code stays. [Measured with the other fixes to the
 claims](../stricter-claims.md).
 
-**Test.** `faults/first-exception-has-no-message`. `UnclaimedIT` expected five kinds of exception to lack a trace in cached code, and now expects each to have
+**Test.** `faults/claims/first-exception-has-no-message`. `UnclaimedIT` expected five kinds of exception to lack a trace in cached code, and now expects each to have
 one.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/first-publish-counts-as-no-use`, whose slow sync spans that second.
+**Test.** `faults/cluster/first-publish-counts-as-no-use`, whose slow sync spans that second.

@@ -14,4 +14,4 @@
 
 **What is left to try.** To have C1 compile each method beside its shared code, and a hook put that in when the VM drops the other. That costs each start all of C1's work.
 
-**Test.** `faults/first-trap-overflows-a-recursion`, which is expected to fail.
+**Test.** `faults/stack/first-trap-overflows-a-recursion`, which is expected to fail.

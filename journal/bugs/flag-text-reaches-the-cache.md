@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/flag-text-reaches-the-cache`, and `faults/tuning-flags-make-another-build` for the digest. The service's own argument is now tried beside another obstacle, since it is none by itself any more.
+**Test.** `faults/secrets/flag-text-reaches-the-cache`, and `faults/fingerprint/tuning-flags-make-another-build` for the digest. The service's own argument is now tried beside another obstacle, since it is none by itself any more.

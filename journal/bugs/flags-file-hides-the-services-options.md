@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/flags-file-hides-the-services-options`.
+**Test.** `faults/launcher/flags-file-hides-the-services-options`.

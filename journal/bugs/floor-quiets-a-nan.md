@@ -8,4 +8,4 @@
 
 **Left to try.** No fix was attempted. A seeder could drop those intrinsics, at a cost in speed. The dropped products need a test for NaN, as in [the case of two NaNs](nan-bits-differ.md).
 
-**Test.** `faults/floor-quiets-a-nan`, which is expected to fail.
+**Test.** `faults/claims/floor-quiets-a-nan`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** After a restart the unpacked jars are read whole. Not measured.
 
-**Test.** `faults/folder-beside-a-war-is-not-counted`.
+**Test.** `faults/fingerprint/folder-beside-a-war-is-not-counted`.

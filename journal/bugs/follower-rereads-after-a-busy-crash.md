@@ -11,4 +11,4 @@ An edition leaves out the gaps of the follower that it was made for, and serves 
 
 **Cost.** The origins of the last 16,384 pulled records, in memory. A follower still gets again what the node pulled from a peer that has itself started since the follower's last answer.
 
-**Test.** `faults/follower-rereads-after-a-busy-crash`, and `LateFollowersTest` for a node that lagged. Both simulations check that nothing is left out.
+**Test.** `faults/cluster/follower-rereads-after-a-busy-crash`, and `LateFollowersTest` for a node that lagged. Both simulations check that nothing is left out.

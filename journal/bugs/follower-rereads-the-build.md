@@ -13,4 +13,4 @@ Pullers now keep a page's latest entries for last, so that one missed entry does
 
 [A later fix](follower-rereads-after-a-busy-crash.md) has replaced the marks.
 
-**Test.** `faults/follower-rereads-the-build` and `LateFollowersTest`. The simulation's readers check that nothing is skipped.
+**Test.** `faults/cluster/follower-rereads-the-build` and `LateFollowersTest`. The simulation's readers check that nothing is skipped.

@@ -11,4 +11,4 @@ An older entry's 64-bit number is still read and shown, and matches nothing; no 
 
 **Cost.** The pack of payments grew from 6.1 to 6.5 MB, and checking its claims took 798, 934 and 960 ms of CPU time, beside 412, 642 and 706, in three pairs on a loaded machine. An instance keeps each name's bytes while it keeps what the name stands for.
 
-**Tests.** `faults/forged-class-passes-anothers-digest`, `WorldTest` and `JvmClaimsTest`.
+**Tests.** `faults/claims/forged-class-passes-anothers-digest`, `WorldTest` and `JvmClaimsTest`.

@@ -12,4 +12,4 @@ itself after unloading.
 
 **Cost.** C2 makes no guess for that argument or result again.
 
-**Test.** `faults/forgetting-a-profile-crashes-the-seeder`.
+**Test.** `faults/seeder/forgetting-a-profile-crashes-the-seeder`.

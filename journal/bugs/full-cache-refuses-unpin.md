@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/full-cache-refuses-unpin`.
+**Test.** `faults/cluster/full-cache-refuses-unpin`.

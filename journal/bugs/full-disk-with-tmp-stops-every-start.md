@@ -12,4 +12,4 @@
 
 **What failed.** Taking them at every first start. On an overloaded machine a test's node then took over 5 s to close its store, once; that write is the likely cause.
 
-**Test.** `faults/full-disk-with-tmp-stops-every-start`.
+**Test.** `faults/disk/full-disk-with-tmp-stops-every-start`.

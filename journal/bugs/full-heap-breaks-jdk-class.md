@@ -8,4 +8,4 @@
 
 **Fix.** `JdkClasses` starts them before `main`. What only some instances need was [mended later](late-jdk-class-deadlocks-with-a-transformer.md).
 
-**Test.** `faults/full-heap-breaks-jdk-class`.
+**Test.** `faults/agent/full-heap-breaks-jdk-class`.

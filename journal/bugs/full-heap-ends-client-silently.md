@@ -14,4 +14,4 @@ failure. That is said once, when there is heap to say it, and the metrics show i
 
 **Left.** The service's `main` still got an `OutOfMemoryError` now and then, which was [another bug](agent-uses-up-the-overhead-limit.md).
 
-**Test.** `faults/full-heap-ends-client-silently`, and for a seeder `faults/seeder-runs-out-of-room`.
+**Test.** `faults/client/full-heap-ends-client-silently`, and for a seeder `faults/seeder/seeder-runs-out-of-room`.

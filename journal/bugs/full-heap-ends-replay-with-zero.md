@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/full-heap-ends-replay-with-zero`.
+**Test.** `faults/small/full-heap-ends-replay-with-zero`.

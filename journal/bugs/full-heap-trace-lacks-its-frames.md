@@ -14,4 +14,4 @@
 
 **Left to try.** Have the VM's slow path for allocations deoptimize a frame of shared code in place of throwing, so that the interpreter makes the call again.
 
-**Test.** `faults/full-heap-trace-lacks-its-frames`, which is expected to fail.
+**Test.** `faults/claims/full-heap-trace-lacks-its-frames`, which is expected to fail.

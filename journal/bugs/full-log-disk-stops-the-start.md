@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/full-log-disk-stops-the-start`.
+**Test.** `faults/launcher/full-log-disk-stops-the-start`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/full-node-leaves-votes-open`.
+**Test.** `faults/disk/full-node-leaves-votes-open`.

@@ -12,4 +12,4 @@
 
 **What failed.** Covering by path was not tried: Jetty unpacks into a temporary folder, and a path says nothing of what is written there later.
 
-**Test.** `faults/generated-class-in-a-file-is-published`, and `ProvenanceTest`.
+**Test.** `faults/secrets/generated-class-in-a-file-is-published`, and `ProvenanceTest`.

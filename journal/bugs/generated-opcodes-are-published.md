@@ -12,4 +12,4 @@ never inlined, and compiled by each JVM. The class may still be named.
 **Cost.** The methods of CGLIB's and Hibernate's proxies, and those that an agent has woven, start cold. Under an agent that weaves every method, so does the service, unless `--public` names it.
 [The samples](../stricter-claims.md#copies-inlining-and-opcodes) still start warm.
 
-**Test.** `faults/generated-opcodes-are-published`, and `ProvenanceTest`.
+**Test.** `faults/secrets/generated-opcodes-are-published`, and `ProvenanceTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such code goes in only once the instance has made that call.
 
-**Test.** `faults/get-class-through-a-lost-interface`.
+**Test.** `faults/claims/get-class-through-a-lost-interface`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/get-throws-at-the-thread-limit`.
+**Test.** `faults/client/get-throws-at-the-thread-limit`.

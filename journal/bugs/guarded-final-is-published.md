@@ -15,4 +15,4 @@ for each class that had given out its fields by then.
 
 The JDK's objects have [a fix of their own](secret-in-a-jdk-object-is-published.md).
 
-**Test.** `faults/guarded-final-is-published`, and `PublicityTest`.
+**Test.** `faults/secrets/guarded-final-is-published`, and `PublicityTest`.

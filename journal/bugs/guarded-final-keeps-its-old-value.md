@@ -12,4 +12,4 @@
 
 **Left.** [The JDK's handles, and the objects that `--public` names](final-of-a-public-object-is-trusted.md).
 
-**Test.** `faults/guarded-final-keeps-its-old-value`.
+**Test.** `faults/claims/guarded-final-keeps-its-old-value`.

@@ -12,4 +12,4 @@
 
 **What failed.** The tester's own script was lost. Of the names and casts in the new one, only this differed.
 
-**Test.** `faults/guest-array-classes-differ`.
+**Test.** `faults/small/guest-array-classes-differ`.

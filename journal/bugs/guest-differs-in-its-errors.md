@@ -12,4 +12,4 @@ The first is a text that no specification gives: `java -XX:-ShowCodeDetailsInExc
 **Tried for the second.** `GuestModule.needsVerification` was made true for every class of the build. The missing class then showed as under `java`, and seven programs of the corpus printed the same.
 It is not in: it makes every class's initialization one that may load plugins and fail, and was not run against the fuzzer, a warm start or a large guest.
 
-**Test.** `faults/guest-differs-in-its-errors`, which is expected to fail.
+**Test.** `faults/small/guest-differs-in-its-errors`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A guest in the C locale that relied on UTF-8 needs `-Dstdout.encoding=UTF-8`, as under `java`.
 
-**Test.** `faults/guest-ignores-locale-and-encoding`.
+**Test.** `faults/small/guest-ignores-locale-and-encoding`.

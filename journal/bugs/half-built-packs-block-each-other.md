@@ -10,4 +10,4 @@
 
 **Cost.** Large packs are built one after another where the room is short.
 
-**Test.** `faults/half-built-packs-block-each-other`.
+**Test.** `faults/cluster/half-built-packs-block-each-other`.

@@ -10,4 +10,4 @@
 
 **Cost.** A plugin jar with trailing bytes is read at each search.
 
-**Test.** `faults/half-copied-jar-is-taken-for-its-inner-jar`.
+**Test.** `faults/small/half-copied-jar-is-taken-for-its-inner-jar`.

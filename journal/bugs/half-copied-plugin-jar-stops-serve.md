@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/half-copied-plugin-jar-stops-serve`, and `BuildClassesTest`, which cuts a jar at every byte.
+**Test.** `faults/small/half-copied-plugin-jar-stops-serve`, and `BuildClassesTest`, which cuts a jar at every byte.

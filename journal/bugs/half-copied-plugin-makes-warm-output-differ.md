@@ -10,4 +10,4 @@
 
 **Cost.** Such an instance interprets what depends on that plugin.
 
-**Test.** `faults/half-copied-plugin-makes-warm-output-differ`.
+**Test.** `faults/small/half-copied-plugin-makes-warm-output-differ`.

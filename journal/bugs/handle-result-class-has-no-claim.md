@@ -15,4 +15,4 @@ means to its loader. A class without a name refuses the entry.
 **What failed.** Doing so for hidden classes and the agent's own, which no descriptor can name. C2 meets them in the JDK's profiles and hierarchy, so code
 that never used them was refused.
 
-**Test.** `faults/handle-result-class-has-no-claim`. Its seeder publishes the plugin, so only the claim keeps the code out.
+**Test.** `faults/claims/handle-result-class-has-no-claim`. Its seeder publishes the plugin, so only the claim keeps the code out.

@@ -10,4 +10,4 @@
 
 **Cost.** Such methods are interpreted, as under plain `java`.
 
-**Test.** `faults/huge-method-gets-shared-code`.
+**Test.** `faults/claims/huge-method-gets-shared-code`.

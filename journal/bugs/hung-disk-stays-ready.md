@@ -10,4 +10,4 @@
 
 **Cost.** A thread-local lookup for each read.
 
-**Test.** `faults/hung-disk-stays-ready`.
+**Test.** `faults/disk/hung-disk-stays-ready`.

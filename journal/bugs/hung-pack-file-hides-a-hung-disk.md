@@ -10,4 +10,4 @@
 
 **Cost.** Two writes to a thread's counter for each such call. Not measured.
 
-**Test.** `faults/hung-pack-file-hides-a-hung-disk`, for the making.
+**Test.** `faults/disk/hung-pack-file-hides-a-hung-disk`, for the making.

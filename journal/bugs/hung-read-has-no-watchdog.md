@@ -10,4 +10,4 @@
 
 **Cost.** At first, a disk too slow to open the store within a minute [started no node](slow-disk-never-opens.md).
 
-**Test.** `faults/hung-read-has-no-watchdog`.
+**Test.** `faults/disk/hung-read-has-no-watchdog`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/hung-table-stops-upkeep-unseen`, whose verdict rests on the clock.
+**Test.** `faults/disk/hung-table-stops-upkeep-unseen`, whose verdict rests on the clock.

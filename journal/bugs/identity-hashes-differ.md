@@ -25,4 +25,4 @@ So plain `java` repeats its hashes, but any change to its start moves them. Five
 **Why no fix is possible.** The JVM hashes some of the JDK's objects to start any agent, before its first instruction. They are in hash tables by then and cannot be given others.
 Where plain `java` would draw a hash for one, the service draws none, and all later ones move. Only a design without a Java agent could avoid that.
 
-**Test.** `faults/identity-hashes-differ`, which is expected to fail.
+**Test.** `faults/agent/identity-hashes-differ`, which is expected to fail.

@@ -11,4 +11,4 @@ that has shown no key, so tools, instances and peers still get in.
 
 **Cost:** Under a low limit a node takes about half as many connections as it has files. Under 384 it refuses to start.
 
-**Test:** `faults/idle-connections-stop-a-node`, which now also needs the `retire` to get through.
+**Test:** `faults/cluster/idle-connections-stop-a-node`, which now also needs the `retire` to get through.

@@ -10,4 +10,4 @@
 
 **Cost.** [More methods](final-wrapper-stays-cold.md) with large frames may be refused. With javac as the load it was 6 of 3,306 compiles, before and after.
 
-**Test.** `faults/inherited-method-overflows-a-recursion`.
+**Test.** `faults/stack/inherited-method-overflows-a-recursion`.

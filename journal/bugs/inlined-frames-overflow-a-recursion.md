@@ -18,6 +18,6 @@ the seeder refuses the code. An instance then runs that method as plain `java` d
 | Shop | 1,513 | 78 | 5 |
 | Lanternpay | 575 | 0 | 0 |
 
-**Test.** `faults/inlined-frames-overflow-a-recursion`. Its first form waited for the code that is now refused, and plain `java` served its 9,000 only if C1 caught up with the descent.
+**Test.** `faults/stack/inlined-frames-overflow-a-recursion`. Its first form waited for the code that is now refused, and plain `java` served its 9,000 only if C1 caught up with the descent.
 It now has a chain of 7,700, which the interpreter serves and the refused code does not.
 A second model found that weaker, since 9,000 still overflows, so [another case](cached-callee-overflows-a-recursion.md) keeps that depth.

@@ -10,4 +10,4 @@
 
 **Cost.** None. A node of an earlier release takes the mark for another cohort, and still counts the use.
 
-**Test.** `faults/inspect-counts-as-use`.
+**Test.** `faults/cluster/inspect-counts-as-use`.

@@ -10,4 +10,4 @@
 
 **Cost.** `status` shows no name for a build that has only cold instances.
 
-**Test.** `faults/instance-takes-the-name-from-its-seeder`.
+**Test.** `faults/seeding/instance-takes-the-name-from-its-seeder`.

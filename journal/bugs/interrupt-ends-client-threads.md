@@ -10,4 +10,4 @@
 
 **Cost.** An interrupt makes the request under way start again.
 
-**Test.** `faults/interrupt-ends-client-threads`, `faults/interrupt-ends-a-seeders-publisher` (from a later model tester, for the publisher) and `FollowTest.threads_*`.
+**Test.** `faults/client/interrupt-ends-client-threads`, `faults/seeder/interrupt-ends-a-seeders-publisher` (from a later model tester, for the publisher) and `FollowTest.threads_*`.

@@ -10,4 +10,4 @@
 
 **Cost.** None that is known.
 
-**Test.** `faults/jar-before-a-wildcard-is-not-counted`.
+**Test.** `faults/fingerprint/jar-before-a-wildcard-is-not-counted`.

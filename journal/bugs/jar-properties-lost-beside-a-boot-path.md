@@ -10,4 +10,4 @@
 
 **Cost.** As in the earlier fix.
 
-**Test.** `faults/jar-properties-lost-beside-a-boot-path`.
+**Test.** `faults/agent/jar-properties-lost-beside-a-boot-path`.

@@ -11,4 +11,4 @@
 
 **Left to try.** Having the VM initialize `JarFile` and its helpers a second time. Compiled code and open jars would keep the first values, so it is not known to be safe.
 
-**Test.** `faults/jar-properties-lost-through-the-variable`, an expected failure.
+**Test.** `faults/launcher/jar-properties-lost-through-the-variable`, an expected failure.

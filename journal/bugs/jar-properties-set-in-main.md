@@ -11,4 +11,4 @@ reads our other classes by itself. With `-jar` or another Java agent the JDK ope
 
 **Cost.** The VM looks for each class of the service's in one more small jar. Not timed.
 
-**Test.** `faults/jar-properties-set-in-main`, and `faults/jdk-properties-set-in-main` for each of the others, in a seeder and a warm instance.
+**Test.** `faults/agent/jar-properties-set-in-main`, and `faults/agent/jdk-properties-set-in-main` for each of the others, in a seeder and a warm instance.

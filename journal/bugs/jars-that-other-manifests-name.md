@@ -10,4 +10,4 @@
 
 **Cost.** Those jars are read.
 
-**Test.** `faults/jars-that-other-manifests-name`, and `FingerprintTest.jarsThatATreeNames_countInTheirOrder`.
+**Test.** `faults/fingerprint/jars-that-other-manifests-name`, and `FingerprintTest.jarsThatATreeNames_countInTheirOrder`.

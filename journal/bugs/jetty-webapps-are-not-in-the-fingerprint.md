@@ -10,4 +10,4 @@
 
 **Cost.** The indexes of the jars in Jetty's `lib` are read. Not measured.
 
-**Test.** `faults/jetty-webapps-are-not-in-the-fingerprint`.
+**Test.** `faults/fingerprint/jetty-webapps-are-not-in-the-fingerprint`.

@@ -10,4 +10,4 @@
 
 **Left to try.** Putting each class's texts back before it is digested. That has not been coded. It takes a parser of our own for the JDK's unspecified form of constant pools, with two more tags and packed indexes, and a text that it missed would give two builds one fingerprint again.
 
-**Test.** `faults/jlink-counts-names-of-resources`, an expected failure.
+**Test.** `faults/fingerprint/jlink-counts-names-of-resources`, an expected failure.

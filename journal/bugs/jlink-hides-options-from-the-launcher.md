@@ -10,4 +10,4 @@
 
 **Cost.** None beyond the earlier probe.
 
-**Test.** `faults/jlink-hides-options-from-the-launcher`.
+**Test.** `faults/launcher/jlink-hides-options-from-the-launcher`.

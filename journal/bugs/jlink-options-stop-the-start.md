@@ -12,4 +12,4 @@
 
 **What failed.** Searching `lib/modules` for the text finds nothing in a compressed image.
 
-**Test.** `faults/jlink-options-stop-the-start`.
+**Test.** `faults/launcher/jlink-options-stop-the-start`.

@@ -10,4 +10,4 @@
 
 **Cost.** The table is read, and the names of such an image's resources count as well.
 
-**Test.** `faults/jlink-shares-texts-between-builds`.
+**Test.** `faults/fingerprint/jlink-shares-texts-between-builds`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such an instance reads those classes once. Not measured.
 
-**Test.** `faults/jlinked-service-is-not-in-the-fingerprint`.
+**Test.** `faults/fingerprint/jlinked-service-is-not-in-the-fingerprint`.

@@ -10,4 +10,4 @@
 
 **Cost.** Pages that Tomcat compiles are not shared. Precompile them into the WAR.
 
-**Test.** `faults/jsp-literals-are-published`, and `ProvenanceTest`.
+**Test.** `faults/secrets/jsp-literals-are-published`, and `ProvenanceTest`.

@@ -14,4 +14,4 @@
 A node cannot tell them from another holder of that key. A reader drops nothing itself; a pin, or `--unused-for` for a build that runs, is safe from it.
 The promise is that `--keep-last` goes by the last use, and a reader's boot is one. [`inspect`](inspect-counts-as-use.md) is not, and no longer counts.
 
-**Test.** `faults/keep-last-drops-build-in-use`.
+**Test.** `faults/cluster/keep-last-drops-build-in-use`.

@@ -11,4 +11,4 @@ So is one that has been encoded and then stalls, as those would add up.
 
 **Cost.** A burst can use all free heap until it is sent, and so bring on collections.
 
-**Test.** `faults/keyed-burst-is-not-saved`, which also sends 250 MiB through that heap.
+**Test.** `faults/client/keyed-burst-is-not-saved`, which also sends 250 MiB through that heap.

@@ -10,4 +10,4 @@
 
 **Cost.** More values are left out of a large pack, and compiled or fetched when they are wanted.
 
-**Test.** `faults/keyed-cache-passes-its-share`.
+**Test.** `faults/seeding/keyed-cache-passes-its-share`.

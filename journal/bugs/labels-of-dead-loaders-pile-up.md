@@ -9,4 +9,4 @@
 **Fix.** It hears of unloaded ones through a reference queue, and drops them. It keeps a label that an entry has named, as a successor under that label must
 still drop the verdicts. The build's entries bound those.
 
-**Test.** `faults/labels-of-dead-loaders-pile-up`.
+**Test.** `faults/agent/labels-of-dead-loaders-pile-up`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such an instance interprets what depends on that plugin.
 
-**Test.** `faults/lambda-forgets-missing-plugin`, with and without the cache.
+**Test.** `faults/small/lambda-forgets-missing-plugin`, with and without the cache.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/large-answer-ends-replay`.
+**Test.** `faults/small/large-answer-ends-replay`.

@@ -10,4 +10,4 @@
 
 **Cost.** Each start runs one more `sh -c :`.
 
-**Test.** `faults/large-environment-stops-the-start`.
+**Test.** `faults/launcher/large-environment-stops-the-start`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/large-hosts-file-fills-service-heap`.
+**Test.** `faults/client/large-hosts-file-fills-service-heap`.

@@ -15,4 +15,4 @@ The follower's own feed still goes on from the pack, so the clock decides only h
 With both mended, its unit test still timed out in two of nine runs on overloaded cores. The likely cause is a node that lagged: what it is still pulling is new to it, and comes before the late entry.
 That is [a bug of its own](side-feed-rereads-at-a-lagging-node.md).
 
-**Test.** `faults/large-pack-delays-saved-entry` and `LateFollowersTest`.
+**Test.** `faults/cluster/large-pack-delays-saved-entry` and `LateFollowersTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** A text of over 8,192 chars is encoded twice, as its length in bytes comes first.
 
-**Test.** `faults/large-public-text-ends-the-service`, `SameTextTest` and `StubCryptoTest`.
+**Test.** `faults/agent/large-public-text-ends-the-service`, `SameTextTest` and `StubCryptoTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** Later publishes wait while it is being sent. The holder of any key can keep a node's room for bodies taken at less traffic than before.
 
-**Test.** `faults/large-publish-blocks-all-later-ones` and `PublishTest.publish_behindALargeOneThatNeverGetsThrough_isSaved`.
+**Test.** `faults/client/large-publish-blocks-all-later-ones` and `PublishTest.publish_behindALargeOneThatNeverGetsThrough_isSaved`.

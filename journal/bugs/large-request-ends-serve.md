@@ -10,4 +10,4 @@
 
 **Cost.** Each such refusal takes a full collection.
 
-**Test.** `faults/large-request-ends-serve`.
+**Test.** `faults/small/large-request-ends-serve`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Bound the trial, or lengthen it only if the answer names a crowd. Neither was coded: the long trial keeps a herd from moving between busy nodes, so a change must be measured with one.
 
-**Test.** `faults/late-answer-keeps-follower-at-slow-node`, which is expected to fail.
+**Test.** `faults/cluster/late-answer-keeps-follower-at-slow-node`, which is expected to fail.

@@ -19,4 +19,4 @@ starts on a loaded machine.
 
 **Limits.** The list is what runs have shown, so a path that none took may still need a class. A JVM in which we cannot call C would still use `ProcessBuilder`, but we found none: no collector or other flag that we tried leads there, and no agent can wrap our native methods.
 
-**Test.** `faults/late-jdk-class-deadlocks-with-a-transformer` hung twice before. `faults/agent-threads-start-jdk-classes` reads from the JVM's log that our threads load and start no class of the JDK.
+**Test.** `faults/agent/late-jdk-class-deadlocks-with-a-transformer` hung twice before. `faults/agent/agent-threads-start-jdk-classes` reads from the JVM's log that our threads load and start no class of the JDK.

@@ -11,8 +11,8 @@ Naming ours last would not have covered `JDK_JAVA_OPTIONS`, argument files or `_
 
 **Cost.** Fetching no longer overlaps the other agents' starts.
 
-**What failed.** Putting off `java.lang.invoke`'s classes too, which `faults/agent-start-breaks-all-lambdas` forbids. Those that `VarHandle`s need are still loaded at once.
+**What failed.** Putting off `java.lang.invoke`'s classes too, which `faults/agent/agent-start-breaks-all-lambdas` forbids. Those that `VarHandle`s need are still loaded at once.
 
 **Left.** Those internal classes, and [an agent that is attached](attached-agent-misses-jdk-classes.md).
 
-**Test.** `faults/later-agent-misses-jdk-classes`.
+**Test.** `faults/agent/later-agent-misses-jdk-classes`.

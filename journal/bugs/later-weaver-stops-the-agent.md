@@ -10,4 +10,4 @@
 
 **Cost.** A later weaver misses `IntUnaryOperator`.
 
-**Test.** `faults/later-weaver-stops-the-agent`.
+**Test.** `faults/agent/later-weaver-stops-the-agent`.

@@ -10,4 +10,4 @@
 
 **Cost.** See there.
 
-**Test.** `faults/launcher-overwrites-variables` and `faults/launcher-starts-another-service`.
+**Test.** `faults/launcher/launcher-overwrites-variables` and `faults/launcher/launcher-starts-another-service`.

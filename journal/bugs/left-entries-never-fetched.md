@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/left-entries-never-fetched`.
+**Test.** `faults/client/left-entries-never-fetched`.

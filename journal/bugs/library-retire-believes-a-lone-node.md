@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/library-retire-believes-a-lone-node` and `MembershipTest`.
+**Test.** `faults/cluster/library-retire-believes-a-lone-node` and `MembershipTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** The service gets no shared code until the module is named.
 
-**Test.** `faults/limited-modules-gain-one`. In `JvmOptionsIT`, the two starts that expected the agent now name the module, and their old forms expect plain `java`.
+**Test.** `faults/launcher/limited-modules-gain-one`. In `JvmOptionsIT`, the two starts that expected the agent now name the module, and their old forms expect plain `java`.

@@ -10,4 +10,4 @@
 
 **Cost.** A few bytes for each jar, during the walk.
 
-**Test.** `faults/linked-jars-make-another-build`.
+**Test.** `faults/fingerprint/linked-jars-make-another-build`.

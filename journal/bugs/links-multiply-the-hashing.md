@@ -8,4 +8,4 @@
 
 **Left to try.** Keep each class's checksum and name by its inode. No fix was attempted.
 
-**Test.** `faults/links-multiply-the-hashing`, which is expected to fail.
+**Test.** `faults/fingerprint/links-multiply-the-hashing`, which is expected to fail.

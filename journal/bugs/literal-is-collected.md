@@ -12,4 +12,4 @@
 
 **What failed.** A table that kept them for good: they [outlived a plugin](literal-outlives-its-plugin.md).
 
-**Test.** `faults/literal-is-collected`.
+**Test.** `faults/claims/literal-is-collected`.

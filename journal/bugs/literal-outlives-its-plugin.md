@@ -10,4 +10,4 @@
 
 **Cost.** An entry that names an interned string has its methods decoded once more. The time was not measured.
 
-**Test.** `faults/literal-outlives-its-plugin` and `faults/literal-is-collected`.
+**Test.** `faults/agent/literal-outlives-its-plugin` and `faults/claims/literal-is-collected`.

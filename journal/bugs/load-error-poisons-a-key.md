@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/load-error-poisons-a-key`.
+**Test.** `faults/client/load-error-poisons-a-key`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a jar's index is read up to twice more.
 
-**Test.** `faults/loader-path-in-other-forms`, and `FingerprintTest.loaderPath_inRarerForms_counts`.
+**Test.** `faults/fingerprint/loader-path-in-other-forms`, and `FingerprintTest.loaderPath_inRarerForms_counts`.

@@ -23,4 +23,4 @@ caller's shared code went in with the method inlined, and the key was gone again
 **Why no fix is possible.** Code would have to wait until all that it inlines has had those calls. Those are the paths that the seeder found hot and an instance may never take, so that is to warm up again.
 And plain `java` changes at no fixed call: that depends on its compiler's queue.
 
-**Test.** `faults/locals-die-from-the-third-call`, which is expected to fail.
+**Test.** `faults/claims/locals-die-from-the-third-call`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/lone-node-makes-a-seeder-start-over` and `CourierTest`.
+**Test.** `faults/cluster/lone-node-makes-a-seeder-start-over` and `CourierTest`.

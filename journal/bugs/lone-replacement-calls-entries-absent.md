@@ -11,4 +11,4 @@ A header keeps the messages as they are, for clients of earlier releases. It is 
 
 **Cost.** 22 bytes an answer. A cluster among more dead addresses than it has nodes now serves no reads, as it saves nothing. A lone node of an earlier release sends no header, and is still believed.
 
-**Test.** `faults/lone-replacement-calls-entries-absent` and `MembershipTest`.
+**Test.** `faults/cluster/lone-replacement-calls-entries-absent` and `MembershipTest`.

@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/lone-replacement-passes-a-retire`.
+**Test.** `faults/cluster/lone-replacement-passes-a-retire`.

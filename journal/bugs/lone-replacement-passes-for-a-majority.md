@@ -10,4 +10,4 @@
 
 **Cost.** A client whose list has [more dead addresses than nodes](three-dead-addresses-stop-saves.md) no longer saves.
 
-**Test.** `faults/lone-replacement-passes-for-a-majority` and `PublishAttemptTest`.
+**Test.** `faults/cluster/lone-replacement-passes-for-a-majority` and `PublishAttemptTest`.

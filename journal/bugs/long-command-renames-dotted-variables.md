@@ -10,4 +10,4 @@
 
 **Cost.** Such a service gets its variables, but no `arguments()` from `ProcessHandle`.
 
-**Test.** `faults/long-command-renames-dotted-variables`.
+**Test.** `faults/launcher/long-command-renames-dotted-variables`.

@@ -1,6 +1,6 @@
 # A lost race started a class of the JDK on the agent's thread
 
-**Found by** `faults/agent-threads-start-jdk-classes`, in one run of CI on 32 loaded cores.
+**Found by** `faults/agent/agent-threads-start-jdk-classes`, in one run of CI on 32 loaded cores.
 
 **Showed as.** The gate's thread started `ThreadLocalRandom`. A full heap would have broken that class for the service, and with `-Djava.util.secureRandomSeed=true` it would have fixed
 [the service's security settings](secure-seed-freezes-security-settings.md).
@@ -18,4 +18,4 @@ that a race, an error or unusual data can reach. Among them are a map's trees, t
 **Limits.** With that property, a race in the JDK's table of method types can still start `ThreadLocalRandom` on our thread. We left out what reads a setting or brings dozens of classes, and
 is reached only by a fault of ours or a malformed path: `Formatter` for the JDK's own messages, and the parser of URIs. No test reaches the 27.
 
-**Test.** `faults/lost-race-starts-a-jdk-class` leaves the maps as a lost race does, and so showed it in each run.
+**Test.** `faults/agent/lost-race-starts-a-jdk-class` leaves the maps as a lost race does, and so showed it in each run.

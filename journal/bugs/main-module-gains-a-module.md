@@ -11,4 +11,4 @@ but `Class.forName` still gave its classes, which the VM had loaded for the agen
 
 **Left to try.** An agent in C. Running every such service as plain `java` would end the difference, and with it shared code for each modular service that does not name the module.
 
-**Test.** `faults/main-module-gains-a-module`, an expected failure.
+**Test.** `faults/launcher/main-module-gains-a-module`, an expected failure.

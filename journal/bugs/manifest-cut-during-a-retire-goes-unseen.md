@@ -8,4 +8,4 @@
 
 **Left to try.** Look for zeros at the manifest's start and its last known end, as for the log. No fix was attempted.
 
-**Test.** `faults/manifest-cut-during-a-retire-goes-unseen`, which is expected to fail.
+**Test.** `faults/disk/manifest-cut-during-a-retire-goes-unseen`, which is expected to fail.

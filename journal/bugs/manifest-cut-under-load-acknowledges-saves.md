@@ -8,4 +8,4 @@
 
 **Left to try.** At each look, check that the manifest still has the bytes with which it began and ended before, as `Presence` does [for the log](log-cut-under-load-acknowledges-saves.md).
 
-**Test.** `faults/manifest-cut-under-load-acknowledges-saves`, which is expected to fail.
+**Test.** `faults/disk/manifest-cut-under-load-acknowledges-saves`, which is expected to fail.

@@ -11,4 +11,4 @@
 
 **Cost.** Each look also lists the tables' sizes and reads `CURRENT`. Not measured. Only a start finds a manifest that is cut and then appended to between two looks, which are up to a second apart, or bytes that change in place.
 
-**Test.** `faults/manifest-put-back-acknowledges-saves`, and `InventoryTest` for each kind of file and for manifests that RocksDB replaces.
+**Test.** `faults/disk/manifest-put-back-acknowledges-saves`, and `InventoryTest` for each kind of file and for manifests that RocksDB replaces.

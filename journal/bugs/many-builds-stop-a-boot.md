@@ -10,4 +10,4 @@
 
 **Cost.** None. Past 256, a pack that nobody has asked for in that time is still built again on demand.
 
-**Test.** `ChannelsTest`, and `faults/many-builds-stop-a-boot`, which on overloaded cores does not show the bug in every run.
+**Test.** `ChannelsTest`, and `faults/cluster/many-builds-stop-a-boot`, which on overloaded cores does not show the bug in every run.

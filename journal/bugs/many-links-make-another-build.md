@@ -8,4 +8,4 @@
 
 **Left to try.** Walk a folder's links in the order of their names. No fix was attempted.
 
-**Test.** `faults/many-links-make-another-build`, which is expected to fail.
+**Test.** `faults/fingerprint/many-links-make-another-build`, which is expected to fail.

@@ -12,4 +12,4 @@
 
 **What failed.** A chain of `env` commands would put values on a command line.
 
-**Test.** `faults/many-variables-drop-dotted-ones`.
+**Test.** `faults/launcher/many-variables-drop-dotted-ones`.

@@ -11,4 +11,4 @@ would keep a service's network code cold. It also leaves out segments and `Unsaf
 
 **Left to try.** That refusal only in a seeder that has mapped a file, or a poll right after each access off the heap.
 
-**Test.** `faults/mapped-fault-comes-after-later-stores`, which is expected to fail.
+**Test.** `faults/claims/mapped-fault-comes-after-later-stores`, which is expected to fail.

@@ -11,4 +11,4 @@ The VM marks code for any access by `Unsafe`, also to the heap, and a direct buf
 
 **Left to try.** Have C2 put a safepoint poll after each access off the heap that lies inside a handler of the service's.
 
-**Test.** `faults/mapped-fault-escapes-a-broad-handler`, which is expected to fail.
+**Test.** `faults/claims/mapped-fault-escapes-a-broad-handler`, which is expected to fail.

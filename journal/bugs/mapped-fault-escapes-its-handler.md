@@ -12,4 +12,4 @@
 
 **Left.** [Broader handlers](mapped-fault-escapes-a-broad-handler.md), and [those in a caller](mapped-fault-comes-after-later-stores.md).
 
-**Test.** `faults/mapped-fault-escapes-its-handler`.
+**Test.** `faults/claims/mapped-fault-escapes-its-handler`.

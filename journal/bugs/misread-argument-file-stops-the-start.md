@@ -10,4 +10,4 @@
 
 **Cost.** Options from a pipe mean a cold start.
 
-**Test.** `faults/misread-argument-file-stops-the-start`, and `faults/launcher-splits-words-differently`, which compares 2,500 random words with the JDK under three shells.
+**Test.** `faults/launcher/misread-argument-file-stops-the-start`, and `faults/launcher/launcher-splits-words-differently`, which compares 2,500 random words with the JDK under three shells.

@@ -10,4 +10,4 @@
 
 **Cost.** Those are read for the fingerprint. Classes in the folders that are left out still need `--code`.
 
-**Test.** `faults/mount-above-tomcat-is-not-counted`.
+**Test.** `faults/fingerprint/mount-above-tomcat-is-not-counted`.

@@ -12,4 +12,4 @@
 
 **What failed.** Two ideas, neither coded. With only the plain files beside Tomcat, releases whose classes lie in packages there would have one fingerprint again. So would those whose code lies in a work folder, if all of that were left out.
 
-**Test.** `faults/mount-counts-a-moved-work-folder`, and `FingerprintTest.compiledPages_doNotCountButAllBesideThemDoes`.
+**Test.** `faults/fingerprint/mount-counts-a-moved-work-folder`, and `FingerprintTest.compiledPages_doNotCountButAllBesideThemDoes`.

@@ -10,4 +10,4 @@
 
 **Cost.** Classes that are loaded from there need `--code` for their own folder.
 
-**Test.** `faults/mounted-tomcat-base-counts-its-pages`.
+**Test.** `faults/fingerprint/mounted-tomcat-base-counts-its-pages`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Counting the folder of a nested archive. No fix was attempted.
 
-**Test.** `faults/moved-library-of-a-war-is-one-build`, an expected failure.
+**Test.** `faults/fingerprint/moved-library-of-a-war-is-one-build`, an expected failure.

@@ -27,4 +27,4 @@ The request to C1 at first ignored a method's `CompileThresholdScaling`, and `Fu
 **Left.** [The first trap](first-trap-overflows-a-recursion.md). Also, with the fix `reinstalled-code-overflows-the-stack` went wrong once in ten runs on overloaded cores, and the cause was not found.
 Over 450 more starts of its program with the compilers' log did not repeat it, also with C1 starved or its queue's timeout at 0. With a `Tier3InvocationThreshold` under 128, a method that calls its own name is not given to C1.
 
-**Test.** `faults/mutual-recursion-overflows-after-reinstall`.
+**Test.** `faults/stack/mutual-recursion-overflows-after-reinstall`.

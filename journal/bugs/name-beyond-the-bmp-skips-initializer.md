@@ -11,4 +11,4 @@ out in silence.
 
 **Cost.** Code with a reference to a missing member is not shared.
 
-**Test.** `faults/name-beyond-the-bmp-skips-initializer`, `VmSymbolTest`.
+**Test.** `faults/claims/name-beyond-the-bmp-skips-initializer`, `VmSymbolTest`.

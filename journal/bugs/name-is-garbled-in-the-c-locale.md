@@ -10,4 +10,4 @@
 
 **Left to try.** Have the launcher start the tools in a UTF-8 locale, or refuse such a name at once.
 
-**Test.** `faults/name-is-garbled-in-the-c-locale`, which is expected to fail.
+**Test.** `faults/launcher/name-is-garbled-in-the-c-locale`, which is expected to fail.

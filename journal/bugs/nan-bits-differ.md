@@ -11,4 +11,4 @@ computes with floats would be shared.
 
 **Left to try.** A test for NaN after each such instruction, which traps to the interpreter. [The small runtime](../linking.md#nans-and-messages) tests each result so. In C2 that takes a hook in the parser, and would keep such loops from being vectorized.
 
-**Test.** `faults/nan-bits-differ`, which is expected to fail.
+**Test.** `faults/claims/nan-bits-differ`, which is expected to fail.

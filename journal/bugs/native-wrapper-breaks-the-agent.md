@@ -8,4 +8,4 @@
 
 **Fix.** [No transformer sees a class of ours](agent-start-deadlocks-with-a-transformer.md). `Native` also refuses to bind a method that is not native.
 
-**Test.** `faults/native-wrapper-breaks-the-agent`.
+**Test.** `faults/agent/native-wrapper-breaks-the-agent`.

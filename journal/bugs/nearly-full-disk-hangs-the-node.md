@@ -11,4 +11,4 @@ A commit that still takes a minute stops the node. A `Puller` with no room store
 
 **Cost:** Reads meet more tables while compactions are off. A node that has no room for what its peers have is not ready.
 
-**Test:** `faults/nearly-full-disk-hangs-the-node` and `faults/full-node-is-mended-by-retire`.
+**Test:** `faults/disk/nearly-full-disk-hangs-the-node` and `faults/disk/full-node-is-mended-by-retire`.

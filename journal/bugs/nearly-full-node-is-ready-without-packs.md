@@ -10,4 +10,4 @@
 
 **Cost.** One build whose pack does not fit makes the node not ready, though it still serves the others.
 
-**Test.** `faults/nearly-full-node-is-ready-without-packs`.
+**Test.** `faults/disk/nearly-full-node-is-ready-without-packs`.

@@ -11,4 +11,4 @@ load once and came later.
 
 **Cost.** Such an entry waits for the first private access between the two. [Measured with the other fixes to the claims](../stricter-claims.md).
 
-**Test.** `faults/nest-host-has-no-claim`, `SafeguardsIT`.
+**Test.** `faults/claims/nest-host-has-no-claim`, `SafeguardsIT`.

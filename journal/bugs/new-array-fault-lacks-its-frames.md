@@ -10,4 +10,4 @@
 
 **Cost.** `Array.newInstance` is a call into the VM in shared code. `Arrays.copyOf` has an intrinsic of its own, and keeps it.
 
-**Test.** `faults/new-array-fault-lacks-its-frames`.
+**Test.** `faults/claims/new-array-fault-lacks-its-frames`.

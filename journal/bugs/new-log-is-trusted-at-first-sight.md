@@ -10,4 +10,4 @@
 
 **Cost.** None for a healthy node. A log that is cut between its making and the end of its first write is damage that only a start finds.
 
-**Test.** `faults/new-log-is-trusted-at-first-sight`.
+**Test.** `faults/disk/new-log-is-trusted-at-first-sight`.

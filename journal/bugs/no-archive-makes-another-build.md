@@ -15,4 +15,4 @@ builds stay apart. A seeder with `-Xshare:off` warms such instances.
 
 **Left to try.** That claim, after a review of what else C2 takes from the archive.
 
-**Test.** `faults/no-archive-makes-another-build`, an expected failure.
+**Test.** `faults/fingerprint/no-archive-makes-another-build`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** None: no method runs before its class is linked.
 
-**Test.** `faults/old-class-method-freed-under-the-lookout`.
+**Test.** `faults/claims/old-class-method-freed-under-the-lookout`.

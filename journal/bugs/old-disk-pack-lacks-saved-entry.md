@@ -12,8 +12,8 @@ answer no poll and mark fetches as partial, so nothing passes for complete. The 
 **Ruled out.**
 
 - *Retired entries in such a pack.* A retire succeeds only when every member has stored it, and a node serves only once it has pulled from a majority, itself included. One of those has its own disk,
-  unless a majority is on old ones. `faults/old-disk-serves-unconfirmed` sets a disk back to before a retire. [A replaced process](replaced-process-serves-retired-pack.md) is another matter.
+  unless a majority is on old ones. `faults/cluster/old-disk-serves-unconfirmed` sets a disk back to before a retire. [A replaced process](replaced-process-serves-retired-pack.md) is another matter.
 - *A stale pack, and its four variants.* No pack passes for complete. The poll that follows it at once brings what it lacks of later entries, and a fetch brings any variant, which is what is promised of a saved entry.
-  The brief asks that a saved entry can be fetched, not that a pack has it. The promises name both limits ("A boot pack may be stale"), as they did at e0f0cbc. The checker of `faults/lib-cluster` holds polls and fetches to that.
+  The brief asks that a saved entry can be fetched, not that a pack has it. The promises name both limits ("A boot pack may be stale"), as they did at e0f0cbc. The checker of `faults/lib/cluster` holds polls and fetches to that.
 
-**Test.** `faults/old-disk-pack-lacks-saved-entry`, expected to fail.
+**Test.** `faults/cluster/old-disk-pack-lacks-saved-entry`, expected to fail.

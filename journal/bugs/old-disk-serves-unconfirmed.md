@@ -10,4 +10,4 @@
 
 **Cost.** With one node of three down and another restarted, nothing is saved and no feed is served until the first is back or replaced.
 
-**Test.** `faults/old-disk-serves-unconfirmed`, `RecoveryTest`, `PublishAttemptTest`, both simulations and `lab faults`. Those that expected unconfirmed nodes to save now expect the opposite. The script now takes either status of its retire, and checks that the build fared accordingly.
+**Test.** `faults/cluster/old-disk-serves-unconfirmed`, `RecoveryTest`, `PublishAttemptTest`, both simulations and `lab faults`. Those that expected unconfirmed nodes to save now expect the opposite. The script now takes either status of its retire, and checks that the build fared accordingly.

@@ -10,4 +10,4 @@
 and the `await` of e0f0cbc keeps its promise to fail at once only if it gets one. To leave the note out, or to send it as another kind, would break the later release's tools to mend the earlier one's.
 Today's tools skip kinds that they do not know, and the changelog has the step of replacing the old ones.
 
-**Test.** `faults/old-tools-see-upgraded-cache-as-down`, expected to fail.
+**Test.** `faults/keys/old-tools-see-upgraded-cache-as-down`, expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** One small write for each failed attempt. The last 4,096 are kept, until their epochs end.
 
-**Test.** `faults/old-vote-revives-failed-retire`.
+**Test.** `faults/cluster/old-vote-revives-failed-retire`.

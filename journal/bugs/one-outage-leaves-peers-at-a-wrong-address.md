@@ -10,4 +10,4 @@
 
 **Cost.** That bug is open again.
 
-**Test.** `faults/one-outage-leaves-peers-at-a-wrong-address`, whose verdict rests on the clock.
+**Test.** `faults/cluster/one-outage-leaves-peers-at-a-wrong-address`, whose verdict rests on the clock.

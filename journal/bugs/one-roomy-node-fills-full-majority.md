@@ -11,4 +11,4 @@ nearly-full-disk-hangs-the-node.md).
 
 **Cost:** Each further publisher can still add one batch through the node with room.
 
-**Test:** `faults/one-roomy-node-fills-full-majority`.
+**Test:** `faults/cluster/one-roomy-node-fills-full-majority`.

@@ -1,6 +1,6 @@
 # A full node stopped when RocksDB could not write its options
 
-**Found by** `faults/full-node-is-mended-by-retire`, in one of ten runs on an overloaded machine.
+**Found by** `faults/disk/full-node-is-mended-by-retire`, in one of ten runs on an overloaded machine.
 
 **Showed as.** The node exited with `upkeep of the store failed: Unable to persist options`, just after a pack had found no room either.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/options-file-stops-a-full-node`, in which only the next few of those files find no room.
+**Test.** `faults/disk/options-file-stops-a-full-node`, in which only the next few of those files find no room.

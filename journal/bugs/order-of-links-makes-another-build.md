@@ -10,4 +10,4 @@ In other trees the first link gives a jar its place, and the order of those plac
 
 **Left to try.** Follow a folder's links in the order of their names, after its other children.
 
-**Test.** `faults/order-of-links-makes-another-build`, which is expected to fail.
+**Test.** `faults/fingerprint/order-of-links-makes-another-build`, which is expected to fail.

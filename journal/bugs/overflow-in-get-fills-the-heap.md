@@ -10,4 +10,4 @@
 
 **Cost.** None was measured. An overflow at the wrong call can still leave one publish out of order, or out of the outbox's count of bytes.
 
-**Test.** `ScheduleTest`, and `faults/overflow-in-get-fills-the-heap`, whose verdict rests on the clock.
+**Test.** `ScheduleTest`, and `faults/client/overflow-in-get-fills-the-heap`, whose verdict rests on the clock.

@@ -12,4 +12,4 @@
 
 **Since replaced** by [a stricter rule](guarded-final-is-published.md), which needs no trace outside the JDK.
 
-**Test.** `faults/overwritten-final-is-published-after-a-collection`.
+**Test.** `faults/small/overwritten-final-is-published-after-a-collection`.

@@ -10,4 +10,4 @@
 
 **Left to try.** `env -a`, where a newer GNU `env` has it.
 
-**Test.** `faults/path-of-java-breaks-a-restart`, an expected failure.
+**Test.** `faults/launcher/path-of-java-breaks-a-restart`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Left to try.** Go on to the next address after every call that fails, whatever the way.
 
-**Test.** `faults/peers-stay-at-an-address-that-hangs`, which is expected to fail.
+**Test.** `faults/cluster/peers-stay-at-an-address-that-hangs`, which is expected to fail.

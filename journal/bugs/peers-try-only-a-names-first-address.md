@@ -10,4 +10,4 @@
 
 **Cost.** Behind a silent address, each new connection is 3 s late. An address that accepts and then hangs still hides those after it.
 
-**Test.** `faults/peers-try-only-a-names-first-address`.
+**Test.** `faults/cluster/peers-try-only-a-names-first-address`.

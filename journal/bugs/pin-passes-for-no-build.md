@@ -10,4 +10,4 @@
 
 **Cost.** A build cannot be pinned before it has an entry or a name.
 
-**Test.** `faults/pin-passes-for-no-build` and `CommandsTest`.
+**Test.** `faults/cluster/pin-passes-for-no-build` and `CommandsTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** Code for a plugin that is deployed during a marking comes after it.
 
-**Test.** `faults/plugin-kept-while-code-comes-in`.
+**Test.** `faults/agent/plugin-kept-while-code-comes-in`.

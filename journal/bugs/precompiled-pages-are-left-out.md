@@ -10,4 +10,4 @@
 
 **Cost.** Such a tree is read twice. Not measured. If a `scratchdir` that is in force names `WEB-INF/classes`, precompiled pages there still count only with `--code`: they lie among those that Tomcat compiles, which may hold secrets.
 
-**Test.** `faults/precompiled-pages-are-left-out`, and `FingerprintTest.compiledPages_inANamedTreeThatCountsAnyway_count`.
+**Test.** `faults/fingerprint/precompiled-pages-are-left-out`, and `FingerprintTest.compiledPages_inANamedTreeThatCountsAnyway_count`.

@@ -10,4 +10,4 @@
 
 **Cost.** `prepare --aot` fails behind a script that runs `java` without `exec`.
 
-**Test.** `faults/prepare-keeps-a-childs-cache`.
+**Test.** `faults/aot/prepare-keeps-a-childs-cache`.

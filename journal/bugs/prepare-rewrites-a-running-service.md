@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/prepare-rewrites-a-running-service`.
+**Test.** `faults/aot/prepare-rewrites-a-running-service`.

@@ -12,4 +12,4 @@ Which way a branch went still shows. C2 orders blocks by the profile and puts a 
 
 **Cost.** Shared code loads such statics. The samples [install as many entries](../stricter-secrets.md).
 
-**Test.** `faults/private-booleans-and-defaults-are-published`.
+**Test.** `faults/secrets/private-booleans-and-defaults-are-published`.

@@ -11,4 +11,4 @@ An install whose claims hold later finds the failure. [The other discards](stati
 
 **Cost.** None.
 
-**Tests.** `faults/refused-access-discards-all-code`, and `faults/probe-overflows-a-recursion`, which waits for the compilers by the clock.
+**Tests.** `faults/stack/refused-access-discards-all-code`, and `faults/stack/probe-overflows-a-recursion`, which waits for the compilers by the clock.

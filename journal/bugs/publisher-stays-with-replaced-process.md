@@ -10,4 +10,4 @@
 
 **Cost.** One new connection for each such attempt, while the name still leads to the old process.
 
-**Test.** `faults/publisher-stays-with-replaced-process`.
+**Test.** `faults/cluster/publisher-stays-with-replaced-process`.

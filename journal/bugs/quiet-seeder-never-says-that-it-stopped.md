@@ -10,4 +10,4 @@
 
 **Cost.** The line comes a second later at the earliest.
 
-**Test.** `faults/seeder-runs-out-of-room`, which also fills a seeder's code cache.
+**Test.** `faults/seeder/seeder-runs-out-of-room`, which also fills a seeder's code cache.

@@ -11,4 +11,4 @@ are stored, and none on a full node. That is at most about 100 bytes for each en
 
 **Cost:** Further cohorts' rankings start anew after a restart. What an earlier release stored for empty builds stays until the folder is emptied.
 
-**Test:** `faults/reader-key-stores-reports-past-quota` and `RankingTest.tallies_moreVariantsThanEntries_keepTheLatest`.
+**Test:** `faults/keys/reader-key-stores-reports-past-quota` and `RankingTest.tallies_moreVariantsThanEntries_keepTheLatest`.

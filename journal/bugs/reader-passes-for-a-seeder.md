@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/reader-passes-for-a-seeder`.
+**Test.** `faults/keys/reader-passes-for-a-seeder`.

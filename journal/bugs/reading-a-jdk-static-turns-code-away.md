@@ -12,4 +12,4 @@ since the asker may be a writer.
 
 **What failed.** To trust `String` whoever asks. A write to one of its statics then went unnoticed, and was published.
 
-**Tests.** `faults/reading-a-jdk-static-turns-code-away` and `faults/reading-a-rarer-jdk-static-turns-code-away`.
+**Tests.** `faults/claims/reading-a-jdk-static-turns-code-away` and `faults/claims/reading-a-rarer-jdk-static-turns-code-away`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/ready-node-refuses-all-polls`.
+**Test.** `faults/cluster/ready-node-refuses-all-polls`.

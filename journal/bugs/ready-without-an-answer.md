@@ -1,6 +1,6 @@
 # No bug of a node: `ready` for 22 s without an answer
 
-**Found by** a model tester, once, in the `twin` fault of `faults/lib-cluster` on an overloaded machine.
+**Found by** a model tester, once, in the `twin` fault of `faults/lib/cluster` on an overloaded machine.
 
 **Showed as.** The checker saw `/ready` say 200 for 22 s in which no fetch from that member was answered.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Beside an agent that retransforms, the statics of those classes are loaded at run time.
 
-**Test.** `faults/redefined-initializer-is-published`, and `PublicityTest`.
+**Test.** `faults/secrets/redefined-initializer-is-published`, and `PublicityTest`.

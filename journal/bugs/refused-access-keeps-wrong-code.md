@@ -10,4 +10,4 @@
 
 **Cost.** One more claim for each pair of a class and its user, as with `java.sql`.
 
-**Test.** `faults/refused-access-keeps-wrong-code`.
+**Test.** `faults/claims/refused-access-keeps-wrong-code`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Check the class of the array's elements, as the VM does. No fix was attempted.
 
-**Test.** `faults/refused-array-discards-all-code`, which is expected to fail.
+**Test.** `faults/stack/refused-array-discards-all-code`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A thread for each such call. Not measured.
 
-**Test.** `faults/regex-on-long-request-stops-serve`.
+**Test.** `faults/small/regex-on-long-request-stops-serve`.

@@ -12,4 +12,4 @@
 
 **Left.** [A recursion through two methods](mutual-recursion-overflows-after-reinstall.md), which is fixed too, and [the first trap](first-trap-overflows-a-recursion.md).
 
-**Test.** `faults/reinstalled-code-overflows-the-stack`.
+**Test.** `faults/stack/reinstalled-code-overflows-the-stack`.

@@ -12,4 +12,4 @@
 
 **What failed.** Nothing.
 
-**Test.** `faults/relative-file-url-hides-a-named-jar`, `FingerprintTest`.
+**Test.** `faults/fingerprint/relative-file-url-hides-a-named-jar`, `FingerprintTest`.

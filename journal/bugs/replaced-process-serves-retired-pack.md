@@ -10,4 +10,4 @@
 Its disk, its clock and the messages that it and the instance get are the same in both, so both end alike, and one promise is broken. A lease would only make a lone survivor stop serving when it ends. Asking a majority before each boot would end this bug,
 but every start would then be cold while a majority is down. Stopping the old process ends it too, as does one message from a peer.
 
-**Test.** `faults/replaced-process-serves-retired-pack`, expected to fail.
+**Test.** `faults/cluster/replaced-process-serves-retired-pack`, expected to fail.

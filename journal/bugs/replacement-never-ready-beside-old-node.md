@@ -10,4 +10,4 @@
 
 **Cost.** The JVM keeps a lookup for 30 s, so the replacement may wait that long.
 
-**Test.** `faults/replacement-never-ready-beside-old-node`.
+**Test.** `faults/cluster/replacement-never-ready-beside-old-node`.

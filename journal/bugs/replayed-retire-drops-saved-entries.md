@@ -10,4 +10,4 @@
 
 **Cost.** Earlier releases' tools cannot retire. A recorded hold of a failed retire can keep a build from saving for 5 s, once after each start of a node.
 
-**Test.** `faults/replayed-retire-drops-saved-entries` and `VotesTest`.
+**Test.** `faults/keys/replayed-retire-drops-saved-entries` and `VotesTest`.

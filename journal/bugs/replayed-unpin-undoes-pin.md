@@ -10,4 +10,4 @@
 
 **Cost.** The `unpin` of earlier releases is refused. What they have stored still counts.
 
-**Test.** `faults/replayed-unpin-undoes-pin`.
+**Test.** `faults/keys/replayed-unpin-undoes-pin`.

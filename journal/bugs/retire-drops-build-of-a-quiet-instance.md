@@ -10,4 +10,4 @@
 
 **Cost.** A pass over the node's followers each second. While a quiet instance runs, nodes tell each other of its use that often, and may store it. Not measured.
 
-**Test.** `faults/retire-drops-build-of-a-quiet-instance`.
+**Test.** `faults/cluster/retire-drops-build-of-a-quiet-instance`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to five small messages a second to each peer while instances follow. Nodes of earlier releases count them as bad requests.
 
-**Test.** `faults/retire-drops-build-used-last`, which now replaces all three nodes, and names the serving one.
+**Test.** `faults/cluster/retire-drops-build-used-last`, which now replaces all three nodes, and names the serving one.

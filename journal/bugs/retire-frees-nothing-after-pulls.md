@@ -10,4 +10,4 @@
 
 **Cost.** A node on a nearly full disk stops pulling, and so being ready, with more room left than before.
 
-**Test.** `faults/retire-frees-nothing-after-pulls`.
+**Test.** `faults/cluster/retire-frees-nothing-after-pulls`.

@@ -10,4 +10,4 @@
 
 **Cost.** That of the vote.
 
-**Test.** `faults/retire-misses-pin`, which now pauses the retire for the pin, `RetentionTest`, and the simulation's pins.
+**Test.** `faults/cluster/retire-misses-pin`, which now pauses the retire for the pin, `RetentionTest`, and the simulation's pins.

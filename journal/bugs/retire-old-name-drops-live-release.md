@@ -10,4 +10,4 @@
 
 **Cost.** Such a build is retired by its fingerprint, or by its last use.
 
-**Test.** `faults/retire-old-name-drops-live-release` and `PipelineTest`.
+**Test.** `faults/cluster/retire-old-name-drops-live-release` and `PipelineTest`.

@@ -11,4 +11,4 @@ tried again later. Upkeep that runs out of room stops nothing.
 
 **Cost:** The ballast takes as much disk as the store, up to 192 MiB.
 
-**Test:** `faults/retire-on-full-disks-kills-nodes`, which now also needs the disks to gain room, and `faults/full-node-is-mended-by-retire`.
+**Test:** `faults/disk/retire-on-full-disks-kills-nodes`, which now also needs the disks to gain room, and `faults/disk/full-node-is-mended-by-retire`.

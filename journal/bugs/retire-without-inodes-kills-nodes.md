@@ -10,4 +10,4 @@
 
 **Cost.** 97 inodes. A program that takes each inode as it is freed can still make a write fail. A node that is full for want of inodes speaks of bytes.
 
-**Test.** `faults/retire-without-inodes-kills-nodes`.
+**Test.** `faults/disk/retire-without-inodes-kills-nodes`.

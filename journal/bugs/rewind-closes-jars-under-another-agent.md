@@ -10,4 +10,4 @@
 
 **Cost.** Their descriptors last until a collection.
 
-**Test.** `faults/rewind-closes-jars-under-another-agent`.
+**Test.** `faults/agent/rewind-closes-jars-under-another-agent`.

@@ -11,4 +11,4 @@ A cut that falls between the first look and the write needed [another fix](log-c
 
 **Cost.** Two more `stat` calls for each commit. Not measured.
 
-**Test.** `faults/rotated-log-acknowledges-saves`.
+**Test.** `faults/disk/rotated-log-acknowledges-saves`.

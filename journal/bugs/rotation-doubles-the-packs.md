@@ -13,4 +13,4 @@ Each download also holds a whole frame in the heap, outside any budget. From ste
 **Left to try.** The same on the workers, within the budget for bodies; or one copy under a key that the answer names, which is a new protocol.
 To write a key's file only when it is asked for would pass the case, but all four keys are in use in the later steps. The runbook names the room.
 
-**Test.** `faults/rotation-doubles-the-packs`, expected to fail.
+**Test.** `faults/keys/rotation-doubles-the-packs`, expected to fail.

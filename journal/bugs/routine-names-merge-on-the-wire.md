@@ -10,4 +10,4 @@
 
 **Cost.** Nodes must be upgraded before instances publish such names.
 
-**Test.** `faults/routine-names-merge-on-the-wire` and `ByteReaderTest`.
+**Test.** `faults/client/routine-names-merge-on-the-wire` and `ByteReaderTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** After one refusal every `save` of that client fails, and so does `run --seed`.
 
-**Test.** `faults/save-passes-for-refused-publish` and `SaveTest`.
+**Test.** `faults/client/save-passes-for-refused-publish` and `SaveTest`.

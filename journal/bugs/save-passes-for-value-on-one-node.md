@@ -10,4 +10,4 @@
 
 **Cost.** A fetch for each fetched value, at the first `save` after it.
 
-**Test.** `faults/save-passes-for-value-on-one-node`.
+**Test.** `faults/client/save-passes-for-value-on-one-node`.

@@ -10,4 +10,4 @@
 
 **Cost.** A `save` beside a stream of installs may wait longer, within its limit.
 
-**Test.** `faults/save-passes-when-the-pack-comes-late`.
+**Test.** `faults/client/save-passes-when-the-pack-comes-late`.

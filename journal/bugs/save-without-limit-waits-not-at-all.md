@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/save-without-limit-waits-not-at-all`.
+**Test.** `faults/client/save-without-limit-waits-not-at-all`.

@@ -10,4 +10,4 @@
 
 **Cost.** Entries with 32 to 48 MiB of claims, some of which used to arrive, are refused.
 
-**Test.** `faults/saved-entry-left-out-of-packs`.
+**Test.** `faults/client/saved-entry-left-out-of-packs`.

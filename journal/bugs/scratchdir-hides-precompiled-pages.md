@@ -8,4 +8,4 @@
 
 **Left to try.** Count the classes there that `web.xml` names as servlets, or that the web archive holds. Until then, `--code` makes them all count.
 
-**Test.** `faults/scratchdir-hides-precompiled-pages`, which is expected to fail.
+**Test.** `faults/fingerprint/scratchdir-hides-precompiled-pages`, which is expected to fail.

@@ -11,4 +11,4 @@ that it named itself. It also skipped all of the boot loader's classes, with tho
 
 **Cost.** [Measured with the other fixes to the claims](../stricter-claims.md).
 
-**Test.** `faults/second-field-behind-unsafe-has-no-claim`.
+**Test.** `faults/claims/second-field-behind-unsafe-has-no-claim`.

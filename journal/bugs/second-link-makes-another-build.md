@@ -10,4 +10,4 @@
 
 **Cost.** Such classes are read once for each link. Not measured. Beyond 1,000 such links, or where links form a circle, the order can still matter. Other trees still follow only the first link.
 
-**Test.** `faults/second-link-makes-another-build`.
+**Test.** `faults/fingerprint/second-link-makes-another-build`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/second-loss-never-asks-for-an-operator`.
+**Test.** `faults/cluster/second-loss-never-asks-for-an-operator`.

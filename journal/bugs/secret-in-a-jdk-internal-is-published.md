@@ -18,4 +18,4 @@ With the last, which there refused any folded number, payments had 3,811 entries
 
 **What is left to try.** The last, with the offsets and sizes let through that the seeder can work out for itself from the VM's layouts.
 
-**Test.** `faults/secret-in-a-jdk-internal-is-published`, which is expected to fail.
+**Test.** `faults/secrets/secret-in-a-jdk-internal-is-published`, which is expected to fail.

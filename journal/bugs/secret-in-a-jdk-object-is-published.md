@@ -12,4 +12,4 @@
 
 **Left.** [The JDK's handles and internals](final-of-a-public-object-is-trusted.md).
 
-**Tests.** `faults/secret-in-a-jdk-object-is-published` and `faults/secret-in-a-literal-or-a-box-is-published`.
+**Tests.** `faults/secrets/secret-in-a-jdk-object-is-published` and `faults/secrets/secret-in-a-literal-or-a-box-is-published`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a static is private even if all its inputs are constants.
 
-**Test.** `faults/secret-through-stringbuilder-replace`, and `ContainersTest`, which gives a secret to each method of the builders and of eight collections that takes numbers, texts or objects.
+**Test.** `faults/secrets/secret-through-stringbuilder-replace`, and `ContainersTest`, which gives a secret to each method of the builders and of eight collections that takes numbers, texts or objects.

@@ -8,4 +8,4 @@
 
 **Fix.** The client has a `Random` of its own.
 
-**Test.** `faults/secure-seed-freezes-security-settings`.
+**Test.** `faults/agent/secure-seed-freezes-security-settings`.

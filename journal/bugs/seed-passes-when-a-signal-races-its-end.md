@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/seed-passes-when-a-signal-races-its-end`, which holds the two threads with a debugger.
+**Test.** `faults/seeding/seed-passes-when-a-signal-races-its-end`, which holds the two threads with a debugger.

@@ -12,4 +12,4 @@
 
 **What failed.** Not tried: naming the entry without a fetch. A pack has neither its cohort nor its hashes, and the code is dropped once it is installed.
 
-**Test.** `faults/seed-passes-with-code-on-one-node`, `SaveTest` and `DraftsTest`.
+**Test.** `faults/seeding/seed-passes-with-code-on-one-node`, `SaveTest` and `DraftsTest`.

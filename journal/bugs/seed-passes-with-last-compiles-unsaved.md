@@ -10,4 +10,4 @@
 
 **Cost.** One more round trip. Code that was still being compiled when the guest ended is not published.
 
-**Test.** `faults/seed-passes-with-last-compiles-unsaved`.
+**Test.** `faults/seeding/seed-passes-with-last-compiles-unsaved`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a seeder's code runs only on processors with AVX-512, if it has that.
 
-**Test.** `faults/seeder-changes-vector-results`.
+**Test.** `faults/seeder/seeder-changes-vector-results`.

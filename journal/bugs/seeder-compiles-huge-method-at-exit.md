@@ -10,4 +10,4 @@
 
 **Cost.** None: instances refuse such code anyway.
 
-**Test.** `faults/seeder-compiles-huge-method-at-exit`.
+**Test.** `faults/seeder/seeder-compiles-huge-method-at-exit`.

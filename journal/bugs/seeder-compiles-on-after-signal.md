@@ -10,4 +10,4 @@
 
 **Cost.** Any signal that Java code has handled, however early, ends the last compiles.
 
-**Test.** `faults/seeder-compiles-on-after-signal`.
+**Test.** `faults/seeder/seeder-compiles-on-after-signal`.

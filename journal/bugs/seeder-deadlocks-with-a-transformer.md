@@ -1,6 +1,6 @@
 # A method that our thread made hot deadlocked with a transformer
 
-**Found by** `faults/seeder-deadlocks-with-a-transformer`, in one of three full runs of the cases. Eight such seeders at a time on four cores hung 4 times in 96.
+**Found by** `faults/seeder/seeder-deadlocks-with-a-transformer`, in one of three full runs of the cases. Eight such seeders at a time on four cores hung 4 times in 96.
 
 **Showed as.** The seeder never printed its first line, and did not end on SIGTERM.
 
@@ -15,4 +15,4 @@ hot, and was loading its result's class through the transformer. No list of the 
 
 **What failed.** Hiding all our threads' loads [leaves classes unwoven](weaver-misses-jdk-class-of-the-agents.md).
 
-**Test.** `faults/hot-jdk-method-loads-classes` lowers the thresholds, so that it comes at once. Before, it named six classes.
+**Test.** `faults/agent/hot-jdk-method-loads-classes` lowers the thresholds, so that it comes at once. Before, it named six classes.

@@ -12,6 +12,6 @@
 
 **Limits.** Code that a cluster has lost within one epoch still takes a restart.
 
-**Test.** `faults/seeder-does-not-outlive-a-retire`, and `faults/retired-build-is-seeded-again`, in which an instance gets the code after each of two retires.
+**Test.** `faults/client/seeder-does-not-outlive-a-retire`, and `faults/seeder/retired-build-is-seeded-again`, in which an instance gets the code after each of two retires.
 
 A retire during a batch seeder's exit leaves it at 0%, and that is no bug. Its code is gone, as after a retire one moment later, so `await` must fail until it is run again.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a method gets no entry unless it became hot enough for C2 before the exit.
 
-**Test.** `faults/seeder-exit-calls-the-services-loader`.
+**Test.** `faults/seeder/seeder-exit-calls-the-services-loader`.

@@ -10,4 +10,4 @@
 
 **Cost.** After a signal, a slow cache may not get the last entries.
 
-**Test.** `faults/seeder-exit-waits-40s-for-dead-cache`.
+**Test.** `faults/client/seeder-exit-waits-40s-for-dead-cache`.

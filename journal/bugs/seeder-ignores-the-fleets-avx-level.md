@@ -10,4 +10,4 @@
 
 **Cost.** A modular seeder starts one more JVM first.
 
-**Test.** `faults/seeder-ignores-the-fleets-avx-level`.
+**Test.** `faults/seeder/seeder-ignores-the-fleets-avx-level`.

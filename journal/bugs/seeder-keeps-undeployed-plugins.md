@@ -10,4 +10,4 @@
 
 **Cost.** A caller of a new proxy may be compiled once more, and after such a redefinition classes are analysed again.
 
-**Test.** `faults/seeder-keeps-undeployed-plugins`.
+**Test.** `faults/seeder/seeder-keeps-undeployed-plugins`.

@@ -12,4 +12,4 @@
 
 **Limits.** Other code can still hide a private static that vector code reads too, as an `int` or a `List.of`. [Records](species-in-a-record-is-hidden.md) are looked into.
 
-**Test.** `faults/seeder-loses-vector-instructions`.
+**Test.** `faults/seeder/seeder-loses-vector-instructions`.

@@ -10,4 +10,4 @@
 
 **Cost.** The directory is read twice, first to count its entries.
 
-**Test.** `faults/seeder-reads-a-large-jars-index-whole` and the `JarTest` of `secrets`.
+**Test.** `faults/fingerprint/seeder-reads-a-large-jars-index-whole` and the `JarTest` of `secrets`.

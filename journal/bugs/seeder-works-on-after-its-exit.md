@@ -16,4 +16,4 @@ the one that hears signals.
 **What failed.** A thread that is suspended in a critical region of JNI would hold up every collection, so it is let go. To try again later missed a thread that compressed without pause; now we watch for it to leave.
 At first that thread was stopped with the lock of the JDK's common `Cleaner`, which our files need, in 7 of 132 exits. Its holder is now let go too.
 
-**Test.** `faults/seeder-works-on-after-its-exit`, and `faults/seeder-exits-in-every-way` for a signal, `main`'s return and a virtual thread.
+**Test.** `faults/seeder/seeder-works-on-after-its-exit`, and `faults/seeder/seeder-exits-in-every-way` for a signal, `main`'s return and a virtual thread.

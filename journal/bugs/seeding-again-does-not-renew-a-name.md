@@ -10,4 +10,4 @@
 
 **Cost.** One note for each start of a seeder.
 
-**Test.** `faults/seeding-again-does-not-renew-a-name`.
+**Test.** `faults/seeding/seeding-again-does-not-renew-a-name`.

@@ -12,4 +12,4 @@
 **No fix is possible** in a script for `/bin/sh`: with that variable, or under 12 descriptors, dash ends before the script's first line. It would take a compiled launcher. `JDK_JAVA_OPTIONS` needs no shell.
 From 12 to 14 it is the three scripts that the launcher sources within each other, which are left apart: one script would gain those three descriptors and no more.
 
-**Test.** `faults/shell-stops-the-start`, an expected failure.
+**Test.** `faults/launcher/shell-stops-the-start`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/short-path-stops-the-start`.
+**Test.** `faults/launcher/short-path-stops-the-start`.

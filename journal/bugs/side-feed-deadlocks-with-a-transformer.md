@@ -10,4 +10,4 @@
 
 **Cost.** One more class at the start.
 
-**Test.** `faults/side-feed-deadlocks-with-a-transformer`. The census of `faults/agent-threads-start-jdk-classes` reads no large pack, and so missed it.
+**Test.** `faults/client/side-feed-deadlocks-with-a-transformer`. The census of `faults/agent/agent-threads-start-jdk-classes` reads no large pack, and so missed it.

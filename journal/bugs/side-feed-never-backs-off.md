@@ -10,4 +10,4 @@
 
 **Cost.** After an outage it resumes only once the follower has read a whole answer.
 
-**Test.** `faults/side-feed-never-backs-off`.
+**Test.** `faults/cluster/side-feed-never-backs-off`.

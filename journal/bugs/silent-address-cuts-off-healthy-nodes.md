@@ -8,4 +8,4 @@
 
 **Left to try.** No fix was attempted. The link could keep two connections, and begin with the address that answered last.
 
-**Test.** `faults/silent-address-cuts-off-healthy-nodes`, which is expected to fail.
+**Test.** `faults/cluster/silent-address-cuts-off-healthy-nodes`, which is expected to fail.

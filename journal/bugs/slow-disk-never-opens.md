@@ -10,4 +10,4 @@
 
 **Cost.** The kernel does not count syncs, so those with no read or write between them share a minute. Without `/proc/thread-self/io`, opening is one wait as before.
 
-**Test.** `WaitsTest`, and `faults/slow-disk-never-opens`, which takes minutes and is not enforced.
+**Test.** `WaitsTest`, and `faults/disk/slow-disk-never-opens`, which takes minutes and is not enforced.

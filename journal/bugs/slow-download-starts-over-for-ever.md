@@ -10,4 +10,4 @@
 
 **Cost.** A slow follower keeps a replaced pack's file open for longer. A download that breaks for another reason may still start over.
 
-**Test.** `faults/slow-download-starts-over-for-ever`.
+**Test.** `faults/client/slow-download-starts-over-for-ever`.

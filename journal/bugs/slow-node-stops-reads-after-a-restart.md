@@ -13,4 +13,4 @@ more, and then serves unconfirmed.
 
 **Cost:** While a node is unconfirmed, a read can be marked partial where a longer wait would have made it complete.
 
-**Test:** `faults/slow-node-stops-reads-after-a-restart`.
+**Test:** `faults/cluster/slow-node-stops-reads-after-a-restart`.

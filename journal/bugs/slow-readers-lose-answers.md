@@ -7,8 +7,8 @@
 **Cause.** Past its limit the server frees memory by closing connections, those with an answer under way too.
 
 **What failed.** Holding back the guest's requests while too much is unsent. The case then passed, but a model tester found three new bugs, and it was taken out.
-Waiting requests had no bound and ended `serve` (`faults/waiting-requests-end-serve`), some never had their turn (`faults/waiting-request-starves`), and larger ones got 503 (`faults/paused-serve-refuses-requests`).
+Waiting requests had no bound and ended `serve` (`faults/small/waiting-requests-end-serve`), some never had their turn (`faults/small/waiting-request-starves`), and larger ones got 503 (`faults/small/paused-serve-refuses-requests`).
 
 **Left to try.** A queue of connections that are not read while they wait, and separate limits for requests and answers.
 
-**Test.** `faults/slow-readers-lose-answers`, which is expected to fail.
+**Test.** `faults/small/slow-readers-lose-answers`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** 20 MiB on every node. A new node is without them for those 5 s.
 
-**Test.** `faults/small-store-holds-no-room-for-a-start`.
+**Test.** `faults/disk/small-store-holds-no-room-for-a-start`.

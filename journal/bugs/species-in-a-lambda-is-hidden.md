@@ -10,4 +10,4 @@
 
 **Cost.** A method that has such a lambda as a constant is not shared.
 
-**Test.** `faults/species-in-a-lambda-is-hidden`.
+**Test.** `faults/secrets/species-in-a-lambda-is-hidden`.

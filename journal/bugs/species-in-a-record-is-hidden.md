@@ -10,4 +10,4 @@
 
 **Cost.** A method that has such a record as a constant is not shared.
 
-**Test.** `faults/species-in-a-record-is-hidden`.
+**Test.** `faults/secrets/species-in-a-record-is-hidden`.

@@ -12,4 +12,4 @@
 
 **What failed.** Nothing.
 
-**Test.** `faults/split-letter-hides-a-named-jar`, `FingerprintTest`.
+**Test.** `faults/fingerprint/split-letter-hides-a-named-jar`, `FingerprintTest`.

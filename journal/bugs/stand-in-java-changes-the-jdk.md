@@ -10,4 +10,4 @@
 
 **Cost.** Whoever relied on `JAVA_HOME` there must put that JDK on `PATH`.
 
-**Test.** `faults/stand-in-java-changes-the-jdk`.
+**Test.** `faults/launcher/stand-in-java-changes-the-jdk`.

@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/stand-in-java-loops-forever`.
+**Test.** `faults/launcher/stand-in-java-loops-forever`.

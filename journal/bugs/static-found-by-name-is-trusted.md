@@ -10,4 +10,4 @@
 
 **Cost.** A second search for a field that lies far into its object.
 
-**Tests.** `faults/static-found-by-name-is-trusted`, and `faults/public-static-found-by-name-is-trusted`, which needs the hook.
+**Tests.** `faults/claims/static-found-by-name-is-trusted`, and `faults/claims/public-static-found-by-name-is-trusted`, which needs the hook.

@@ -9,4 +9,4 @@
 **What is left to try.** To discard only shared code that rests on that class. An install would have to note those classes for each piece of code, and one that it missed would give a wrong answer.
 A recursion in the discarded code could still overflow, as [after a first trap](first-trap-overflows-a-recursion.md).
 
-**Test.** `faults/static-search-overflows-a-recursion`, which is expected to fail.
+**Test.** `faults/stack/static-search-overflows-a-recursion`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** An instance is not counted while it takes longer than that to read one answer.
 
-**Test.** `faults/status-counts-vanished-instances`.
+**Test.** `faults/cluster/status-counts-vanished-instances`.

@@ -12,4 +12,4 @@ The VM ignores a request while the method's last compile is still ending, so suc
 
 **Cost.** None is known. The seeder's tools show the first code as of level 1 until it is replaced.
 
-**Test.** `faults/steering-overflows-the-seeders-stack`.
+**Test.** `faults/stack/steering-overflows-the-seeders-stack`.

@@ -12,4 +12,4 @@
 
 **What failed.** A case with 60 MB. Those fill a follower's own budget for claims, so that it leaves out the case's last entry too.
 
-**Test.** `faults/stored-parts-pass-the-claim-limit` and `BadRequestTest`.
+**Test.** `faults/cluster/stored-parts-pass-the-claim-limit` and `BadRequestTest`.

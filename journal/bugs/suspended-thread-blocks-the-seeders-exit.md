@@ -10,4 +10,4 @@
 
 **Cost.** It runs a moment longer.
 
-**Test.** `faults/suspended-thread-blocks-the-seeders-exit`.
+**Test.** `faults/seeder/suspended-thread-blocks-the-seeders-exit`.

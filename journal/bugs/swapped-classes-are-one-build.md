@@ -12,4 +12,4 @@
 
 **What failed.** Other folders are as they were: see [swapped-plugin-classes-are-one-build](swapped-plugin-classes-are-one-build.md).
 
-**Test.** `faults/swapped-classes-are-one-build`, `FingerprintTest`.
+**Test.** `faults/fingerprint/swapped-classes-are-one-build`, `FingerprintTest`.

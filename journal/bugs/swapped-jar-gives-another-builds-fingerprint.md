@@ -12,4 +12,4 @@
 
 **What failed.** Noting the inodes alone: on a busy machine the link was set before the agent's thread had looked, in one run of three. So the links and folders on the way to each path are checked by their times too. And a folder's time of change alone does not show a move: see [written-log-makes-another-build](written-log-makes-another-build.md).
 
-**Test.** `faults/swapped-jar-gives-another-builds-fingerprint`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/swapped-jar-gives-another-builds-fingerprint`, and `FingerprintTest`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Counting the classes of one name in the order of their places. The whole path must not count, since renaming a folder would then make another build. No attempt was coded.
 
-**Test.** `faults/swapped-plugin-classes-are-one-build`, an expected failure.
+**Test.** `faults/fingerprint/swapped-plugin-classes-are-one-build`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** Names that sort differently make another build. The walk keeps one path for each archive.
 
-**Test.** `faults/swapped-wars-are-one-build`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/swapped-wars-are-one-build`, and `FingerprintTest`.

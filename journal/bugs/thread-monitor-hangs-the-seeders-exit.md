@@ -14,4 +14,4 @@
 
 **Limits.** The exit would still hang if that thread then needs a lock of a suspended one, or if a full heap kept the seeder from learning how it exits.
 
-**Test.** `faults/thread-monitor-hangs-the-seeders-exit`.
+**Test.** `faults/seeder/thread-monitor-hangs-the-seeders-exit`.

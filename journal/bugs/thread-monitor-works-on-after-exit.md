@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/thread-monitor-works-on-after-exit`.
+**Test.** `faults/seeder/thread-monitor-works-on-after-exit`.

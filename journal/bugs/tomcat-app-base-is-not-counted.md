@@ -10,4 +10,4 @@
 
 **Cost.** Those files are read. An `appBase` that holds Tomcat's own folder [came later](tomcat-in-its-app-base-is-not-counted.md).
 
-**Test.** `faults/tomcat-app-base-is-not-counted`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/tomcat-app-base-is-not-counted`, and `FingerprintTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** That bug is open again.
 
-**Test.** `faults/tomcat-config-option-hides-own-properties`.
+**Test.** `faults/fingerprint/tomcat-config-option-hides-own-properties`.

@@ -10,4 +10,4 @@
 
 **Cost.** That bug is open again.
 
-**Test.** `faults/tomcat-config-option-publishes-a-page`.
+**Test.** `faults/secrets/tomcat-config-option-publishes-a-page`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Expanding `path`, and dropping its last slash. No fix was attempted.
 
-**Test.** `faults/tomcat-context-path-makes-another-build`, an expected failure.
+**Test.** `faults/fingerprint/tomcat-context-path-makes-another-build`, an expected failure.

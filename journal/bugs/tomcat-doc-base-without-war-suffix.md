@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/tomcat-doc-base-without-war-suffix`.
+**Test.** `faults/fingerprint/tomcat-doc-base-without-war-suffix`.

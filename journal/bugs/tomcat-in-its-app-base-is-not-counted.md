@@ -10,4 +10,4 @@
 
 **Cost.** Those files are read. An application whose own folder holds Tomcat counts only if a context names it.
 
-**Test.** `faults/tomcat-in-its-app-base-is-not-counted`.
+**Test.** `faults/fingerprint/tomcat-in-its-app-base-is-not-counted`.

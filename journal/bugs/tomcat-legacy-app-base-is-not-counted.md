@@ -8,4 +8,4 @@
 
 **Left to try.** Counting its archives in place of what Tomcat converts them into. Converted classes can have other bytes than the archive's, so a seeder would still have to cover them. And Tomcat converts only an archive that is newer than its copy, so the copy may be another release's. No fix was attempted.
 
-**Test.** `faults/tomcat-legacy-app-base-is-not-counted`, an expected failure.
+**Test.** `faults/fingerprint/tomcat-legacy-app-base-is-not-counted`, an expected failure.

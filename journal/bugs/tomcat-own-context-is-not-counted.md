@@ -10,4 +10,4 @@
 
 **Cost.** Each web archive's index is read once more. Not timed.
 
-**Test.** `faults/tomcat-own-context-is-not-counted`, and `FingerprintTest.resourcesOfAContext_count`.
+**Test.** `faults/fingerprint/tomcat-own-context-is-not-counted`, and `FingerprintTest.resourcesOfAContext_count`.

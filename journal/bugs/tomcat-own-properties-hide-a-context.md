@@ -10,4 +10,4 @@
 
 **Cost.** One more read of a small file. Not measured.
 
-**Test.** `faults/tomcat-own-properties-hide-a-context`, and `FingerprintTest.tomcatsOwnProperties_fillInItsSettings`.
+**Test.** `faults/fingerprint/tomcat-own-properties-hide-a-context`, and `FingerprintTest.tomcatsOwnProperties_fillInItsSettings`.

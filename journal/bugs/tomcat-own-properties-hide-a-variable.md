@@ -10,4 +10,4 @@
 
 **Left to try.** Read the file that the option names, and follow the order of the sources.
 
-**Test.** `faults/tomcat-own-properties-hide-a-variable`, which is expected to fail.
+**Test.** `faults/fingerprint/tomcat-own-properties-hide-a-variable`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Those files are read.
 
-**Test.** `faults/tomcat-resources-are-not-counted`.
+**Test.** `faults/fingerprint/tomcat-resources-are-not-counted`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Reading each host's `xmlBase`, the files that `server.xml` includes, and that of `-config`. No fix was attempted.
 
-**Test.** `faults/tomcat-settings-elsewhere-are-not-read`, an expected failure.
+**Test.** `faults/fingerprint/tomcat-settings-elsewhere-are-not-read`, an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** Those files are read with the rest. Not measured.
 
-**Test.** `faults/tomcat-unpacking-changes-the-build`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/tomcat-unpacking-changes-the-build`, and `FingerprintTest`.

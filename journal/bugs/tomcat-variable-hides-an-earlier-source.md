@@ -10,4 +10,4 @@
 
 **Cost.** That bug is open again.
 
-**Test.** `faults/tomcat-variable-hides-an-earlier-source`.
+**Test.** `faults/fingerprint/tomcat-variable-hides-an-earlier-source`.

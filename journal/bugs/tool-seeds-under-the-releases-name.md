@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/tool-seeds-under-the-releases-name`.
+**Test.** `faults/seeding/tool-seeds-under-the-releases-name`.

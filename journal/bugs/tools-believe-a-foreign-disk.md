@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/tools-believe-a-foreign-disk`.
+**Test.** `faults/cluster/tools-believe-a-foreign-disk`.

@@ -12,4 +12,4 @@
 
 **Not taken.** Giving each address half of the time would fail a slow node that has two.
 
-**Test.** `faults/tools-fail-on-an-address-that-hangs`.
+**Test.** `faults/client/tools-fail-on-an-address-that-hangs`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more lookup for each address that fails. An address that accepts and then hangs still takes the whole call.
 
-**Test.** `faults/tools-try-only-a-names-first-address`.
+**Test.** `faults/client/tools-try-only-a-names-first-address`.

@@ -6,9 +6,9 @@
 
 **Cause.** Nothing remembers what the file held at the start. Its size and time of writing prove nothing: `cp -p` of a reproducible build can keep both.
 
-**What failed.** Reading the files as soon as every node has failed. That passed `faults/touched-jar-stays-cold`, but a start beside a dead cache then loaded 56 of the agent's
+**What failed.** Reading the files as soon as every node has failed. That passed `faults/fingerprint/touched-jar-stays-cold`, but a start beside a dead cache then loaded 56 of the agent's
 classes in place of 47, where `PlainStartIT` allows 50, and paid for the whole walk. The 200 ms for a dead cache come first.
 
 **Left to try.** Only a class that was loaded before the change can differ from its file. The fingerprint could accept a changed file whose class is not loaded, or matches what the VM holds.
 
-**Test.** `faults/touched-classes-stay-cold`, an expected failure.
+**Test.** `faults/fingerprint/touched-classes-stay-cold`, an expected failure.

@@ -11,4 +11,4 @@ stays strict, since it must not publish a jar that the service wrote. [Other fil
 
 **Cost.** The index of a touched jar is read up to three times.
 
-**Test.** `faults/touched-jar-stays-cold`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/touched-jar-stays-cold`, and `FingerprintTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/tuning-flags-make-another-build`.
+**Test.** `faults/fingerprint/tuning-flags-make-another-build`.

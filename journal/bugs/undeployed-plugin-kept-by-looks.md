@@ -11,4 +11,4 @@ that was every cycle. The search for classes, the rechecks of waiting claims and
 
 **Cost.** Code for a method that is first used during a marking comes after it.
 
-**Test.** `faults/undeployed-plugin-kept-by-looks`, and for the discovery `faults/classless-loader-kept-by-looks`, which fails at e0f0cbc.
+**Test.** `faults/agent/undeployed-plugin-kept-by-looks`, and for the discovery `faults/agent/classless-loader-kept-by-looks`, which fails at e0f0cbc.

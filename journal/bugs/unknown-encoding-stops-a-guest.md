@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/unknown-encoding-stops-a-guest`.
+**Test.** `faults/small/unknown-encoding-stops-a-guest`.

@@ -10,4 +10,4 @@
 
 **Cost.** An instance that reads its files just while Tomcat deletes an outdated folder may stay cold.
 
-**Test.** `faults/unmarked-folder-beside-a-war-is-not-counted`, and `FingerprintTest`.
+**Test.** `faults/fingerprint/unmarked-folder-beside-a-war-is-not-counted`, and `FingerprintTest`.

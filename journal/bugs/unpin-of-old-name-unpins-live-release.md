@@ -10,4 +10,4 @@
 
 **Cost.** A pipeline that unpins the last release by name fails for such a release, and the build stays pinned.
 
-**Test.** `faults/unpin-of-old-name-unpins-live-release`.
+**Test.** `faults/cluster/unpin-of-old-name-unpins-live-release`.

@@ -8,4 +8,4 @@
 
 **Left to try.** Pass over the folder, and fail only when a missing class is in its package. That was not attempted.
 
-**Test.** `faults/unreadable-entry-stops-a-guest`, which is expected to fail.
+**Test.** `faults/small/unreadable-entry-stops-a-guest`, which is expected to fail.

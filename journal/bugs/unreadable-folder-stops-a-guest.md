@@ -10,4 +10,4 @@
 
 **Cost.** A folder that can be entered but not listed is still refused, because `java` could load classes from it that cannot be found here.
 
-**Test.** `faults/unreadable-folder-stops-a-guest`.
+**Test.** `faults/small/unreadable-folder-stops-a-guest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/unreadable-mark-stops-every-start`.
+**Test.** `faults/disk/unreadable-mark-stops-every-start`.

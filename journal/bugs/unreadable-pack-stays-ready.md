@@ -10,4 +10,4 @@
 
 **Cost.** One read of 64 KiB when a follower hangs up in a download.
 
-**Test.** `faults/unreadable-pack-stays-ready`.
+**Test.** `faults/disk/unreadable-pack-stays-ready`.

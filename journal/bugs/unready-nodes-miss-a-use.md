@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/unready-nodes-miss-a-use`.
+**Test.** `faults/cluster/unready-nodes-miss-a-use`.

@@ -9,4 +9,4 @@
 **What is left to try.** To refuse all code whose frame is larger than the interpreter's at any call. In one run of `WarmStartIT` that would have been 19 to 32 of each sample's 1,500 compiles.
 Its cost in speed is not measured, nor which tests need such code. Even then a frame may be larger than C1's, so a depth that plain `java` serves only in C1's code could overflow.
 
-**Test.** `faults/unseen-cycle-overflows-a-recursion`, which is expected to fail.
+**Test.** `faults/stack/unseen-cycle-overflows-a-recursion`, which is expected to fail.

@@ -12,4 +12,4 @@
 
 **What failed.** Refusing code with that call, but in a constant handle. That also refused the allocation of a constant class, on which `allocationFlag` in the lab's `Patches.java` relies.
 
-**Tests.** `faults/unused-allocation-skips-an-initializer`, and `faults/constant-class-skips-its-checks` for an abstract class that is a constant.
+**Tests.** `faults/claims/unused-allocation-skips-an-initializer`, and `faults/claims/constant-class-skips-its-checks` for an abstract class that is a constant.

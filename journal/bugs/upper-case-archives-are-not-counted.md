@@ -10,4 +10,4 @@
 
 **Cost.** Those files are read.
 
-**Test.** `faults/upper-case-archives-are-not-counted`, and `FingerprintTest.archiveInAnArchive_counts`.
+**Test.** `faults/fingerprint/upper-case-archives-are-not-counted`, and `FingerprintTest.archiveInAnArchive_counts`.

@@ -10,4 +10,4 @@
 
 **Cost.** If both folders have that path, both count. [Spring Boot's home](user-dir-hides-loader-home.md), [Jetty's base](user-dir-hides-jetty-base.md) and [the file of `java Main.java`](user-dir-hides-the-sources.md) still start at the current folder.
 
-**Test.** `faults/user-dir-hides-a-patch`.
+**Test.** `faults/fingerprint/user-dir-hides-a-patch`.

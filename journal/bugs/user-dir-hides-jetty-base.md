@@ -8,4 +8,4 @@
 
 **Left to try.** Make `user.dir` the default, and see where Jetty looks for a relative `jetty.base` or `jetty.home`.
 
-**Test.** `faults/user-dir-hides-jetty-base`, which is expected to fail.
+**Test.** `faults/fingerprint/user-dir-hides-jetty-base`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Make `user.dir` the default. A relative `loader.home` is another matter: Spring Boot 3.5.7 does not start if it exists only below `user.dir`.
 
-**Test.** `faults/user-dir-hides-loader-home`, which is expected to fail.
+**Test.** `faults/fingerprint/user-dir-hides-loader-home`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Resolve the path with `Launch.inUserFolder`, as for the class path.
 
-**Test.** `faults/user-dir-hides-the-sources`, which is expected to fail.
+**Test.** `faults/fingerprint/user-dir-hides-the-sources`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None. A service that loads code from below `user.dir` needs `--code` for that place, as before.
 
-**Test.** `faults/user-dir-hides-what-code-names`.
+**Test.** `faults/fingerprint/user-dir-hides-what-code-names`.

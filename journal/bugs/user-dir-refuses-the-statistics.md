@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `StatisticsFileTest`, and `faults/user-dir-refuses-the-statistics`, whose verdict rests on the clock.
+**Test.** `StatisticsFileTest`, and `faults/launcher/user-dir-refuses-the-statistics`, whose verdict rests on the clock.

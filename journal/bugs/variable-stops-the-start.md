@@ -16,4 +16,4 @@ Taking back the service's own option would change what it does.
 
 An agent in C would be free of the second refusal, and the JVM refuses that too when it writes an archive.
 
-**Test.** `faults/variable-stops-the-start`, which is expected to fail.
+**Test.** `faults/launcher/variable-stops-the-start`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a seeder's entries trust those statics, as they do the JDK's internals. So an instance that [locates a static of a box](reading-a-jdk-static-turns-code-away.md) takes none that has such a class.
 
-**Test.** `faults/vector-mask-crashes-the-seeder`. A seeder also gave plain `java`'s result for 60 methods with masks, shuffles, casts and segments, of six types.
+**Test.** `faults/seeder/vector-mask-crashes-the-seeder`. A seeder also gave plain `java`'s result for 60 methods with masks, shuffles, casts and segments, of six types.

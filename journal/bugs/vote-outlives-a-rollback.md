@@ -11,4 +11,4 @@ and so no majority can have saved anything meanwhile.
 
 **Cost.** One note at a start with an open vote. While a vote is open, a node that has gone back alone cannot read its upgraded peers' messages, as before.
 
-**Test.** `faults/vote-outlives-a-rollback`.
+**Test.** `faults/cluster/vote-outlives-a-rollback`.

@@ -8,4 +8,4 @@
 
 **Fix.** That attempt was taken out, so its bug is open again.
 
-**Test.** `faults/waiting-request-starves`. Its verdict rests on the clock, so it is only reported.
+**Test.** `faults/small/waiting-request-starves`. Its verdict rests on the clock, so it is only reported.

@@ -8,4 +8,4 @@
 
 **Fix.** That attempt was taken out, so its bug is open again.
 
-**Test.** `faults/waiting-requests-end-serve`. Its verdict rests on the clock, so it is only reported.
+**Test.** `faults/small/waiting-requests-end-serve`. Its verdict rests on the clock, so it is only reported.

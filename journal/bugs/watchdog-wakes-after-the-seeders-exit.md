@@ -10,4 +10,4 @@
 
 **Left to try.** Suspend it again once it has let go of the list, or halt with the status that the JVM would have given.
 
-**Test.** `faults/watchdog-wakes-after-the-seeders-exit`, which is expected to fail.
+**Test.** `faults/seeder/watchdog-wakes-after-the-seeders-exit`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Beside another agent a check loads nothing, and only the definition of our own classes is hidden.
 
-**Test.** `faults/weaver-misses-jdk-class-of-the-agents`: a transformer from `premain` must see every JDK class that is loaded after it.
+**Test.** `faults/agent/weaver-misses-jdk-class-of-the-agents`: a transformer from `premain` must see every JDK class that is loaded after it.

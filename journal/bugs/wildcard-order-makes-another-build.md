@@ -11,4 +11,4 @@ load different ones, as under plain `java`; each entry claims the classes as the
 
 **Cost.** Those texts are read if two neighbours on the class path share a folder. Not timed.
 
-**Test.** `faults/wildcard-order-makes-another-build`, and `FingerprintTest.classPath_isSortedOnlyWithinAWildcard`.
+**Test.** `faults/fingerprint/wildcard-order-makes-another-build`, and `FingerprintTest.classPath_isSortedOnlyWithinAWildcard`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/written-log-makes-another-build`.
+**Test.** `faults/fingerprint/written-log-makes-another-build`.

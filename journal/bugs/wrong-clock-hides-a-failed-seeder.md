@@ -11,4 +11,4 @@ A name that was given while the seeder waited for the cache stays the later one.
 
 **Cost.** One request. A clock that is behind by just so much that the last name seems to fall into that wait, of about a second with a sound cache, still loses.
 
-**Test.** `faults/wrong-clock-hides-a-failed-seeder`, `PipelineTest`.
+**Test.** `faults/seeding/wrong-clock-hides-a-failed-seeder`, `PipelineTest`.

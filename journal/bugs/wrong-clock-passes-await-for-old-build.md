@@ -10,4 +10,4 @@
 
 **Cost.** An idle seeder of an older build of that name holds `await` up until it is stopped.
 
-**Test.** `faults/wrong-clock-passes-await-for-old-build`. The order itself has [a file of its own](wrong-clock-hides-a-failed-seeder.md).
+**Test.** `faults/seeding/wrong-clock-passes-await-for-old-build`. The order itself has [a file of its own](wrong-clock-hides-a-failed-seeder.md).

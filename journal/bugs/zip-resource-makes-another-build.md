@@ -10,4 +10,4 @@
 
 **Cost.** A compressed one is inflated, on the agent's thread and in under 1 MB of memory; not timed. Builds that have one get a new fingerprint.
 
-**Test.** `faults/zip-resource-makes-another-build`.
+**Test.** `faults/fingerprint/zip-resource-makes-another-build`.

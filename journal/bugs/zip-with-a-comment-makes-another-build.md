@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/zip-with-a-comment-makes-another-build`.
+**Test.** `faults/fingerprint/zip-with-a-comment-makes-another-build`.

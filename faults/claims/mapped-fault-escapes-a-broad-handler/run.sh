@@ -1,0 +1,17 @@
+#!/bin/sh
+# In shared code the InternalError of a read from a truncated mapped file escapes a handler for Throwable, and ends a fresh instance.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
+sed 's/catch (InternalError/catch (Throwable/' "$here/../mapped-fault-escapes-its-handler/Records.java" >Records.java
+compile classes Records.java
+seed -cp classes Records 3000000 keep
+
+plain -cp classes Records 20 keep
+warm Records.read -cp classes Records 20 keep
+control "with the file left whole"
+
+plain -cp classes Records 20 cut
+grep -q '^exit 0' expected || broken "plain java fails too: $(cat expected.err)"
+warm Records.read -cp classes Records 20 cut
+compare "the file is cut short before the 21st read"
+finish

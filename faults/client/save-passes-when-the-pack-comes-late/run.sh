@@ -1,0 +1,61 @@
+#!/bin/sh
+# With two of three nodes down, KeyedCache.save() passes if the third's pack comes while it waits.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/clients/embed.sh"
+compile classes -cp "$api" "$here/../../lib/clients/Keyed.java" "$here/Engine.java"
+kill "$node"
+wait "$node" 2>/dev/null
+node=''
+FLEETWARM_CACHE=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
+n0='' n1='' n2=''
+trap 'kill -9 $n0 $n1 $n2 2>/dev/null; wait; rm -rf "$work"' EXIT
+start() {
+  "$launcher" node --listen "127.0.0.1:$((port + $1))" --peers "$FLEETWARM_CACHE" --data "node$1" >"node$1.log" 2>&1 &
+  eval "n$1=$!"
+}
+start_all() {
+  start 0
+  start 1
+  start 2
+  for try in $(seq 120); do
+    [ "$("$launcher" status 2>&1 | grep -c ' ready$')" != 3 ] || return 0
+    sleep 0.5
+  done
+  broken "the nodes are not ready"
+}
+engine() { "$bin/java" $jvm -cp "$api:classes" Engine "$@" 2>err; }
+start_all
+kill -9 "$n1" "$n2"
+wait "$n1" "$n2" 2>/dev/null
+n1='' n2=''
+
+# The first try leaves the value on the one node. The control gets it from there before it saves.
+for try in 1 2 3 4 5; do
+  got=$(engine patient 3000)
+  [ "$got" = 'compiled, not saved' ] || break
+done
+echo "control, with one node of three and a prompt pack: $got"
+[ "$got" = 'fetched, not saved' ] || broken "$(cat err)"
+
+# The same, but the node is a moment late.
+kill -STOP "$n0"
+: >err
+engine hasty 6000 >got &
+client=$!
+until grep -q saving err || ! kill -0 "$client" 2>/dev/null; do sleep 0.05; done
+sleep 0.2
+kill -CONT "$n0"
+wait "$client" || broken "$(cat err)"
+echo "expected, with one node of three and a late pack: compiled, not saved"
+echo "got: $(cat got)"
+[ "$(cat got)" != 'compiled, not saved' ] || exit 0
+[ "$(cat got)" = 'compiled, saved' ] || broken "$(cat err)"
+
+kill -9 "$n0"
+wait "$n0" 2>/dev/null
+n0=''
+rm -rf node0
+start_all
+echo "expected of a saved value, after one disk of three is lost: fetched, saved"
+echo "got: $(engine patient 10000)"
+exit 1

@@ -1,0 +1,4 @@
+#!/bin/sh
+# A node whose CURRENT has lost its last byte stays ready, and acknowledges entries that its next start drops with the store.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here/../../lib/cluster exec python3 -B "$here/case.py" "${1:?usage: run.sh FLEETWARM_LAUNCHER}"

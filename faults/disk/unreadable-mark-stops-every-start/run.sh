@@ -1,0 +1,4 @@
+#!/bin/sh
+# A node whose store/last-commit is unreadable fails at every start, and never recovers from the others.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here/../../lib/cluster exec python3 -B "$here/case.py" "${1:?usage: run.sh FLEETWARM_LAUNCHER}"

@@ -1,0 +1,18 @@
+#!/bin/sh
+# With -Duser.dir, the home of Spring Boot's PropertiesLauncher is looked for in the wrong folder, so two builds have one fingerprint.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/launcher/builds.sh"
+. "$here/../../lib/launcher/boot.sh"
+write_service classes 0
+cp src/Main.java .
+boot_jar app.jar 0 ZIP
+for v in 1 2; do
+  write_service classes$v $v
+  mkdir -p v$v/lib run$v
+  "$bin/jar" cf v$v/lib/pricing.jar -C classes$v Pricing.class
+  echo loader.path=lib >v$v/loader.properties
+  echo "-Duser.dir=$work/v$v" | tee v$v/options >run$v/options
+done
+set -- -- $jvm @options -jar "$work/app.jar"
+two_builds "control: user.dir is the current folder" v1 v2 "$@" || broken "the control failed"
+two_builds "user.dir is another folder" run1 run2 "$@"

@@ -1,0 +1,14 @@
+#!/bin/sh
+# With -Duser.dir, the file of "java Main.java" is looked for in the wrong folder, so two builds have one fingerprint.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/launcher/builds.sh"
+for fee in 29 35; do
+  mkdir "v$fee" "run$fee"
+  echo "public class Main { public static void main(String[] a) throws Exception {
+    System.in.read(); System.out.println(\"fee $fee\"); } }" >"v$fee/Main.java"
+  echo "-Duser.dir=$work/v$fee" | tee "v$fee/options" >"run$fee/options"
+done
+# Without --source, java itself wants a file of that name in the current folder.
+set -- -- $jvm @options --source 25 Main.java
+two_builds "control: user.dir is the current folder" v29 v35 "$@" || broken "the control failed"
+two_builds "user.dir is another folder" run29 run35 "$@"

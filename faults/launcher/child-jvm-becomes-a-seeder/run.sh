@@ -1,0 +1,15 @@
+#!/bin/sh
+# A child inherits JDK_JAVA_OPTIONS, with --seed and the deploy's name.
+. "$(dirname "$0")/../../lib/common.sh"
+compile classes "$here/Service.java"
+compile helper "$here/Helper.java"
+plain -cp classes Service
+echo "await fails" >>expected
+home=${launcher%/*}
+[ -d "$home/lib" ] || home=$home/target/fleetwarm
+JDK_JAVA_OPTIONS="@$home/conf/java.options @$home/conf/seeder.options \
+-javaagent:$home/lib/hotspot/agent.jar=--seed;--name=v1" "$bin/java" -cp classes Service >got
+echo "exit $?" >>got
+if "$launcher" await --name v1 --timeout 2s; then echo "await passes"; else echo "await fails"; fi | tail -1 >>got
+compare "a seeder that starts a helper JVM"
+finish

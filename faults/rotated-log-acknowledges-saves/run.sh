@@ -1,4 +1,0 @@
-#!/bin/sh
-# A node whose store's log is rotated or truncated acknowledges entries that its disk does not have.
-here=$(cd "$(dirname "$0")" && pwd)
-PYTHONPATH=$here/../lib-cluster exec python3 -B "$here/case.py" "${1:?usage: run.sh FLEETWARM_LAUNCHER}"

@@ -1,0 +1,17 @@
+#!/bin/sh
+# On a processor with AVX-512 a seeder's Vector API has half the lanes, so its numbers are not plain java's.
+. "$(dirname "$0")/../../lib/common.sh"
+grep -q avx512f /proc/cpuinfo || broken "this processor has no AVX-512"
+vector=--add-modules=jdk.incubator.vector
+compile classes $vector "$here/Score.java"
+
+plain $vector -cp classes Score
+grep -q '^exit 0' expected || broken "$(cat expected.err)"
+instance - $vector -cp classes Score
+cmp -s expected got || broken "the control failed: $(cat got got.err)"
+compare "control: an instance"
+
+"$launcher" java --seed --name case -- $jvm $vector -cp classes Score </dev/null >got 2>got.err
+echo "exit $?" >>got
+compare "a seeder"
+finish

@@ -1,0 +1,26 @@
+#!/bin/sh
+# A final class's method that calls itself through method references is shared with its large frame, so a fresh instance overflows the stack.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
+# shellcheck disable=SC2016
+walk='Chain$Step.walk'
+
+# try SOURCE
+try() {
+  compile classes "$1"
+  # The interpreter alone serves this depth, so no run depends on when C1 is done.
+  plain -Xint -cp classes Chain 3 4200
+  grep -q signed expected || broken "the interpreter overflows too"
+  seed -cp classes Chain 3000000 10
+  shared=$walk
+  if grep -q not_shared_recursion seeder.json; then shared=Chain.sign; fi
+  plain -cp classes Chain 3 4200
+  warm "$shared" -cp classes Chain 3 4200
+}
+
+sed 's/final class Step/class Step/' "$here/Chain.java" >Chain.java
+try Chain.java
+control "where the class is not final"
+try "$here/Chain.java"
+compare "the fourth request has a chain of 4,200"
+finish

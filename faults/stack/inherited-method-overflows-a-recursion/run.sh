@@ -1,0 +1,26 @@
+#!/bin/sh
+# A method that calls itself through an interface that only its subclass names is shared with its large frame, so a fresh instance overflows the stack.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
+# shellcheck disable=SC2016
+walk='Chain$Step.walk'
+
+# try SOURCE
+try() {
+  compile classes "$1"
+  # The interpreter alone serves this depth, so no run depends on when C1 is done.
+  plain -Xint -cp classes Chain 3 7700
+  grep -q signed expected || broken "the interpreter overflows too"
+  seed -cp classes Chain 3000000 10
+  shared=$walk
+  if grep -q not_shared_recursion seeder.json; then shared=Chain.sign; fi
+  plain -cp classes Chain 3 7700
+  warm "$shared" -cp classes Chain 3 7700
+}
+
+sed 's/class Step {/class Step implements Link {/' "$here/Chain.java" >Chain.java
+try Chain.java
+control "with the interface on the method's own class"
+try "$here/Chain.java"
+compare "the fourth request has a chain of 7,700"
+finish
