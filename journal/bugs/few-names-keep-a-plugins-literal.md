@@ -1,4 +1,4 @@
-# Few names keep a plugin's literal (open)
+# Few names keep a plugin's literal
 
 **Found by** a model tester, as a gap in the fix for [a plugin's literals](literal-outlives-its-plugin.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** `World` holds each string that it has found, and is dropped only after 2,000 new names.
 
-**Left to try.** Hold those strings weakly, and find them again. No fix was attempted.
+**Fix.** `World` holds strings weakly, like all other objects. It looks a collected literal up again, and until the service has interned that text anew, an entry that needs it waits.
 
-**Test.** `faults/agent/few-names-keep-a-plugins-literal`, which is expected to fail.
+**Test.** `faults/agent/few-names-keep-a-plugins-literal`.

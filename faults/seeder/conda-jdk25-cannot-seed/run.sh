@@ -14,3 +14,9 @@ instance Main.mix -jar Main.jar
 echo "expected: entries are saved and installed"
 echo "got:      $(statistic published_saved seeder.json) and $(statistic installed_from_cache instance.json); $(grep fleetwarm seeder.out)"
 [ "$(statistic installed_from_cache instance.json)" -gt 0 ] || exit 1
+plain -jar Main.jar
+compare "its answers"
+
+# That function tells whether a directive forbids inlining, so the directive must still hold.
+"$here/../../claims/dontinline-is-ignored/run.sh" "$launcher" || exit
+finish

@@ -1,9 +1,10 @@
 #!/bin/sh
-# Fails if SystemCallFilter=@system-service, which plain java survives, kills a seeder or an instance.
+# Fails if SystemCallFilter=@system-service, which plain java survives, kills a seeder, an instance or a node.
 # shellcheck disable=SC2046,SC3045
 # The control allows mincore too. It needs cc and systemd-analyze, and filters only its own children.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/twin.sh"
+. "$here/../../lib/claims/claims.sh"
 ulimit -c 0
 compile classes "$here/Orders.java"
 calls() {
@@ -29,4 +30,17 @@ for allowed in '@system-service mincore' @system-service; do
   against "an instance under $allowed" Orders.price -cp classes Orders
   [ "$allowed" = @system-service ] || [ $wrong = 0 ] || broken "the control failed: $(cat report)"
 done
+
+# The same node again, now filtered, and the parts of an instance that only some options use.
+kill "$node" && wait "$node"
+"$launcher" cluster --nodes 1 --port "$port" --data "data$try" >filtered.log 2>&1 &
+node=$!
+until grep -qsw ready filtered.log || ! kill -0 "$node" 2>/dev/null; do sleep 0.1; done
+FLEETWARM_CACHE=localhost:$port
+seed -XX:+UseCondCardMark -cp classes Orders
+# shellcheck disable=SC2317
+is_explained() { has_code && "$launcher" explain --pid "$pid" >explained 2>&1; }
+instance_until is_explained -XX:+UseCondCardMark -cp classes Orders
+"$launcher" retire --unused-for 1s >retired 2>&1 || cat retired filtered.log >>got
+compare "a node, a host's name, explain and retire under @system-service"
 finish

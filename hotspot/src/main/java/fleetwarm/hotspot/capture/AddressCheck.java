@@ -2,20 +2,22 @@ package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.machine.Native;
-import fleetwarm.hotspot.machine.Raw;
 
 /**
  * Looks for what still points into the seeder once all holes are cut. It knows nothing of
  * relocations: it asks the kernel about every 64 bits that stand where an address could.
  */
 final class AddressCheck {
-  private static final int RESIDENCE = 27;
+  /** {@code msync}, which then does nothing, and fails only if nothing is mapped there. */
+  private static final int SYNC = 26;
+
+  private static final int LATER = 1;
+  private static final int NOT_MAPPED = 12;
 
   /** The kernel maps nothing below this unasked. The VM asks for its heap and its classes. */
   private static final long LOWEST = 1L << 40;
 
   private static final long HIGHEST = 1L << 47;
-  private static final long ANSWER = Raw.allocate(1);
 
   private AddressCheck() {}
 
@@ -36,7 +38,7 @@ final class AddressCheck {
   private static void require(long value) throws Refusal {
     if (value >= LOWEST
         && value < HIGHEST
-        && Native.syscall(RESIDENCE, value & -Native.PAGE, 1, ANSWER, 0, 0, 0) == 0) {
+        && Native.syscall(SYNC, value & -Native.PAGE, 1, LATER, 0, 0, 0) != -NOT_MAPPED) {
       throw new Refusal(Reason.ADDRESS, "it holds an address that no relocation explains");
     }
   }

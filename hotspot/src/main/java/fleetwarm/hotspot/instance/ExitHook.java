@@ -36,11 +36,6 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
     return ((ExitHook) currentThread()).exit;
   }
 
-  /** Of such a hook that has been started. */
-  static boolean isAfterMain(Thread hook) {
-    return ((ExitHook) hook).exit == Exit.AFTER_MAIN;
-  }
-
   @Override
   public void start() {
     try {

@@ -70,10 +70,10 @@ final class LastHook extends Thread {
     long nap = Native.function("usleep");
     Object halting = ofShutdown("haltLock");
     Object cleaning = cleanersLock();
-    Thread[] threads = {};
+    Suspension.keepExitFromWaiting();
     for (int blocked = 0; exit.isAlive() && blocked < MOST_BLOCKED_LOOKS; ) {
       try {
-        threads = threads();
+        Thread[] threads = threads();
         // A thread that was suspended with this lock would keep the JVM from halting.
         synchronized (halting) {
           if (suspendOthers(threads, cleaning)) {
@@ -87,12 +87,6 @@ final class LastHook extends Thread {
       }
       for (int naps = 0; naps < NAPS_BETWEEN_LOOKS && exit.isAlive(); naps++) {
         Native.call(nap, NAP_MICROS, 0, 0);
-      }
-    }
-    // A halt waits for no thread, but the exit after main does.
-    for (Thread thread : threads) {
-      if (thread != null && ExitHook.isAfterMain(exit) && !isNeeded(thread)) {
-        Suspension.resumeIfHoldingList(thread);
       }
     }
   }

@@ -48,7 +48,7 @@ public final class Detours {
   }
 
   /** Returns how many calls of {@code callee} there were. */
-  private static int redirect(Symbol caller, long callee, long trampoline) {
+  private static synchronized int redirect(Symbol caller, long callee, long trampoline) {
     int found = 0;
     for (long next = caller.address() + 5; next <= caller.address() + caller.size(); next++) {
       int opcode = Raw.u1(next - 5);

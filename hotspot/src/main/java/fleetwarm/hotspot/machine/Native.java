@@ -33,7 +33,19 @@ public final class Native {
 
   /** Makes a system call. A failure gives the negated {@code errno}. */
   public static long syscall(long number, long a, long b, long c, long d, long e, long f) {
+    if (isFiltered((int) number)) {
+      throw new IllegalArgumentException("a service may be killed for the system call " + number);
+    }
     return Bound.syscall(number, a, b, c, d, e, f);
+  }
+
+  /** Whether systemd's usual filter, {@code @system-service}, ends a process that makes a call. */
+  private static boolean isFiltered(int number) {
+    return switch (number) {
+      case 27, 101, 103, 134, 136, 139, 153, 154, 155, 156, 159, 161, 212, 227, 236, 246 -> true;
+      case 298, 300, 301, 304, 305, 313, 317, 320, 321, 329, 330, 331, 438 -> true;
+      default -> (number > 162 && number < 186) || (number > 334 && number < 434) || number > 441;
+    };
   }
 
   /** Runs a procedure that takes {@code (env, class, procedure, one, other, a, b)} as from JNI. */

@@ -12,13 +12,14 @@ import fleetwarm.hotspot.vm.VmMethod;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This process as claims see it: what each name has turned out to be. That is a class, a {@link
  * VmMethod}, an {@link Address}, what {@link VmField#read} gives, or any object. It keeps none of
- * the service's classes loaded.
+ * the service's classes or objects alive.
  */
 public final class World {
   /** Names within names. Bytes that nest deeper would only overflow the stack. */
@@ -72,8 +73,7 @@ public final class World {
         return null; // A part of the name has its id.
       }
       spellings.put(id, name.encoded());
-      // Nothing else may hold a literal yet.
-      bindings.put(id, isObject(value) && !(value instanceof String) ? new Weak(value) : value);
+      bindings.put(id, isObject(value) ? new Weak(value) : value);
     }
     return value;
   }
@@ -82,7 +82,11 @@ public final class World {
   public @Nullable Object valueOf(long id) {
     Object bound = bindings.get(id);
     if (bound instanceof Weak weak) {
-      return weak.get();
+      Object value = weak.get();
+      // A literal that was collected is as good when the service has interned its text again.
+      return value == null && isLiteral(id)
+          ? Names.decode(Objects.requireNonNull(spellings.get(id))).find(this)
+          : value;
     }
     return bound instanceof VmMethod method && !method.holder.pin() ? null : bound;
   }

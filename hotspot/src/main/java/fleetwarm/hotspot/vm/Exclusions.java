@@ -81,11 +81,12 @@ public final class Exclusions {
 
   private static long forbidsInlining() {
     long byCommand = Libjvm.symbol("_ZN14CompilerOracle17should_not_inlineERK12methodHandle");
-    long byDirective = Libjvm.symbol("_ZN12DirectiveSet14matches_inlineERK12methodHandlei");
+    long byDirective = Libjvm.symbol("_ZN13InlineMatcher5matchERK12methodHandlei");
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label done = p.label();
     Word directives = directivesOf(vm);
+    Word matchers = p.load(directives, Unpublished.DIRECTIVE_INLINE_MATCHERS);
     Word left = p.variable(p.add(vm.b, 1));
     Label next = p.here();
     p.set(left, p.add(left, -1));
@@ -93,7 +94,8 @@ public final class Exclusions {
     Word method =
         vm.handleOf(p.load(p.add(p.load(vm.one, 0), p.shift(left, 3)), Raw.LONGS - Long.BYTES));
     p.jumpUnlessZero(p.low(p.call(byCommand, method), 1), done);
-    p.jumpIfZero(p.low(p.call(byDirective, directives, method, Word.of(NEVER_INLINE)), 1), next);
+    p.jumpIfZero(matchers, next);
+    p.jumpIfZero(p.low(p.call(byDirective, matchers, method, Word.of(NEVER_INLINE)), 1), next);
     p.mark(done);
     p.call(RELEASE, directives);
     vm.give(left);

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -40,9 +41,17 @@ public final class Suspension {
     return Native.run(SUSPEND, thread, lock, 0, 0) != 0;
   }
 
-  /** Lets a thread go if it holds the VM's list of threads, for which the JVM's exit would wait. */
-  public static void resumeIfHoldingList(Thread thread) {
-    Native.run(SUSPEND, thread, null, 1, 0);
+  /**
+   * Call it once, before the first suspension. The thread that ends the JVM after main would wait
+   * until no other holds a list of threads that has it, and a suspended one never lets go. That
+   * wait only guards the freeing of its own record, which follows the last safepoint, from which no
+   * thread of Java's comes back. So it is left out.
+   */
+  public static void keepExitFromWaiting() {
+    Procedure nothing = new Procedure();
+    nothing.give(Word.ZERO);
+    long wait = Libjvm.symbol("_ZN17ThreadsSMRSupport24wait_until_not_protectedEP10JavaThread");
+    new Detours().redirectIn(wait, nothing.finish(), "_ZN7Threads10destroy_vmEv");
   }
 
   private static long suspend() {
@@ -66,12 +75,6 @@ public final class Suspension {
     Word ordinary = Word.of(Libjvm.symbol("_ZTV10JavaThread") + 2 * Long.BYTES);
     p.jumpIf(target, Test.EQUAL, vm.thread, done);
     p.jumpIf(p.load(target, 0), Test.UNEQUAL, ordinary, done);
-    Label stop = p.label();
-    p.jumpIfZero(vm.a, stop);
-    p.jumpIfZero(p.load(target, heldList()), done);
-    p.call(method("11java_resume"), target, Word.ZERO);
-    p.jump(done);
-    p.mark(stop);
     int regions = criticalRegions();
     Word spins = p.variable(Word.of(MOST_SPINS));
     Label again = p.here();
@@ -106,28 +109,6 @@ public final class Suspension {
       }
     }
     throw new UnsupportedJvm("it suspends threads in an unknown way");
-  }
-
-  /** Where a thread points to the list that it holds. It takes one, and looks for the pointer. */
-  private static int heldList() {
-    VmProcedure vm = new VmProcedure();
-    Procedure p = vm.code;
-    Label done = p.label();
-    Word list = p.buffer(LIST_BYTES);
-    Word offset = p.variable(Word.ZERO);
-    p.call(Libjvm.symbol(TAKE_LIST), list, vm.thread);
-    Label next = p.here();
-    p.set(offset, p.add(offset, Long.BYTES));
-    p.jumpIf(offset, Test.NOT_BELOW, Word.of(Unpublished.THREAD_BYTES), done);
-    p.jumpIf(p.load(p.add(vm.thread, offset), 0), Test.UNEQUAL, list, next);
-    p.mark(done);
-    p.call(Libjvm.symbol(RELEASE_LIST), list);
-    vm.give(offset);
-    long found = Native.run(vm.finish(), null, null, 0, 0);
-    if (found >= Unpublished.THREAD_BYTES) {
-      throw new UnsupportedJvm("its threads have another layout");
-    }
-    return (int) found;
   }
 
   /** Where a thread counts them. The serial collector's function starts by reading that. */

@@ -90,6 +90,8 @@ public final class Unpublished {
   public static final int TASK_IS_AWAITED = 0x1E;
   public static final int DIRECTIVE_EXCLUDE = 0xE4;
 
+  public static final int DIRECTIVE_INLINE_MATCHERS = 0;
+
   public static final int STUB_NAME = 0x10;
   public static final int STUB_BEGIN = 0x18;
   public static final int STUB_END = 0x20;

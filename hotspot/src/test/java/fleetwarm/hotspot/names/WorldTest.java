@@ -23,7 +23,7 @@ class WorldTest {
 
     @Override
     protected Object find(World world) {
-      return toString();
+      return first == 1 ? "name 1" : "name 2";
     }
 
     @Override
