@@ -1,22 +1,13 @@
 import contextlib
-import os
 import signal
 import subprocess
-import sys
 import time
 
-from rig import WORK, Clients, Rig, case, could_not_run, fingerprint
+from rig import HERE, Clients, Rig, case, could_not_run, fingerprint
 
 
 def old_launcher():
-    """OLD_LAUNCHER, or else one that is built from the history of the launcher's checkout."""
-    old = os.environ.get("OLD_LAUNCHER")
-    if not old:
-        old, top = WORK / "old/fleetwarm", os.path.dirname(os.path.abspath(sys.argv[1]))
-        if os.system(f"mkdir {WORK}/old && git -C '{top}' archive e0f0cbc | tar -xC {WORK}/old"):
-            could_not_run("name e0f0cbc's launcher in OLD_LAUNCHER")
-    subprocess.run([old, "--help"], check=True, stdout=subprocess.DEVNULL)
-    return old
+    return subprocess.check_output([HERE.parent / "release", "e0f0cbc"], text=True).strip()
 
 
 def trial(r, c, old, build, retire):
