@@ -292,5 +292,20 @@
         </plugins>
       </build>
     </profile>
+
+    <!-- For "./check", which runs the unit tests beside these. -->
+    <profile>
+      <id>integration-only</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipTests>true</skipTests>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -1,0 +1,62 @@
+"""The command line."""
+import argparse
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from checks import ROOT, catalog, costs, report, schedule
+from checks.job import Job, Outcome
+
+# The tests have deadlines, so the rest of the cores stays free for their bursts.
+BUSY_SHARE = 0.7
+# The lab takes the ports below these, and the kernel gives those above to clients.
+FIRST_PORT, MOST_SLOTS = 16_400, 40
+
+
+def room() -> schedule.Room:
+    cores = len(os.sched_getaffinity(0))
+    first_port = int(os.environ.get("FIRST_PORT", FIRST_PORT))
+    if "JOBS" in os.environ:
+        return schedule.Room(float("inf"), int(os.environ["JOBS"]), first_port)
+    return schedule.Room(BUSY_SHARE * cores, min(MOST_SLOTS, cores * 4 // 3), first_port)
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(
+        "check",
+        description="Runs the formatters, linters, tests and fault cases.",
+        epilog="LOGS names the folder for logs. JOBS fixes how many run at once; each takes 400 ports from FIRST_PORT on.",
+    )
+    parser.add_argument("names", nargs="*", metavar="NAME", help="lint, unit, integration, or a folder in faults/")
+    parser.add_argument("--launcher", type=Path, help="run only fault cases, against this launcher")
+    arguments = parser.parse_args()
+    launcher = arguments.launcher or ROOT / "fleetwarm"
+    suites = [] if arguments.launcher else catalog.suites()
+    try:
+        jobs = catalog.select(suites + catalog.cases(launcher), arguments.names)
+    except LookupError as unknown:
+        parser.error(str(unknown))
+    # A checkout builds itself at its first command.
+    if set(jobs) - set(suites) and subprocess.run([launcher, "--help"], stdout=subprocess.DEVNULL).returncode != 0:
+        return False
+
+    logs = Path(os.environ.get("LOGS") or tempfile.mkdtemp())
+    logs.mkdir(parents=True, exist_ok=True)
+    outcomes: dict[Job, Outcome] = {}
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.closing(schedule.run(jobs, costs.read(), room(), logs)) as ended:
+        for job, outcome in ended:
+            outcomes[job] = outcome
+            report.one(job, outcome, logs)
+    costs.write(logs / costs.TABLE.name, {job.name: outcome.cost for job, outcome in outcomes.items()})
+    return report.summary(outcomes, logs)
+
+
+try:
+    sys.exit(0 if main() else 1)
+except KeyboardInterrupt:
+    sys.exit("check: stopped")

@@ -1,0 +1,45 @@
+"""Every job that there is."""
+import os
+from pathlib import Path
+
+from checks import ROOT
+from checks.job import Job
+
+MAVEN_LIMIT_S = 5400
+
+
+def cases(launcher: Path) -> list[Job]:
+    faults = ROOT / "faults"
+    timed = {line.partition(" ")[0] for line in (faults / "unsteady.txt").read_text().splitlines()}
+    environment = {"JAVA_HOME": os.environ["JAVA25_HOME"]} if "JAVA25_HOME" in os.environ else {}
+    return [
+        Job(
+            area=case.parent.name,
+            name=case.name,
+            command=[str(case / "run.sh"), str(launcher)],
+            environment=environment,
+            is_enforced=not (case / "OPEN.md").exists() and case.name not in timed,
+        )
+        for case in (script.parent for script in sorted(faults.glob("*/*/run.sh")))
+        if case.parent.name != "lib"
+    ]
+
+
+def suites() -> list[Job]:
+    def maven(name: str, *arguments: str) -> Job:
+        return Job("maven", name, [str(ROOT / "checks/maven-in-a-copy"), *arguments], limit_s=MAVEN_LIMIT_S)
+
+    return [
+        Job("scripts", "lint", [str(ROOT / "checks/lint")]),
+        Job("scripts", "runner", ["python3", "-B", "-m", "unittest", "checks.test_runner"]),
+        maven("unit", "package"),
+        maven("integration", "-Dquick", "-Psamples,integration-only", "verify"),
+    ]
+
+
+def select(jobs: list[Job], names: list[str]) -> list[Job]:
+    """The jobs that have one of these names or areas, or all if there are none."""
+    areas = sorted({job.area for job in jobs})
+    for name in set(names) - set(areas) - {job.name for job in jobs}:
+        raise LookupError(f"there is no check named {name}. The areas are {', '.join(areas)}.")
+    return [job for job in jobs if not names or job.name in names or job.area in names]

@@ -1,0 +1,58 @@
+import contextlib
+import io
+import tempfile
+import unittest
+from pathlib import Path
+
+from checks import catalog, report, schedule
+from checks.costs import Cost
+from checks.job import Job
+
+
+class RunnerTest(unittest.TestCase):
+    def setUp(self):
+        self.logs = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def job(self, name, script, **options):
+        return Job("area", name, ["sh", "-c", f"cd {self.logs}; {script}"], **options)
+
+    def outcomes(self, *jobs, costs={}, cores=100):
+        return dict(schedule.run(list(jobs), costs, schedule.Room(cores, 4, 1000), self.logs))
+
+    def summary(self, *jobs):
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            passed = report.summary(self.outcomes(*jobs), self.logs)
+        return passed, printed.getvalue().splitlines()[-1]
+
+    def test_summary_fails_for_a_job_that_is_wrong_broken_killed_or_late(self):
+        scripts = {"right": "true", "wrong": "exit 1", "broken": "exit 2", "killed": "kill -9 $$"}
+        jobs = [self.job(*named) for named in scripts.items()] + [self.job("late", "sleep 600", limit_s=1)]
+        self.assertEqual(self.summary(*jobs), (False, "1 passed, 4 failed, 0 skipped"))
+
+    def test_summary_only_reports_an_open_case(self):
+        job = self.job("open", "exit 1", is_enforced=False)
+        self.assertEqual(self.summary(job), (True, "0 passed, 0 failed, 1 skipped"))
+
+    def test_run_takes_the_longest_first_and_waits_for_cores(self):
+        jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo ends >>order") for name in ("short", "long")]
+        self.outcomes(*jobs, costs={"short": Cost(5, 10), "long": Cost(50, 200)}, cores=3)
+        self.assertEqual((self.logs / "order").read_text().split(), ["long", "ends", "short", "ends"])
+
+    def test_run_gives_jobs_at_once_their_own_ports(self):
+        script = "touch $FIRST_PORT; until [ -e 1000 ] && [ -e 1400 ]; do sleep 0.1; done"
+        jobs = [self.job(name, script, limit_s=60) for name in "ab"]
+        self.assertEqual(self.summary(*jobs), (True, "2 passed, 0 failed, 0 skipped"))
+
+    def test_run_ends_what_a_job_left_running(self):
+        self.outcomes(self.job("leaves", "sleep 600 & echo $! >pid"))
+        self.assertFalse(Path("/proc", (self.logs / "pid").read_text().strip()).exists())
+
+    def test_select_takes_areas_and_names_and_refuses_others(self):
+        jobs = [Job("disk", "a", []), Job("disk", "b", []), Job("keys", "c", []), Job("keys", "d", [])]
+        self.assertEqual(catalog.select(jobs, ["disk", "c"]), jobs[:3])
+        self.assertEqual(catalog.select(jobs, []), jobs)
+        self.assertRaisesRegex(LookupError, "no check named disc", catalog.select, jobs, ["disc"])
+
+    def test_names_are_unique(self):
+        names = [job.name for job in catalog.suites() + catalog.cases(Path("fleetwarm"))]
+        self.assertCountEqual(names, set(names))
