@@ -72,7 +72,7 @@ final class InspectCommand {
     }
     Hash name = hashOrNull(wanted);
     try (CacheAdmin admin = cache.admin()) {
-      Hash fingerprint = fingerprint(admin);
+      Hash fingerprint = admin.place(fingerprint(admin));
       Answer.Found found =
           name == null ? fetch(admin, fingerprint, wanted) : admin.fetch(fingerprint, name);
       return found.entries().isEmpty()

@@ -200,7 +200,7 @@ final class Instance extends Thread {
       InstanceClasses source = classes;
       try {
         if (file != null && source != null) {
-          StatisticsFile.write(file, source.get(), statistics());
+          StatisticsFile.write(file, options.cache.place(source.get()), statistics());
         }
         return !seedFailed;
       } catch (IOException e) {

@@ -45,17 +45,29 @@ public final class CacheAdmin implements AutoCloseable {
     fetcher = new Fetcher(links, Chance.RANDOM.nextInt(links.size()));
   }
 
+  /**
+   * The fingerprint that some code has in the key's service. The other methods take either one.
+   *
+   * @throws IOException if it is a build that nodes would not let the key reach
+   */
+  public Hash place(Hash fingerprint) throws IOException {
+    Hash placed = key.scope().place(fingerprint);
+    if (!key.scope().admits(placed)) {
+      throw new IOException("the build " + placed + " and the key are not of the same service");
+    }
+    return placed;
+  }
+
   /** The entry of this name with its chunks, or no entry if it is not saved. */
   public Answer.Found fetch(Hash fingerprint, Hash name) throws IOException, InterruptedException {
-    return find(fingerprint, new Request.FetchName(fingerprint, name));
+    return find(new Request.FetchName(place(fingerprint), name));
   }
 
   /** A routine's entries with their chunks, the best for the cohort first. */
   public Answer.Found fetch(Hash fingerprint, String routine, String cohort)
       throws IOException, InterruptedException {
     return find(
-        fingerprint,
-        new Request.FetchRoutine(fingerprint, routine, cohort, Limits.MESSAGE_ENTRIES));
+        new Request.FetchRoutine(place(fingerprint), routine, cohort, Limits.MESSAGE_ENTRIES));
   }
 
   /** Asks every address, and returns the answers in their order. */
@@ -116,7 +128,7 @@ public final class CacheAdmin implements AutoCloseable {
   public long retire(Hash fingerprint, Function<NodeStatus.Build, String> objections)
       throws IOException, InterruptedException {
     checkMayChange();
-    return new Retirer(links, timeoutMs).retire(fingerprint, objections);
+    return new Retirer(links, timeoutMs).retire(place(fingerprint), objections);
   }
 
   /** Returns once a majority has stored the note, in whichever epoch the build is. */
@@ -167,7 +179,7 @@ public final class CacheAdmin implements AutoCloseable {
 
   private CacheClient.Config configToChange(Hash fingerprint) throws IOException {
     checkMayChange();
-    return new CacheClient.Config(addresses, key, fingerprint, "");
+    return new CacheClient.Config(addresses, key, place(fingerprint), "");
   }
 
   @Override
@@ -177,20 +189,19 @@ public final class CacheAdmin implements AutoCloseable {
 
   private void checkMayChange() throws IOException {
     if (!key.mayPublish()) {
-      throw new IOException("this needs the fleet key, and the key is a reader's");
+      throw new IOException(FleetKey.NEEDS_MORE_THAN_A_READER);
     }
   }
 
   /** Tries nodes that refuse or fail again, until the time is up. */
-  private Answer.Found find(Hash fingerprint, Request request)
-      throws IOException, InterruptedException {
+  private Answer.Found find(Request.OfBuild request) throws IOException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     String problem = "";
     int round = 1;
     for (Backoff backoff = new Backoff(); ; ) {
       try {
         Answer.Found found = fetcher.fetch(request, Answer.Found.class, deadlineNs);
-        found.check(fingerprint);
+        found.check(request.fingerprint());
         return found;
       } catch (IOException | MalformedException e) {
         if (e instanceof MalformedException) {

@@ -27,7 +27,8 @@ public final class CacheClient implements AutoCloseable {
    * What a client needs to know.
    *
    * @param addresses all of the cluster's nodes; a publish is saved only if they reach a majority
-   * @param fingerprint covers everything that cached code relies on without a claim
+   * @param fingerprint covers everything that cached code relies on without a claim. With a
+   *     service's key, {@link #fingerprint()} gives the one that this code has in that service.
    * @param cohort the expected traffic mix, or the empty string; a hint for choosing variants
    * @param name what operators call the build, or the empty string
    * @param traits the fingerprint's parts in public words, for {@link Receiver#unseeded}
@@ -45,6 +46,7 @@ public final class CacheClient implements AutoCloseable {
     public Config {
       Label.checkCohort(cohort);
       Note.checkName(name);
+      fingerprint = key.scope().place(fingerprint);
     }
 
     /** For an instance that is no seeder. */

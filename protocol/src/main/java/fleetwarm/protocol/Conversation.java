@@ -31,8 +31,8 @@ public enum Conversation {
   }
 
   public byte[] openQuestion(Sealer sealer, byte[] frame) {
-    if (this == PEERS && sealer.reader(sealer.keyOf(frame)) != null) {
-      throw new SealException("a reader's key cannot pass for a node's");
+    if (this == PEERS && sealer.derived(sealer.keyOf(frame)) != null) {
+      throw new SealException("a derived key cannot pass for a node's");
     }
     return sealer.open(new byte[] {questionContext}, frame);
   }

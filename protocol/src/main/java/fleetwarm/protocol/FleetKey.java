@@ -23,16 +23,36 @@ import org.jspecify.annotations.Nullable;
  * and lines that start with {@code #} are skipped. Requests are sealed with the first key, and any
  * of the keys opens one, so that a fleet can move from an old key to a new one.
  *
- * <p>The file of an instance that only consumes holds {@link #forReaders reader's keys} instead.
+ * <p>Only nodes need that secret. The file of a seeder holds {@link #forService its service's keys}
+ * instead, and that of an instance that only consumes holds {@link #forReaders reader's keys}.
  */
 public final class FleetKey {
+  public static final String NEEDS_MORE_THAN_A_READER =
+      "this needs the fleet key or a service's, and the key is a reader's";
+
   private static final int KEY_BYTES = 32;
   private static final int MAX_FILE_BYTES = 4_096;
 
-  private static final String READER = "reader ";
+  private static final String READER = "reader";
+  private static final String SERVICE = "service";
+  private static final String SERVICE_READER = "service-reader";
 
-  /** One key; a fleet key unless it has a {@code reader}. */
-  record Secret(byte[] bytes, @Nullable ReaderKey reader) {}
+  /** One key; a fleet key unless it is {@code derived}. */
+  record Secret(byte[] bytes, @Nullable DerivedKey derived) {
+    Secret(DerivedKey derived) {
+      this(derived.secret, derived);
+    }
+
+    /** The words before the digits on its line. */
+    String kind() {
+      if (derived == null) {
+        return "";
+      }
+      return derived.service.isEmpty()
+          ? READER
+          : (derived.mayPublish ? SERVICE : SERVICE_READER) + " " + derived.service;
+    }
+  }
 
   private final List<Secret> secrets;
 
@@ -100,8 +120,13 @@ public final class FleetKey {
       throw new IOException(file + " is no key file: it holds no key");
     }
     for (Secret secret : secrets) {
-      if ((secret.reader() == null) != (secrets.get(0).reader() == null)) {
-        throw new IOException(file + " is no key file: it holds both fleet keys and readers' keys");
+      if (!secret.kind().equals(secrets.get(0).kind())) {
+        throw new IOException(
+            file
+                + " is no key file: it holds both "
+                + inWords(secrets.get(0))
+                + " and "
+                + inWords(secret));
       }
     }
     return new FleetKey(secrets);
@@ -133,11 +158,15 @@ public final class FleetKey {
     StringBuilder text = new StringBuilder();
     for (Secret secret : secrets) {
       String digits = HexFormat.of().formatHex(secret.bytes());
-      ReaderKey reader = secret.reader();
+      DerivedKey derived = secret.derived();
       text.append(
-          reader == null
+          derived == null
               ? digits
-              : READER + digits + " " + HexFormat.of().formatHex(reader.fleetPublic()));
+              : secret.kind()
+                  + " "
+                  + digits
+                  + " "
+                  + HexFormat.of().formatHex(derived.fleetPublic()));
       text.append('\n');
     }
     Path draft = Files.createTempFile(folder, "fleet", ".draft"); // Owner-only, as all such files.
@@ -159,44 +188,101 @@ public final class FleetKey {
 
   /** Whether nodes take publishes and retirements from the holder. */
   public boolean mayPublish() {
-    return secrets.get(0).reader() == null;
+    DerivedKey derived = secrets.get(0).derived();
+    return derived == null || derived.mayPublish;
+  }
+
+  /** The builds that nodes let the holder reach. */
+  public Scope scope() {
+    DerivedKey derived = secrets.get(0).derived();
+    return derived == null ? Scope.ALL : derived.scope();
   }
 
   /**
-   * A reader's key for each of these, always the same. It fetches entries, and can neither change
-   * the cache nor pass for a node, not even before other holders of that key.
+   * A service's key for each of these, always the same. It publishes, reads and retires that
+   * service's builds, reaches no other, and cannot pass for a node. Keys of that very service stay
+   * as they are.
+   *
+   * @throws IllegalArgumentException if the name is not valid, or these are other derived keys
+   */
+  public FleetKey forService(String service) {
+    Scope.checkName(service);
+    if (scope().service().equals(service)) {
+      return this;
+    }
+    checkIsFleets();
+    List<Secret> derived = new ArrayList<>();
+    for (Secret secret : secrets) {
+      byte[] fleet = secret.bytes();
+      derived.add(new Secret(DerivedKey.readerOf(fleet).ofService(fleet, service).forClients()));
+    }
+    return new FleetKey(derived);
+  }
+
+  /**
+   * A reader's key for each of these, always the same. It fetches the entries of this key's
+   * service, or those of no service if this is the fleet key. It can neither change the cache nor
+   * pass for a node, not even before other holders of that key.
    *
    * @throws IllegalArgumentException if these are a reader's already
    */
   public FleetKey forReaders() {
+    if (!mayPublish()) {
+      throw new IllegalArgumentException(NEEDS_MORE_THAN_A_READER);
+    }
     List<Secret> readers = new ArrayList<>();
-    for (Secret derived : derive()) {
-      ReaderKey whole = Objects.requireNonNull(derived.reader());
-      readers.add(new Secret(whole.secret, new ReaderKey(whole.secret, whole.fleetPublic())));
+    for (Secret secret : secrets) {
+      DerivedKey service = secret.derived();
+      readers.add(
+          new Secret(
+              service == null
+                  ? DerivedKey.readerOf(secret.bytes()).forClients()
+                  : service.reader()));
     }
     return new FleetKey(readers);
   }
 
   /**
-   * These keys, and after them what it takes to answer their readers. It is for nodes: a client
-   * with it would take a reader's word for a node's.
+   * These keys, and after them what it takes to answer the holders of derived keys. It is for
+   * nodes: a client with it would take a reader's word for a node's.
    *
-   * @throws IllegalArgumentException if these are a reader's
+   * @throws IllegalArgumentException if these are derived keys
    */
   public FleetKey answeringReaders() {
-    return and(new FleetKey(derive()));
+    checkIsFleets();
+    List<Secret> all = new ArrayList<>(secrets);
+    for (Secret secret : secrets) {
+      all.add(new Secret(DerivedKey.readerOf(secret.bytes())));
+    }
+    return new FleetKey(all);
   }
 
-  private List<Secret> derive() {
-    if (!mayPublish()) {
-      throw new IllegalArgumentException("this needs the fleet key, and the key is a reader's");
-    }
+  /** Of the keys that {@link #answeringReaders} gave: what it takes to answer one service. */
+  FleetKey answeringService(String service, int fleetKeys) {
     List<Secret> derived = new ArrayList<>();
-    for (Secret secret : secrets) {
-      ReaderKey reader = new ReaderKey(secret.bytes());
-      derived.add(new Secret(reader.secret, reader));
+    for (int i = 0; i < fleetKeys && fleetKeys + i < secrets.size(); i++) {
+      DerivedKey reader = Objects.requireNonNull(secrets.get(fleetKeys + i).derived());
+      DerivedKey publisher = reader.ofService(secrets.get(i).bytes(), service);
+      derived.add(new Secret(publisher));
+      derived.add(new Secret(publisher.reader()));
     }
-    return derived;
+    return new FleetKey(derived);
+  }
+
+  private void checkIsFleets() {
+    if (secrets.get(0).derived() != null) {
+      throw new IllegalArgumentException(
+          "this needs the fleet key, and not " + inWords(secrets.get(0)));
+    }
+  }
+
+  private static String inWords(Secret secret) {
+    DerivedKey derived = secret.derived();
+    if (derived == null) {
+      return "a fleet key";
+    }
+    return (derived.mayPublish ? "a key" : "a reader's key")
+        + (derived.service.isEmpty() ? "" : " of the service " + derived.service);
   }
 
   List<Secret> secrets() {
@@ -204,15 +290,28 @@ public final class FleetKey {
   }
 
   private static Secret parseLine(String line, File file) throws IOException {
-    if (!line.startsWith(READER)) {
+    StringTokenizer words = new StringTokenizer(line);
+    String kind = words.nextToken();
+    boolean hasService = kind.equals(SERVICE) || kind.equals(SERVICE_READER);
+    if (!hasService && !kind.equals(READER)) {
       return new Secret(parse(line, file), null);
+    } else if (words.countTokens() != (hasService ? 3 : 2)) {
+      String needs = (hasService ? "a name and " : "") + "twice 64 hex digits";
+      throw new IOException(file + " is no key file: '" + kind + "' needs " + needs + " after it");
     }
-    StringTokenizer words = new StringTokenizer(line.substring(READER.length()));
-    if (words.countTokens() != 2) {
-      throw new IOException(file + " is no key file: 'reader' needs twice 64 hex digits after it");
-    }
+    String service = hasService ? parseName(words.nextToken(), file) : "";
     byte[] secret = parse(words.nextToken(), file);
-    return new Secret(secret, new ReaderKey(secret, parse(words.nextToken(), file)));
+    byte[] fleetPublic = parse(words.nextToken(), file);
+    return new Secret(new DerivedKey(secret, service, kind.equals(SERVICE), fleetPublic));
+  }
+
+  private static String parseName(String service, File file) throws IOException {
+    try {
+      Scope.checkName(service);
+      return service;
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + " is no key file: " + e.getMessage(), e);
+    }
   }
 
   private static byte[] parse(String line, File file) throws IOException {

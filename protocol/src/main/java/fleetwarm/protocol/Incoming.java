@@ -1,21 +1,31 @@
 package fleetwarm.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's end of one exchange. It answers with the key that the client used. */
 public final class Incoming {
+  /** No answer is of this kind. The build's pack key comes next, and then the answer. */
+  static final byte PACK_KEY_FOLLOWS = 0;
+
   private final Sealer sealer;
   private final int key;
   private final byte[] body;
   private final Request request;
-  private final @Nullable Sealer toReader;
+  private final Scope scope;
+  private final boolean isReader;
+  private final @Nullable Sealer toHolder;
 
   /**
-   * Opens the body of a post.
+   * Opens the body of a post: a frame, and after it the name of the service whose key sealed it, if
+   * one did. Under any other name the node derives another key, which does not open the frame.
    *
    * @throws SealException if it does not open, or its key is a reader's and it is no read; answer
    *     HTTP 401
@@ -23,15 +33,30 @@ public final class Incoming {
    */
   public Incoming(Sealer sealer, byte[] body) {
     this.sealer = sealer;
-    this.key = sealer.keyOf(body);
-    ByteReader in = new ByteReader(Conversation.CACHE.openQuestion(sealer, body));
-    ReaderKey reader = sealer.reader(key);
-    this.toReader = reader == null ? null : reader.answersTo(in.raw(ReaderKey.BYTES));
-    this.request = Request.decode(in.raw(in.remaining()));
-    if (reader != null && !onlyReads(request)) {
+    this.body = body;
+    String service = serviceOf(body);
+    byte[] frame = service.isEmpty() ? body : Arrays.copyOf(body, body.length - service.length());
+    Sealer opener = service.isEmpty() ? sealer : sealer.ofService(service);
+    key = opener.keyOf(frame);
+    ByteReader in = new ByteReader(Conversation.CACHE.openQuestion(opener, frame));
+    if (!service.isEmpty()) {
+      sealer.remember(service, opener);
+    }
+    DerivedKey derived = opener.derived(key);
+    scope = derived == null ? Scope.ALL : derived.scope();
+    isReader = derived != null && !derived.mayPublish;
+    toHolder = derived == null ? null : derived.answersTo(in.raw(DerivedKey.BYTES));
+    request = Request.decode(in.raw(in.remaining()));
+    if (isReader && !onlyReads(request)) {
       throw new SealException("a reader's key cannot change the cache");
     }
-    this.body = body;
+  }
+
+  private static String serviceOf(byte[] body) {
+    int rest = body.length < Sealer.LENGTH_BYTES ? 0 : body.length - ByteBuffer.wrap(body).getInt();
+    return rest > 0 && rest <= Math.min(Scope.NAME_CHARS, body.length)
+        ? new String(body, body.length - rest, rest, ISO_8859_1)
+        : "";
   }
 
   /** A new kind of request is closed to readers until it is listed here. */
@@ -47,38 +72,61 @@ public final class Incoming {
 
   /** Whether the client has a reader's key, and so never publishes. */
   public boolean isReader() {
-    return toReader != null;
+    return isReader;
+  }
+
+  /** The builds that the client's key reaches. */
+  public Scope scope() {
+    return scope;
+  }
+
+  /** Whether the request is about none but those. A node must refuse it otherwise. */
+  public boolean isInScope() {
+    return !(request instanceof Request.OfBuild ofBuild) || scope.admits(ofBuild.fingerprint());
   }
 
   public Request request() {
     return request;
   }
 
-  /** The number of the key under which segments must be sealed for this client. */
+  /**
+   * The number of the key under which segments must be sealed for this client: {@link
+   * SealedSegment#PACK_KEY}, unless it is of the first revision.
+   */
   public int key() {
-    return key;
+    return isOfFirstRevision() ? key : SealedSegment.PACK_KEY;
+  }
+
+  private boolean isOfFirstRevision() {
+    return Sealer.revision(body) == 0 && scope.service().isEmpty();
   }
 
   /** The body of the response. */
   public byte[] answer(Answer answer) {
     ByteWriter out = new ByteWriter();
-    (Sealer.revision(body) == 0 ? answer.forFirstRevision() : answer).write(out);
-    // Another reader could put its own request behind the same nonce, so all of it is the context.
-    return toReader == null
+    if (!isOfFirstRevision()
+        && request instanceof Request.Follow follow
+        && answer instanceof Answer.Segments head
+        && !head.nonces().isEmpty()) {
+      out.u8(PACK_KEY_FOLLOWS).raw(SealedSegment.packKey(sealer, follow.fingerprint()));
+    }
+    (isOfFirstRevision() ? answer.forFirstRevision() : answer).write(out);
+    // Another holder could put its own request behind the same nonce, so all of it is the context.
+    return toHolder == null
         ? Conversation.CACHE.sealAnswer(sealer, body, out.toByteArray())
-        : toReader.seal(0, Hash.of(body).bytes(), out.toByteArray());
+        : toHolder.seal(0, Hash.of(body).bytes(), out.toByteArray());
   }
 
   /**
    * The frames that make the body of the response to {@link Request.Follow}. All but the first are
-   * the same arrays for every follower with this key.
+   * the same arrays for every follower.
    */
   public List<byte[]> answer(
       byte[] position, int reportOneIn, int crowd, List<SealedSegment> segments) {
     List<byte[]> frames = new ArrayList<>();
     List<byte[]> nonces = new ArrayList<>();
     for (SealedSegment segment : segments) {
-      byte[] frame = segment.frame(key);
+      byte[] frame = segment.frame();
       frames.add(frame);
       nonces.add(Sealer.nonce(frame));
     }

@@ -67,6 +67,11 @@ public record NodeStatus(
           notes.and(other.notes));
     }
 
+    /** The name of the service that owns it; empty if there is none, or it holds nothing. */
+    public String service() {
+      return Scope.ownerOf(fingerprint).isEmpty() ? "" : notes.textOf(Note.Kind.SERVICE);
+    }
+
     Build with(BuildNotes other) {
       return new Build(
           fingerprint, epoch, entries, bytes, lastUsedEpochMs, lastSeenInUseEpochMs, other);

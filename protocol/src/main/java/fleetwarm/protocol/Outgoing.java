@@ -1,5 +1,8 @@
 package fleetwarm.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 
 /**
@@ -11,16 +14,24 @@ public final class Outgoing {
   private final int key;
   private final byte[] body;
 
+  /** A node of the first revision names no pack key, and seals segments with the request's. */
+  private volatile Sealer segments;
+
   public Outgoing(Sealer sealer, int key, Request request) {
     ByteWriter out = new ByteWriter();
-    ReaderKey reader = sealer.reader(key);
-    if (reader != null) {
-      out.raw(reader.own().publicKey());
+    DerivedKey derived = sealer.derived(key);
+    if (derived != null) {
+      out.raw(derived.own().publicKey());
     }
     request.write(out);
     this.sealer = sealer;
     this.key = key;
-    this.body = Conversation.CACHE.sealQuestion(sealer, key, out.toByteArray());
+    segments = sealer;
+    byte[] frame = Conversation.CACHE.sealQuestion(sealer, key, out.toByteArray());
+    body =
+        derived == null || derived.service.isEmpty()
+            ? frame
+            : new ByteWriter().raw(frame).raw(derived.service.getBytes(ISO_8859_1)).toByteArray();
   }
 
   /** The body to post to {@link Request#PATH}. */
@@ -30,11 +41,18 @@ public final class Outgoing {
 
   /** Opens the first frame of the response. */
   public Answer openAnswer(byte[] frame) {
-    ReaderKey reader = sealer.reader(key);
-    return Answer.decode(
-        reader == null
+    DerivedKey derived = sealer.derived(key);
+    byte[] plain =
+        derived == null
             ? Conversation.CACHE.openAnswer(sealer, body, frame)
-            : reader.own().answers().open(Hash.of(body).bytes(), frame));
+            : derived.own().answers().open(Hash.of(body).bytes(), frame);
+    if (plain.length == 0 || plain[0] != Incoming.PACK_KEY_FOLLOWS) {
+      return Answer.decode(plain);
+    }
+    ByteReader in = new ByteReader(plain);
+    in.u8();
+    segments = Sealer.ofPack(in.raw(DerivedKey.BYTES));
+    return Answer.decode(in.raw(in.remaining()));
   }
 
   /** Opens a later frame, which {@link Answer.Segments} announced under this nonce. */
@@ -44,6 +62,6 @@ public final class Outgoing {
 
   /** Does the same for the start of a buffer. The segment is valid until that is used again. */
   public Segment openSegmentInPlace(byte[] nonce, byte[] buffer, int frameLength) {
-    return sealer.openByDigest(nonce, buffer, frameLength);
+    return segments.openByDigest(nonce, buffer, frameLength);
   }
 }

@@ -16,6 +16,11 @@ public sealed interface Request {
 
   void write(ByteWriter out);
 
+  /** A request about one build, which only a key with that build in its {@link Scope} may make. */
+  sealed interface OfBuild extends Request {
+    Hash fingerprint();
+  }
+
   /** Reads a whole request, or throws {@link MalformedException}. */
   static Request decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
@@ -45,7 +50,7 @@ public sealed interface Request {
    * first request carries the entries' code only, and a second one the parts that the node lacks.
    */
   record Publish(Hash fingerprint, long epoch, List<Entry> entries, List<Chunk> chunks)
-      implements Request {
+      implements OfBuild {
     static final int KIND = 8;
 
     public Publish {
@@ -77,7 +82,7 @@ public sealed interface Request {
    * @param state a {@link Phrase} for the {@link Census}, or the empty string
    */
   record Follow(Hash fingerprint, String cohort, Cursor cursor, int waitMs, String state)
-      implements Request {
+      implements OfBuild {
     static final int KIND = 2;
 
     public Follow(Hash fingerprint, String cohort, Cursor cursor, int waitMs) {
@@ -108,7 +113,7 @@ public sealed interface Request {
    * {@link Answer.Found}.
    */
   record FetchRoutine(Hash fingerprint, String routine, String cohort, int limit)
-      implements Request {
+      implements OfBuild {
     static final int KIND = 3;
 
     static FetchRoutine read(ByteReader in) {
@@ -124,7 +129,7 @@ public sealed interface Request {
   }
 
   /** Asks for one entry; answered by {@link Answer.Found}. */
-  record FetchName(Hash fingerprint, Hash name) implements Request {
+  record FetchName(Hash fingerprint, Hash name) implements OfBuild {
     static final int KIND = 4;
 
     @Override
@@ -138,7 +143,7 @@ public sealed interface Request {
   record Outcome(long variant, boolean installed) {}
 
   /** A sample of one instance's outcomes, for ranking; answered by {@link Answer.Acknowledged}. */
-  record Report(Hash fingerprint, String cohort, List<Outcome> outcomes) implements Request {
+  record Report(Hash fingerprint, String cohort, List<Outcome> outcomes) implements OfBuild {
     static final int KIND = 5;
 
     static Report read(ByteReader in) {
@@ -181,7 +186,7 @@ public sealed interface Request {
   }
 
   /** Asks which other seeded build is most like this one; answered by {@link Answer.Nearest}. */
-  record Nearest(Hash fingerprint, Traits traits) implements Request {
+  record Nearest(Hash fingerprint, Traits traits) implements OfBuild {
     static final int KIND = 10;
 
     @Override
@@ -202,7 +207,7 @@ public sealed interface Request {
    */
   record Retire(
       Step step, Hash fingerprint, long cluster, long epoch, long attempt, List<Long> tokens)
-      implements Request {
+      implements OfBuild {
     static final int KIND = 12;
 
     /** It raised the epoch of whichever node heard it. */

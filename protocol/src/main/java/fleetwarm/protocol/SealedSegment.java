@@ -1,16 +1,46 @@
 package fleetwarm.protocol;
 
-/** A segment as a node keeps it: sealed once under each key, for any number of followers. */
-public final class SealedSegment {
-  private final long chain;
-  private final byte[][] frames;
+import fleetwarm.codec.ByteWriter;
 
+/**
+ * A segment as a node keeps it: sealed once, for any number of followers with any keys. Each build
+ * has a <em>pack key</em> for that, which a follower learns from the node's answer.
+ */
+public final class SealedSegment {
+  /** Stands for the pack key where a key's number is asked for. */
+  public static final int PACK_KEY = -1;
+
+  private final long chain;
+  private final byte[] frame;
+
+  /** The sealer is a node's. */
   public SealedSegment(Sealer sealer, Segment segment) {
     chain = segment.chain();
-    frames = new byte[sealer.keys()][];
-    for (int key = 0; key < frames.length; key++) {
-      frames[key] = sealer.sealByDigest(key, new byte[] {Conversation.SEGMENT}, segment.encoded());
+    frame =
+        Sealer.ofPack(packKey(sealer, segment.fingerprint())).sealByDigest(0, segment.encoded());
+  }
+
+  /**
+   * It depends on all of a node's fleet keys, in any order. So nodes agree on it, and whoever is
+   * shut out at the end of a rotation does not know the next one.
+   */
+  static byte[] packKey(Sealer sealer, Hash fingerprint) {
+    byte[] key = new byte[DerivedKey.BYTES];
+    for (int i = 0; i < sealer.fleetKeys(); i++) {
+      byte[] inputs = new ByteWriter().raw(sealer.secret(i)).raw(fingerprint.bytes()).toByteArray();
+      byte[] share = DerivedKey.derive("fleetwarm pack key", inputs);
+      for (int at = 0; at < key.length; at++) {
+        key[at] ^= share[at];
+      }
     }
+    return Hash.of(key).bytes(); // The sum itself would show one key's share to the other's holder.
+  }
+
+  /** A build's frame under one of the node's keys, for a follower that knows no pack keys. */
+  public static byte[] reseal(Sealer sealer, Hash fingerprint, byte[] frame, int key) {
+    byte[] context = {Conversation.SEGMENT};
+    return sealer.sealByDigest(
+        key, Sealer.ofPack(packKey(sealer, fingerprint)).open(context, frame));
   }
 
   /** See {@link Segment#chain}. */
@@ -20,11 +50,11 @@ public final class SealedSegment {
 
   /** Its size on the wire. */
   public int bytes() {
-    return frames[0].length;
+    return frame.length;
   }
 
   /** The caller must not change it. */
-  public byte[] frame(int key) {
-    return frames[key];
+  public byte[] frame() {
+    return frame;
   }
 }

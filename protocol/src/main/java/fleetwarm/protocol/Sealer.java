@@ -3,6 +3,8 @@ package fleetwarm.protocol;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +33,23 @@ public final class Sealer {
   private static final int HEADER_BYTES = NONCE_AT + NONCE_BYTES;
   private static final int OVERHEAD = HEADER_BYTES + Crypto.TAG_BYTES;
 
+  private final FleetKey fleetKey;
   private final List<FleetKey.Secret> secrets;
   private final Xaes[] keys;
   private final int[] keyIds;
-  private final byte[] salt = Crypto.current().random(NONCE_BYTES - Long.BYTES);
+  private final byte[] salt;
   private final AtomicLong sealed = new AtomicLong(REVISION << 56);
 
+  /** A node's sealers for the services that have shown their key. */
+  private final Map<String, Sealer> services = new ConcurrentHashMap<>();
+
   public Sealer(FleetKey fleetKey) {
+    this(fleetKey, Crypto.current().random(NONCE_BYTES - Long.BYTES));
+  }
+
+  private Sealer(FleetKey fleetKey, byte[] salt) {
+    this.fleetKey = fleetKey;
+    this.salt = salt;
     secrets = fleetKey.secrets();
     keys = new Xaes[secrets.size()];
     keyIds = new int[keys.length];
@@ -47,23 +59,43 @@ public final class Sealer {
     }
   }
 
+  /** Only for segments, whose nonces are digests and need no salt. */
+  static Sealer ofPack(byte[] packKey) {
+    return new Sealer(FleetKey.of(packKey), new byte[0]);
+  }
+
+  /** A node's sealer for whoever claims to be of this service. */
+  Sealer ofService(String service) {
+    Sealer known = services.get(service);
+    return known != null ? known : new Sealer(fleetKey.answeringService(service, fleetKeys()));
+  }
+
+  /** Call it only once a frame has opened, so that strangers cannot fill the heap with names. */
+  void remember(String service, Sealer its) {
+    services.putIfAbsent(service, its);
+  }
+
+  byte[] secret(int key) {
+    return secrets.get(key).bytes();
+  }
+
   /** How many keys there are. They are numbered from 0, in the key file's order. */
   public int keys() {
     return keys.length;
   }
 
-  /** How many of the first keys are fleet keys, and not a reader's. */
+  /** How many of the first keys are fleet keys, and not derived ones. */
   public int fleetKeys() {
     int count = 0;
-    while (count < keys.length && reader(count) == null) {
+    while (count < keys.length && derived(count) == null) {
       count++;
     }
     return count;
   }
 
   /** Null for a fleet key. */
-  @Nullable ReaderKey reader(int key) {
-    return secrets.get(key).reader();
+  @Nullable DerivedKey derived(int key) {
+    return secrets.get(key).derived();
   }
 
   public byte[] seal(int key, byte[] context, byte[] plain) {
@@ -73,7 +105,8 @@ public final class Sealer {
   }
 
   /** Seals under a nonce that is a keyed digest of the content, for {@link #openByDigest}. */
-  byte[] sealByDigest(int key, byte[] context, byte[] plain) {
+  byte[] sealByDigest(int key, byte[] plain) {
+    byte[] context = {Conversation.SEGMENT};
     return seal(key, digest(key, plain, 0, plain.length), context, plain);
   }
 

@@ -81,7 +81,7 @@ class ReaderKeyTest {
     ACK.write(forged);
     byte[] shared =
         Conversation.CACHE.sealAnswer(otherReader, request.body(), forged.toByteArray());
-    Sealer ownAnswers = otherReader.reader(0).own().answers();
+    Sealer ownAnswers = otherReader.derived(0).own().answers();
     byte[] own = ownAnswers.seal(0, Hash.of(request.body()).bytes(), forged.toByteArray());
 
     assertRefused(() -> new Incoming(otherReader, request.body()));
@@ -105,7 +105,7 @@ class ReaderKeyTest {
     System.arraycopy(real, 9, forged, 9, Sealer.NONCE_BYTES);
     byte[] covered = new ByteWriter().raw(forged, 0, 9).raw(context).toByteArray();
     byte[] plain = segment("evil").encoded();
-    new Xaes(otherReader.reader(0).secret)
+    new Xaes(otherReader.derived(0).secret)
         .cipher(forged, 9)
         .seal(Xaes.gcmNonce(forged, 9), covered, plain, forged, 9 + Sealer.NONCE_BYTES);
 
@@ -115,7 +115,7 @@ class ReaderKeyTest {
 
   @Test
   void request_withAPublicKeyOfSmallOrder_doesNotOpen() {
-    ByteWriter out = new ByteWriter().raw(new byte[ReaderKey.BYTES]);
+    ByteWriter out = new ByteWriter().raw(new byte[DerivedKey.BYTES]);
     FOLLOW.write(out);
 
     assertRefused(

@@ -102,7 +102,8 @@ class SealerTest {
     SegmentWriter writer = new SegmentWriter(Samples.BUILD);
     writer.add(samples.entry("f", "1"), samples.chunks::get);
     Segment segment = writer.flush().get(0);
-    Outgoing request = new Outgoing(sealer, 0, new Request.Status());
+    Outgoing request =
+        new Outgoing(sealer, 0, new Request.Follow(Samples.BUILD, "", Cursor.START, 0));
 
     List<byte[]> frames =
         new Incoming(node, request.body())
@@ -110,11 +111,12 @@ class SealerTest {
 
     byte[] nonce = ((Answer.Segments) request.openAnswer(frames.get(0))).nonces().get(0);
     assertThat(request.openSegment(nonce, frames.get(1)).chain()).isEqualTo(segment.chain());
-    assertThat(sealer.open(new byte[] {Conversation.SEGMENT}, frames.get(1)))
+    byte[] copy = SealedSegment.reseal(node, Samples.BUILD, frames.get(1), 1);
+    assertThat(sealer.open(new byte[] {Conversation.SEGMENT}, copy))
         .as("what an instance of 0.1.0 reads")
         .isEqualTo(segment.encoded());
     writer.add(samples.entry("g", "2"), samples.chunks::get);
-    byte[] unannounced = new SealedSegment(node, writer.flush().get(0)).frame(1);
+    byte[] unannounced = new SealedSegment(node, writer.flush().get(0)).frame();
     assertThatThrownBy(() -> request.openSegment(nonce, unannounced))
         .isInstanceOf(SealException.class);
   }

@@ -14,6 +14,7 @@ import fleetwarm.hotspot.wire.Child;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
+import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.CannotSeed;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
@@ -276,14 +277,14 @@ public final class Instance implements Runnable {
     }
     Options options = given;
     if (options != null && options.statsFile != null) {
-      writeStatistics(options.statsFile);
+      writeStatistics(options.statsFile, options.cache);
     }
   }
 
-  private void writeStatistics(File file) {
+  private void writeStatistics(File file, CacheOptions cache) {
     Fingerprint build = fingerprint;
     try {
-      Hash hash = build != null ? build.get() : Hash.wrap(new byte[Hash.BYTES]);
+      Hash hash = build != null ? cache.place(build.get()) : Hash.wrap(new byte[Hash.BYTES]);
       StatisticsFile.write(file, hash, monitor.latest());
     } catch (IOException | UncheckedIOException e) {
       log.println("fleetwarm: cannot write " + file + ": " + e.getMessage());

@@ -2,8 +2,11 @@ package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -21,7 +24,15 @@ final class CacheOptions {
 
   @Mixin KeyOption key = new KeyOption();
 
+  @Option(
+      names = "--service",
+      paramLabel = "NAME",
+      description = "With the fleet key: see only this service's builds, as its own key would.")
+  @Nullable String service;
+
   CacheAdmin connect() throws IOException {
-    return new CacheAdmin(Address.parseList(cache), key.read(), TIMEOUT);
+    List<Address> addresses = Address.parseList(cache);
+    FleetKey used = service == null ? key.read() : key.read().forService(service);
+    return new CacheAdmin(addresses, used, TIMEOUT);
   }
 }

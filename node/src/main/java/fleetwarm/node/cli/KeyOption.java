@@ -13,7 +13,7 @@ final class KeyOption {
       names = "--key-file",
       paramLabel = "FILE",
       description =
-          "The fleet key. Default: FLEETWARM_KEY_FILE, else fleetwarm/fleet.key in"
+          "The fleet key, or a key derived from it. Default: FLEETWARM_KEY_FILE, else fleetwarm/fleet.key in"
               + " XDG_CONFIG_HOME or ~/.config.")
   @Nullable String file;
 

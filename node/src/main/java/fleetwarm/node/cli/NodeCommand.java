@@ -75,6 +75,15 @@ final class NodeCommand implements Callable<Integer> {
   long buildQuota = Quotas.STANDARD.buildBytes();
 
   @Option(
+      names = "--service-quota",
+      paramLabel = "SIZE",
+      converter = Units.Bytes.class,
+      description =
+          "Refuse publishes of a service whose builds together have this size. Default: a quarter of"
+              + " --disk-quota.")
+  @Nullable Long serviceQuota;
+
+  @Option(
       names = "--disk-quota",
       paramLabel = "SIZE",
       converter = Units.Bytes.class,
@@ -130,7 +139,9 @@ final class NodeCommand implements Callable<Integer> {
         data,
         key.read(),
         acceptLoss,
-        new Quotas(buildQuota, diskQuota));
+        serviceQuota == null
+            ? new Quotas(buildQuota, diskQuota)
+            : new Quotas(buildQuota, serviceQuota, diskQuota));
   }
 
   private static Address one(String text) {

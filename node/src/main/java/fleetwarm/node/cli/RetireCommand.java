@@ -53,7 +53,7 @@ final class RetireCommand implements Callable<Integer> {
       names = "--keep-last",
       paramLabel = "N",
       description =
-          "Every build but the N that were used last. With --unused-for, both must apply.")
+          "Every build but the N of each service that were used last. Builds of no service's key count together if they have the same main class, and the same name but for its version. With --unused-for, both must apply.")
   @Nullable Integer keepLast;
 
   @Option(names = "--dry-run", description = "Only list what would be retired.")
@@ -134,14 +134,14 @@ final class RetireCommand implements Callable<Integer> {
 
   /** Neither a pinned build nor one with no code yet takes one of the places that are kept. */
   private List<Build> choose(Survey survey, long cutoffMs, PrintWriter out) {
-    int places = keepLast == null ? 0 : keepLast;
+    Lineages lineages = new Lineages(keepLast == null ? 0 : keepLast);
     List<Build> chosen = new ArrayList<>();
     for (Build build : survey.builds()) {
       if (build.notes().pinned()) {
         out.println("kept " + Survey.title(build) + ", which is pinned");
-      } else if (places > 0) {
-        places -= build.entries() > 0 ? 1 : 0;
-      } else if (build.bytes() > 0 && build.lastUsedEpochMs() <= cutoffMs) {
+      } else if (!lineages.keeps(build)
+          && build.bytes() > 0
+          && build.lastUsedEpochMs() <= cutoffMs) {
         chosen.add(build);
       }
     }

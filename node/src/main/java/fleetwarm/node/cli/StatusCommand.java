@@ -99,9 +99,20 @@ final class StatusCommand implements Callable<Integer> {
       out.println("No build has entries.");
       return;
     }
-    String row = "%-64s  %5s  %9s  %10s  %10s  %6s  %6s  %s%n";
+    int longest = builds.stream().mapToInt(build -> build.service().length()).max().orElse(0);
+    String service = longest == 0 ? "%.0s" : "%-" + Math.max(longest, "SERVICE".length()) + "s  ";
+    String row = "%-64s  %5s  %9s  %10s  %10s  %6s  %6s  " + service + "%s%n";
     out.printf(
-        row, "BUILD", "EPOCH", "ENTRIES", "STORED", "LAST USED", "SEEDED", "PINNED", "NAMES");
+        row,
+        "BUILD",
+        "EPOCH",
+        "ENTRIES",
+        "STORED",
+        "LAST USED",
+        "SEEDED",
+        "PINNED",
+        "SERVICE",
+        "NAMES");
     for (Build build : builds) {
       BuildNotes notes = build.notes();
       String used = Units.time(System.currentTimeMillis() - build.lastUsedEpochMs()) + " ago";
@@ -114,6 +125,7 @@ final class StatusCommand implements Callable<Integer> {
           used,
           notes.names().isEmpty() ? "-" : notes.seededPercent() + "%",
           notes.pinned() ? "yes" : "-",
+          build.service().isEmpty() ? "-" : build.service(),
           notes.names().isEmpty() ? "-" : String.join(", ", notes.names()));
     }
   }
@@ -197,6 +209,7 @@ final class StatusCommand implements Callable<Integer> {
     for (Build build : builds) {
       JsonObject json = new JsonObject();
       json.addProperty("fingerprint", build.fingerprint().toString());
+      json.addProperty("service", build.service());
       json.addProperty("epoch", build.epoch());
       json.addProperty("entries", build.entries());
       json.addProperty("bytes", build.bytes());

@@ -55,10 +55,12 @@ record Survey(List<NodeAnswer> answers) {
     return survey;
   }
 
-  /** The fingerprint, and the names if there are any. */
+  /** The fingerprint, and the names and the service if there are any. */
   static String title(Build build) {
     List<String> names = build.notes().names();
-    return build.fingerprint() + (names.isEmpty() ? "" : " (" + String.join(", ", names) + ")");
+    return build.fingerprint()
+        + (names.isEmpty() ? "" : " (" + String.join(", ", names) + ")")
+        + (build.service().isEmpty() ? "" : " of " + build.service());
   }
 
   /** Refuses one of a build's several names: even the latest does not run after a rollback. */

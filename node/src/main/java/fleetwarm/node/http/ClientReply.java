@@ -4,6 +4,7 @@ import fleetwarm.node.serve.Reply;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
+import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Sealer;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +32,11 @@ final class ClientReply implements Reply {
   @Override
   public int key() {
     return incoming.key();
+  }
+
+  @Override
+  public Scope scope() {
+    return incoming.scope();
   }
 
   @Override

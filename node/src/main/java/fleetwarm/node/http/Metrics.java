@@ -97,6 +97,7 @@ final class Metrics {
     status.peers().forEach(this::setPeer);
     setRoom(now);
     setNotes(status.builds());
+    setServices(status.builds());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(out, registry.scrape());
@@ -137,6 +138,16 @@ final class Metrics {
                 .mapToDouble(build -> (double) build.notes().minorityAtS())
                 .max()
                 .orElse(0));
+  }
+
+  private void setServices(List<NodeStatus.Build> builds) {
+    Gauge stored = gauge("service_stored_bytes", "A service's part of stored_bytes.", "service");
+    stored.clear();
+    for (NodeStatus.Build build : builds) {
+      if (!build.service().isEmpty()) {
+        stored.labelValues(build.service()).inc((double) build.bytes());
+      }
+    }
   }
 
   /** A peer never seen is as far behind as the process is old, so an alert on its lag fires. */

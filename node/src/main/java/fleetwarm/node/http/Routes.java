@@ -12,14 +12,20 @@ import fleetwarm.node.replica.PeerMessage;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Workshop;
+import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.SealException;
 import io.netty.handler.codec.http.HttpRequest;
 
 /** Opens each request, and takes it to the service or the replica. */
 final class Routes {
+  private static final Answer OUT_OF_SCOPE =
+      new Answer.Refused(
+          Answer.Reason.INVALID, "the build and the key are not of the same service");
+
   final int clusterSize;
 
   private final Service service;
@@ -46,7 +52,8 @@ final class Routes {
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" ->
-            service.status(status -> shop.workers().execute(() -> tellMetrics(status, responder)));
+            service.status(
+                Scope.ALL, status -> shop.workers().execute(() -> tellMetrics(status, responder)));
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");
       }
     } catch (SealException e) {
@@ -99,6 +106,11 @@ final class Routes {
 
   private void serveClient(Incoming incoming, Responder responder) {
     responder.noteKey();
-    service.handle(incoming.request(), new ClientReply(incoming, responder, metrics));
+    ClientReply reply = new ClientReply(incoming, responder, metrics);
+    if (incoming.isInScope()) {
+      service.handle(incoming.request(), reply);
+    } else {
+      reply.answer(OUT_OF_SCOPE);
+    }
   }
 }

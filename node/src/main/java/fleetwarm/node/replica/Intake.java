@@ -87,15 +87,20 @@ final class Intake {
     }
     long slack = lacking.isEmpty() ? PULLED_SLACK_BYTES : 0;
     String why = quotas.whyBuildIsFull(build.bytes() - slack, build.id());
+    Hash fingerprint = build.id().fingerprint();
+    long serviceBytes = store.serviceBytes(fingerprint);
+    why = why != null ? why : quotas.whyServiceIsFull(serviceBytes - slack, fingerprint);
     long free = Math.min(freeBytes, Quotas.RESERVE_BYTES) + slack;
     why = why != null ? why : quotas.whyNodeIsFull(store.bytes() - slack, free);
     // A build must be pinned or named when the cache is full too, and notes are few and tiny.
     // Pins decide what may go to make room, so they may use the ballast.
+    // But no service may fill the others' room with what it calls notes.
     boolean arePins =
         entries.stream().allMatch(entry -> entry.label().routine().equals(Note.Kind.PIN.routine()));
     boolean exempt =
         (lacking.isEmpty() || arePins || freeBytes > NOTE_RESERVE_BYTES)
-            && entries.stream().allMatch(Note::isNote);
+            && entries.stream().allMatch(Note::isNote)
+            && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null;
     if (why != null && !exempt) {
       return full(why);
     }

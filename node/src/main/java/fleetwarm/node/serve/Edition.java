@@ -4,20 +4,20 @@ import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One chain of segments, compressed and sealed once for all its readers, in a file for each key. It
- * starts either with a pack, or in the middle of the log for followers who come from another node.
- * It goes on with every later entry, a slice at a time. Any thread may read it meanwhile.
+ * One chain of segments, compressed and sealed once for all its readers. It starts either with a
+ * pack, or in the middle of the log for followers who come from another node. It goes on with every
+ * later entry, a slice at a time. Any thread may read it meanwhile.
  */
 final class Edition {
   private static final int HEAP_BYTES_PER_FRAME = 160;
@@ -57,7 +57,7 @@ final class Edition {
   private final Workshop shop;
   private final BuildId build;
   private final Scribe scribe;
-  private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
+  private final SegmentFiles files;
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();
   private final AtomicInteger downloads = new AtomicInteger();
   private volatile long awaitedUntilMs = Long.MIN_VALUE;
@@ -87,6 +87,7 @@ final class Edition {
     this.build = build;
     this.from = from;
     scribe = new Scribe(shop, build);
+    files = new SegmentFiles(shop, build.fingerprint());
     state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
   }
 
@@ -134,22 +135,31 @@ final class Edition {
     try {
       for (Segment segment : slice) {
         SealedSegment sealed = new SealedSegment(shop.sealer(), segment);
-        for (int key = 0; key < shop.sealer().keys(); key++) {
-          if (key == files.size()) {
-            files.add(new SegmentFile(shop.room().spool));
-          }
-          files.get(key).append(sealed.frame(key));
-        }
+        files.append(sealed);
         lengthAtChain.put(sealed.chain(), ++segments);
         bytes += sealed.bytes();
       }
       return true;
     } catch (IOException e) {
-      shop.log().warn("cannot write a pack: {}", e.toString());
-      shop.room().spool.noteFailure();
-      close();
+      fail(e);
       return false;
     }
+  }
+
+  /** See {@link SegmentFiles#copy}. A frame that does not open has been damaged on the disk. */
+  Progress copy(int key, State upTo, boolean isPack) {
+    try {
+      return files.copy(key, upTo.segments(), isPack);
+    } catch (IOException | SealException e) {
+      fail(e);
+      return Progress.STUCK;
+    }
+  }
+
+  private void fail(Exception cause) {
+    shop.log().warn("cannot write a pack: {}", cause.toString());
+    shop.room().spool.noteFailure();
+    close();
   }
 
   State state() {
@@ -170,9 +180,9 @@ final class Edition {
     return Math.min(lengthAtChain.getOrDefault(chain, 0), at.segments());
   }
 
-  /** At least one segment of a state; null if the edition has been closed. */
+  /** At least one segment of a state; null if the edition is closed, or not yet copied. */
   @Nullable Stretch hold(int key, int first, int end) {
-    Stretch held = files.get(key).hold(first, end);
+    Stretch held = files.hold(key, first, end);
     if (held == null || held.length() < DOWNLOAD_BYTES) {
       return held;
     }
@@ -198,7 +208,7 @@ final class Edition {
 
   /** An estimate of the heap that its list of segments holds. */
   long heapBytes() {
-    return (long) HEAP_BYTES_PER_FRAME * state.segments() * files.size();
+    return (long) HEAP_BYTES_PER_FRAME * state.segments() * files.count();
   }
 
   boolean isClosed() {
@@ -211,7 +221,7 @@ final class Edition {
       closed = true;
       errand = null;
       scribe.close();
-      files.forEach(SegmentFile::release);
+      files.close();
     }
   }
 }

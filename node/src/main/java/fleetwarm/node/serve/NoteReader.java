@@ -77,6 +77,10 @@ final class NoteReader {
             .map(note -> Traits.parse(note.text()))
             .findFirst()
             .orElse(Traits.NONE);
+    String program = traits.get(Traits.MAIN_CLASS);
+    if (program != null) {
+      notes.add(new Note(Note.Kind.PROGRAM, program, 0));
+    }
     return new Reading(build, count, new BuildNotes(notes), traits);
   }
 

@@ -121,8 +121,7 @@ final class Press {
       return;
     }
     Printing next = new Printing(shop, build.id(), view, afterSlice);
-    LongSupplier unwritten =
-        () -> Math.max(0, build.bytes() - next.edition.bytes()) * shop.sealer().keys();
+    LongSupplier unwritten = () -> Math.max(0, build.bytes() - next.edition.bytes());
     if (shop.room().isLarge(build) && !shop.room().permits.take(this, unwritten)) {
       return;
     }

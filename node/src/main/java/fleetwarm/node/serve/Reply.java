@@ -1,13 +1,17 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Scope;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The way back to a client. End it once, from any thread, by {@link #answer} or {@link #send}. */
 public interface Reply {
-  /** The number of the key under which this client reads segments. */
+  /** See {@link fleetwarm.protocol.Incoming#key}. */
   int key();
+
+  /** The builds that the client's key reaches. Its request is about no other. */
+  Scope scope();
 
   /** Whether the client has a key that cannot publish. */
   boolean isReader();

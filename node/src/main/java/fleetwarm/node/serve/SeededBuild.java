@@ -3,15 +3,21 @@ package fleetwarm.node.serve;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
 import java.util.Comparator;
 import java.util.List;
 
 /** A build with what its seeders said of it, to compare with one that has no entries. */
 record SeededBuild(NodeStatus.Build status, Traits traits) {
-  /** Of equally near builds it takes the one that was named last, and then the largest. */
+  /**
+   * It looks only at the same service. Of equally near builds it takes the one that was named last,
+   * and then the largest.
+   */
   static Answer.Nearest nearest(Request.Nearest request, List<SeededBuild> builds) {
+    String owner = Scope.ownerOf(request.fingerprint());
     return builds.stream()
+        .filter(build -> Scope.ownerOf(build.status.fingerprint()).equals(owner))
         .filter(build -> build.status.entries() > 0 && !build.traits.isEmpty())
         .filter(build -> !build.status.fingerprint().equals(request.fingerprint()))
         .min(

@@ -1,11 +1,13 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Sealer;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,31 @@ final class SegmentFile {
       bytes += frame.length;
       nonces.add(Sealer.nonce(frame));
       starts.add(bytes);
+    }
+  }
+
+  synchronized int segments() {
+    return nonces.size();
+  }
+
+  /** One frame. The maker must not have released the file. */
+  byte[] read(int segment) throws IOException {
+    Stretch stretch = Objects.requireNonNull(hold(segment, segment + 1));
+    byte[] frame = new byte[(int) stretch.length()];
+    spool.waits.begin();
+    try {
+      for (int at = 0; at < frame.length; ) {
+        ByteBuffer piece = ByteBuffer.wrap(frame, at, Math.min(WRITE_BYTES, frame.length - at));
+        int read = file.read(piece, stretch.offset() + at);
+        if (read < 0) {
+          throw new EOFException("a pack's file has been cut");
+        }
+        at += read;
+      }
+      return frame;
+    } finally {
+      spool.waits.end();
+      stretch.release().run();
     }
   }
 

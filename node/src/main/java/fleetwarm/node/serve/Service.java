@@ -14,6 +14,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -65,7 +66,7 @@ public final class Service {
   }
 
   private void logFullness() {
-    String words = fullness().words();
+    String words = fullness(Scope.ALL).words();
     if (words.equals(loggedFullness)) {
       return;
     }
@@ -77,8 +78,8 @@ public final class Service {
     }
   }
 
-  private Fullness fullness() {
-    return Fullness.of(shop.shelf().builds(), shop.room());
+  private Fullness fullness(Scope scope) {
+    return Fullness.of(shop.shelf().builds(), scope, shop.room());
   }
 
   public void handle(Request request, Reply reply) {
@@ -86,9 +87,12 @@ public final class Service {
     try {
       if (request instanceof Request.Status) {
         noteFollowers();
-        status(reply::answer);
+        status(reply.scope(), reply::answer);
       } else if (request instanceof Request.TakeCensus) {
-        List<Census.Group> groups = attendance.groups(shop.nowMs());
+        List<Census.Group> groups =
+            attendance.groups(shop.nowMs()).stream()
+                .filter(group -> reply.scope().admits(group.fingerprint()))
+                .toList();
         shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
       } else if (request instanceof Request.Retire retire) {
         noteFollowers();
@@ -175,13 +179,15 @@ public final class Service {
     shop.replica()
         .withReplicaAndStore(
             (replica, store) -> {
+              Request.Publish stamped;
               try {
                 claimSizes.check(publish, store);
+                stamped = Ownership.stamp(publish, reply.scope(), store);
               } catch (MalformedException e) {
                 reply.answer(invalid(e));
                 return;
               }
-              replica.publish(publish, then);
+              replica.publish(stamped, then);
             });
   }
 
@@ -252,13 +258,17 @@ public final class Service {
   }
 
   /** Calls back on the replica thread. */
-  public void status(Consumer<NodeStatus> then) {
-    shop.replica().withReplica(replica -> then.accept(status(replica)));
+  public void status(Scope scope, Consumer<NodeStatus> then) {
+    shop.replica().withReplica(replica -> then.accept(status(replica, scope)));
   }
 
-  private NodeStatus status(Replica replica) {
-    List<NodeStatus.Build> builds = shop.shelf().builds().stream().map(this::status).toList();
-    String full = fullness().words();
+  private NodeStatus status(Replica replica, Scope scope) {
+    List<NodeStatus.Build> builds =
+        shop.shelf().builds().stream()
+            .filter(build -> scope.admits(build.id().fingerprint()))
+            .map(this::status)
+            .toList();
+    String full = fullness(scope).words();
     return new NodeStatus(
         replica.member(),
         replica.standing().isReady(),
@@ -283,6 +293,6 @@ public final class Service {
         room.spool.bytes(),
         room.spool.freeBytes(),
         room.quotas.diskBytes(),
-        fullness());
+        fullness(Scope.ALL));
   }
 }

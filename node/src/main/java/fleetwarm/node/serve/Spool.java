@@ -20,7 +20,9 @@ import java.util.function.LongSupplier;
  * while it holds the lock, which all of the node's threads need.
  */
 public final class Spool implements AutoCloseable {
-  /** A build at its quota fits under two keys, while its next pack is being pressed. */
+  /**
+   * A build at its quota fits with a copy for old instances, while its next pack is being pressed.
+   */
   private static final int BUILDS_OF_ROOM = 5;
 
   private static final long LEAST_LIMIT_BYTES = 1L << 30;

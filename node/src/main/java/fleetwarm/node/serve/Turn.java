@@ -68,8 +68,7 @@ final class Turn {
     // A reader from another node may only be ahead of the press here.
     boolean mayBeAhead = begun == null && poll.chain() != 0 && press.progressOf(pack) != null;
     int limit = shop.room().budgets.answerSegments();
-    return (!mayBeAhead && poll.send(pack, pack.state(), limit, crowd))
-        || refuseIfStuck(poll, progress);
+    return (!mayBeAhead && send(poll, pack, pack.state(), limit)) || refuseIfStuck(poll, progress);
   }
 
   private boolean feed(Poll poll, long needed) {
@@ -106,12 +105,22 @@ final class Turn {
       return refuseIfStuck(poll, progress);
     }
     if (isDue || edition.read(poll.chain(), state) < state.segments()) {
-      return poll.send(edition, state, Integer.MAX_VALUE, crowd);
+      return send(poll, edition, state, Integer.MAX_VALUE);
     }
     if (progress == Progress.DONE) {
       idle.add(poll);
     }
     return refuseIfStuck(poll, progress);
+  }
+
+  private boolean send(Poll poll, Edition edition, Edition.State state, int limit) {
+    if (poll.send(edition, state, limit, crowd)) {
+      return true;
+    }
+    Progress copied = edition.copy(poll.reply().key(), state, poll.isBoot());
+    hasMore |= copied == Progress.MORE;
+    return poll.send(edition, state, limit, crowd)
+        || (!edition.isClosed() && refuseIfStuck(poll, copied));
   }
 
   /** The polls that are held only because the view has nothing for them. */

@@ -5,6 +5,7 @@ import fleetwarm.node.disk.Disk;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ public final class Store {
   private final Disk disk;
   private final Shelf shelf;
   private final Map<Hash, Holding> builds = new HashMap<>();
+  private final Map<String, Long> bytesByOwner = new HashMap<>();
   private final RecentItems recent = new RecentItems();
   private Commit open = new Commit();
   private @Nullable Commit syncing;
@@ -44,7 +46,7 @@ public final class Store {
     for (Holding build : shelf.builds()) {
       builds.put(build.id().fingerprint(), build);
       lastSequence = Math.max(lastSequence, build.lastSequence());
-      bytes += build.bytes();
+      count(build.id(), build.bytes());
     }
     logEnd = lastSequence;
   }
@@ -75,6 +77,11 @@ public final class Store {
   /** The size of all entries and chunks, before compression. */
   public long bytes() {
     return bytes;
+  }
+
+  /** The same for all builds of the service that owns this one. */
+  public long serviceBytes(Hash fingerprint) {
+    return bytesByOwner.getOrDefault(Scope.ownerOf(fingerprint), 0L);
   }
 
   /** See {@link Disk#placeId}. */
@@ -198,7 +205,12 @@ public final class Store {
     open.namesOf(item.build());
     Hash fingerprint = item.build().fingerprint();
     builds.put(fingerprint, build(fingerprint).plus(item.isEntry() ? 1 : 0, value.length));
-    bytes += value.length;
+    count(item.build(), value.length);
+  }
+
+  private void count(BuildId build, long moreBytes) {
+    bytes += moreBytes;
+    bytesByOwner.merge(Scope.ownerOf(build.fingerprint()), moreBytes, Long::sum);
   }
 
   /** Drops all that the build has in a lower epoch. */
@@ -221,7 +233,7 @@ public final class Store {
     open.names.remove(old.id());
     open.namesOf(next);
     builds.put(next.fingerprint(), Holding.empty(next));
-    bytes -= old.bytes();
+    count(next, -old.bytes());
   }
 
   private void deleteRecord(long sequence) {

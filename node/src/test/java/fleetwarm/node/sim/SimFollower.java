@@ -10,6 +10,7 @@ import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +57,7 @@ final class SimFollower {
     world = schedule.world;
     canary = schedule.canary;
     cohort = world.anyOf(SimCanary.COHORTS);
-    key = world.random.nextInt(sealer.keys());
+    key = world.random.nextInt(SealedSegment.PACK_KEY, sealer.keys());
     opener = new Outgoing(sealer, 0, new Request.Status());
   }
 
@@ -145,10 +147,20 @@ final class SimFollower {
     for (int i = 0; i < head.nonces().size() && i != breaksAt; i++) {
       byte[] frame = new byte[body.getInt(body.position())];
       body.get(frame);
-      check(schedule.sealer.keyOf(frame) == key, () -> "a segment has another key");
-      take(asked, opener.openSegment(head.nonces().get(i), frame));
+      take(asked, open(head.nonces().get(i), frame));
     }
     return breaksAt < 0;
+  }
+
+  /** Simulated answers are not sealed, and so bring no pack key. */
+  private Segment open(byte[] nonce, byte[] frame) {
+    if (key == SealedSegment.PACK_KEY) {
+      check(Arrays.equals(nonce, Sealer.nonce(frame)), () -> "a segment was not announced");
+      byte[] copy = SealedSegment.reseal(schedule.sealer, BUILD, frame, 0);
+      return opener.openSegment(Sealer.nonce(copy), copy);
+    }
+    check(schedule.sealer.keyOf(frame) == key, () -> "a segment has another key");
+    return opener.openSegment(nonce, frame);
   }
 
   private void take(Asked asked, Segment segment) {

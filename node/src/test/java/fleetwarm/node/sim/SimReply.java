@@ -5,6 +5,7 @@ import static fleetwarm.node.sim.Promises.check;
 import fleetwarm.node.serve.Reply;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Scope;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -27,6 +28,11 @@ final class SimReply implements Reply {
   @Override
   public int key() {
     return key;
+  }
+
+  @Override
+  public Scope scope() {
+    return Scope.ALL;
   }
 
   @Override

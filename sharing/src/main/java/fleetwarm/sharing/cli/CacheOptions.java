@@ -30,7 +30,7 @@ public final class CacheOptions {
   private String cohort = "";
   private String name = "";
   private long seedingSinceS;
-  private volatile boolean hasReadKey;
+  private volatile @Nullable FleetKey lastKey;
 
   public CacheOptions() {
     this(new Variables());
@@ -97,7 +97,7 @@ public final class CacheOptions {
   public FleetKey key() throws IOException {
     try {
       FleetKey key = FleetKey.read(FleetKey.locate(keyFile, environment));
-      hasReadKey = true;
+      lastKey = key;
       return key;
     } catch (IOException e) {
       String advice = ". Name it with --key-file or FLEETWARM_KEY_FILE.";
@@ -108,13 +108,19 @@ public final class CacheOptions {
   /** Whether a cache is named and its key cannot be read. Any thread may call it. */
   public boolean lacksKey() {
     try {
-      if (namesACache() && !hasReadKey) {
+      if (namesACache() && lastKey == null) {
         key();
       }
       return false;
     } catch (IOException e) {
       return true;
     }
+  }
+
+  /** The fingerprint under which the cache knows some code, if it can be reached at all. */
+  public Hash place(Hash fingerprint) {
+    FleetKey key = lacksKey() ? null : lastKey;
+    return key == null ? fingerprint : key.scope().place(fingerprint);
   }
 
   /** For an instance. Returns null if no cache was named. */
@@ -141,8 +147,13 @@ public final class CacheOptions {
   /** For a tool that fetches a pack, and must not count as one of the build's instances. */
   public CacheClient.Config onlookerConfig(Hash fingerprint) throws IOException {
     FleetKey key = key();
+    FleetKey reader = key.mayPublish() ? key.forReaders() : key;
+    // The fleet key reaches a service's build, but its reader does not.
     return new CacheClient.Config(
-        addresses, key.mayPublish() ? key.forReaders() : key, fingerprint, Onlooker.mark(cohort));
+        addresses,
+        reader.scope().admits(place(fingerprint)) ? reader : key,
+        fingerprint,
+        Onlooker.mark(cohort));
   }
 
   /** For a tool, which cannot do without the cache. */

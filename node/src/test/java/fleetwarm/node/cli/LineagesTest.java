@@ -1,0 +1,76 @@
+package fleetwarm.node.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Note;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LineagesTest {
+  private final FleetKey fleet = FleetKey.generate();
+  private final Lineages lineages = new Lineages(1);
+  private byte builds;
+
+  @ParameterizedTest
+  @CsvSource({
+    "pay-1.4.0, pay",
+    "pay-1.4.0-rc1, pay",
+    "pay:v7, pay",
+    "pay@fd5bf258, pay",
+    "shard-2-v3, shard-2",
+    "3ds-gateway-v3, 3ds-gateway",
+    "3ds, 3ds",
+    "pay-3ds, pay-3ds",
+    "s3, s3",
+    "main, main",
+    "v1, ''",
+    "1.4.0, ''",
+    "ad5bf258, ''"
+  })
+  void stemOf_aName_dropsOnlyItsVersion(String name, String stem) {
+    assertThat(Lineages.stemOf(name)).isEqualTo(stem);
+  }
+
+  @Test
+  void keeps_withServicesKeys_countsByKeyAlone() {
+    assertThat(keeps("pay", 1, "Main", "app-2")).isTrue();
+    assertThat(keeps("shop", 1, "Main", "app-1")).isTrue();
+    assertThat(keeps("", 1, "Main", "app-1")).isTrue();
+    assertThat(keeps("pay", 1, "Renamed", "other")).isFalse();
+  }
+
+  @Test
+  void keeps_withoutThem_sparesWhateverDiffersInProgramOrName() {
+    assertThat(keeps("", 1, "Bootstrap", "pay-3")).isTrue();
+    assertThat(keeps("", 1, "Bootstrap", "shop-3")).isTrue();
+    assertThat(keeps("", 1, "Worker", "pay-3")).isTrue();
+    assertThat(keeps("", 1, "Bootstrap")).isTrue();
+    assertThat(keeps("", 1, "Bootstrap", "pay-2", "refunds-2")).isTrue();
+    assertThat(keeps("", 1, "Bootstrap", "pay-1", "shop-1")).isFalse();
+  }
+
+  @Test
+  void keeps_buildWithNoCode_takesNoPlaceAndGoesAfterALaterOne() {
+    assertThat(keeps("pay", 0, "", "v3")).isTrue();
+    assertThat(keeps("pay", 1, "Main", "v2")).isTrue();
+    assertThat(keeps("shop", 0, "", "v1")).isTrue();
+    assertThat(keeps("pay", 0, "", "v1")).isFalse();
+  }
+
+  private boolean keeps(String service, int entries, String program, String... names) {
+    FleetKey key = service.isEmpty() ? fleet : fleet.forService(service);
+    Hash fingerprint = key.scope().place(Hash.of(new byte[] {builds++}));
+    List<Note> notes = new ArrayList<>(List.of(new Note(Note.Kind.PROGRAM, program, 0)));
+    for (String name : names) {
+      notes.add(new Note(Note.Kind.NAME, name, 1));
+    }
+    return lineages.keeps(new Build(fingerprint, 0, entries, 1, 0, 0, new BuildNotes(notes)));
+  }
+}
