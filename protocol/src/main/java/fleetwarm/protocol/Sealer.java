@@ -176,7 +176,10 @@ public final class Sealer {
         return key;
       }
     }
-    throw new SealException("the frame is sealed with another fleet key");
+    throw new SealException(
+        salt.length == 0
+            ? "a segment is of another build"
+            : "the frame is sealed with another fleet key");
   }
 
   /** The length of the frame that starts with these four bytes, or a {@link SealException}. */

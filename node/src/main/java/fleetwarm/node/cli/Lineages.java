@@ -20,6 +20,11 @@ final class Lineages {
 
   private static final Pattern STEM_AND_VERSION = Pattern.compile("(?:(.*)[-_:@/ ])?" + VERSION);
 
+  /** These run anybody's code, so they say nothing of the service. */
+  private static final Pattern CONTAINER =
+      Pattern.compile(
+          "(org\\.(apache|eclipse|jboss|springframework)|io\\.(quarkus|vertx|ktor)|play|clojure)\\..*");
+
   private record Lineage(String owner, String program, String stem) {}
 
   private final int places;
@@ -43,6 +48,8 @@ final class Lineages {
     boolean hasPlace = false;
     for (Lineage lineage : lineagesOf(build, owner)) {
       hasPlace |= seen.merge(lineage, 1, Integer::sum) <= places;
+      hasPlace |=
+          places > 0 && lineage.stem.isEmpty() && CONTAINER.matcher(lineage.program).matches();
     }
     return hasPlace;
   }

@@ -57,6 +57,12 @@ class LineagesTest {
   }
 
   @Test
+  void keeps_containersWhoseNamesAreOnlyVersions_sparesAll() {
+    assertThat(keeps("", 1, "org.apache.catalina.startup.Bootstrap", "v2")).isTrue();
+    assertThat(keeps("", 1, "org.apache.catalina.startup.Bootstrap", "v1")).isTrue();
+  }
+
+  @Test
   void keeps_buildWithNoCode_takesNoPlaceAndGoesAfterALaterOne() {
     assertThat(keeps("pay", 0, "", "v3")).isTrue();
     assertThat(keeps("pay", 1, "Main", "v2")).isTrue();
