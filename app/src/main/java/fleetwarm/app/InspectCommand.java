@@ -128,9 +128,13 @@ final class InspectCommand {
     if (statuses.isEmpty()) {
       throw new IOException("no node could answer (" + answers.get(0).problem() + ")");
     }
-    return NodeStatus.ofOneCluster(statuses).stream()
-        .flatMap(status -> status.builds().stream())
-        .filter(each -> each.notes().namedAtS(name) > 0)
+    List<NodeStatus.Build> named =
+        NodeStatus.ofOneCluster(statuses).stream()
+            .flatMap(status -> status.builds().stream())
+            .filter(each -> each.notes().namedAtS(name) > 0)
+            .toList();
+    NodeStatus.checkOneService(named, name);
+    return named.stream()
         .max(Comparator.comparingLong(each -> each.notes().namedAtS(name)))
         .orElseThrow(
             () -> new IOException("no build is named '" + name + "'; see 'fleetwarm status'"))

@@ -2,6 +2,7 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -110,6 +111,13 @@ public record NodeStatus(
                     (List<NodeStatus> cluster) -> members(cluster, NodeStatus::ready))
                 .thenComparingLong(cluster -> members(cluster, any -> true)))
         .orElse(List.of());
+  }
+
+  /** The fleet key sees every service, and must not take one's name for another's. */
+  public static void checkOneService(List<Build> named, String name) throws IOException {
+    if (named.stream().map(build -> Scope.ownerOf(build.fingerprint)).distinct().count() > 1) {
+      throw new IOException("several services have a build named '" + name + "'; use one's key");
+    }
   }
 
   /** How many distinct members have answered so. */
