@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * not read holds one response and one buffer of input at most.
  */
 final class Connection {
-  /** For a request to arrive whole after its first byte, or for a response to be taken. */
+  /** For a request to arrive whole after its first byte, or for more of a response to be taken. */
   static final long TRANSFER_LIMIT_NS = 10_000_000_000L;
 
   /** Longer than load balancers keep an idle connection, so that they are the ones to close it. */
@@ -28,6 +28,7 @@ final class Connection {
   private final SelectionKey key;
   private final Endpoints endpoints;
   private final BusyClock busy;
+  private final Backlog backlog;
 
   /** The request that is arriving. */
   private @Nullable RequestParser parser;
@@ -35,7 +36,7 @@ final class Connection {
   /** A request that is whole, and that the endpoints hold back. */
   private @Nullable Request heldBack;
 
-  private @Nullable ByteBuffer unsent;
+  private @Nullable Unsent unsent;
 
   /** Input that came behind the request whose response is unsent. */
   private @Nullable ByteBuffer unparsed;
@@ -47,7 +48,8 @@ final class Connection {
   /** When the last turn ended, by the busy clock. */
   private long servedNs;
 
-  Connection(SelectionKey key, Endpoints endpoints, BusyClock busy) {
+  Connection(SelectionKey key, Endpoints endpoints, BusyClock busy, Backlog backlog) {
+    this.backlog = backlog;
     this.channel = (SocketChannel) key.channel();
     this.key = key;
     this.endpoints = endpoints;
@@ -77,6 +79,7 @@ final class Connection {
       answer(heldBack, keepOpen);
       input = unparsed;
     } else if (unsent != null) {
+      deadlineNs = parser == null ? System.nanoTime() + TRANSFER_LIMIT_NS : deadlineNs;
       write(unsent);
       input = unparsed;
     } else if (channel.read(scratch.clear()) < 0) {
@@ -120,7 +123,7 @@ final class Connection {
     if (request != null) {
       answer(request, keepOpen);
     } else if (parser.takeExpectation()) {
-      write(ByteBuffer.wrap(CONTINUE));
+      write(backlog.add(ByteBuffer.wrap(CONTINUE)));
     }
   }
 
@@ -140,8 +143,8 @@ final class Connection {
 
   /** Turns away the request that is arriving, to free its memory. */
   void shed() throws IOException {
-    if (unsent != null) {
-      close();
+    if (parser != null && unsent != null) {
+      close(); // It has not even taken the word to continue.
     } else if (parser != null) {
       respond(Response.NO_ROOM, false, true);
     }
@@ -152,19 +155,23 @@ final class Connection {
     heldBack = null;
     answered++;
     closing = !keepAlive;
-    deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
-    ByteBuffer bytes;
+    Unsent bytes;
     try {
-      bytes = response.encode(keepAlive, withBody);
+      bytes = backlog.add(response.encode(keepAlive, withBody));
     } catch (OutOfMemoryError e) {
-      bytes = Response.TOO_LARGE.encode(keepAlive, withBody);
+      bytes = backlog.add(Response.TOO_LARGE.encode(keepAlive, withBody));
+    } catch (IOException e) {
+      bytes = backlog.add(endpoints.cannotKeepAnswer(e).encode(keepAlive, withBody));
     }
+    deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
     write(bytes);
   }
 
-  private void write(ByteBuffer bytes) throws IOException {
-    channel.write(bytes);
-    unsent = bytes.hasRemaining() ? bytes : null;
+  private void write(Unsent bytes) throws IOException {
+    unsent = bytes;
+    if (bytes.writeTo(channel)) {
+      dropUnsent();
+    }
     key.interestOps(unsent == null ? SelectionKey.OP_READ : SelectionKey.OP_WRITE);
     if (unsent == null && closing) {
       // Closing with input unread would reset the connection, and could destroy the response.
@@ -172,6 +179,13 @@ final class Connection {
       channel.shutdownOutput();
     } else if (unsent == null && parser == null) {
       deadlineNs = System.nanoTime() + IDLE_LIMIT_NS;
+    }
+  }
+
+  private void dropUnsent() {
+    if (unsent != null) {
+      unsent.release();
+      unsent = null;
     }
   }
 
@@ -185,14 +199,12 @@ final class Connection {
   }
 
   int heldBytes() {
-    return (parser == null ? 0 : parser.heldBytes())
-        + (unsent == null ? 0 : unsent.capacity())
-        + (unparsed == null ? 0 : unparsed.capacity());
+    return (parser == null ? 0 : parser.heldBytes()) + (unparsed == null ? 0 : unparsed.capacity());
   }
 
   void close() {
     parser = null;
-    unsent = null;
+    dropUnsent();
     unparsed = null;
     try {
       channel.close();

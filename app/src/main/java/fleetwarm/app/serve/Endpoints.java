@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.app.PlainText;
 import fleetwarm.app.requests.Handler;
+import java.io.IOException;
 import java.io.PrintStream;
 
 /** What each path of {@code serve} answers. */
@@ -76,6 +77,13 @@ final class Endpoints {
     } finally {
       metrics.record(System.nanoTime() - startNs);
     }
+  }
+
+  /** In place of an answer that there is no room for. Not 503: the guest has done the request. */
+  Response cannotKeepAnswer(IOException cause) {
+    log.println("fleetwarm: cannot keep an answer in java.io.tmpdir until it is read: " + cause);
+    return Response.text(
+        "500 Internal Server Error", "the request was handled, but too many answers are unread\n");
   }
 
   private Response explain(byte[] question) {

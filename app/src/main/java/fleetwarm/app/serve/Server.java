@@ -17,7 +17,7 @@ import java.util.Set;
  * Accepts connections and serves those that are ready, all on the thread that calls {@code run}.
  */
 public final class Server implements RequestLoop {
-  /** The limit on unfinished requests and unsent responses, over all connections. */
+  /** The memory for unfinished requests over all connections. Unsent responses have as much. */
   private static final long MAX_HELD_BYTES = 32 << 20;
 
   /** How long readiness waits for the boot pack. The promise is 200 ms. */
@@ -32,6 +32,7 @@ public final class Server implements RequestLoop {
   private final SelectionKey accepting;
   private final PrintStream log;
   private final ByteBuffer scratch = ByteBuffer.allocate(32 << 10);
+  private final Backlog unsent;
   private final BusyClock busy = new BusyClock();
   private final ConnectionLimit limit = new ConnectionLimit();
   private volatile boolean stopping;
@@ -40,6 +41,11 @@ public final class Server implements RequestLoop {
 
   /** Binds the address. Connections wait in the kernel's queue until {@link #run} is called. */
   public Server(InetSocketAddress address, PrintStream log) throws IOException {
+    this(address, log, new Backlog(MAX_HELD_BYTES, System.getProperty("java.io.tmpdir")));
+  }
+
+  Server(InetSocketAddress address, PrintStream log, Backlog unsent) throws IOException {
+    this.unsent = unsent;
     this.log = log;
     selector = Selector.open();
     listener = ServerSocketChannel.open();
@@ -67,6 +73,7 @@ public final class Server implements RequestLoop {
         key.channel().close();
       }
       selector.close();
+      unsent.close();
     }
   }
 
@@ -148,8 +155,10 @@ public final class Server implements RequestLoop {
   private void serve(Connection client) {
     heldBytes -= client.heldBytes();
     try {
-      client.onReady(scratch, !stopping);
-      if (heldBytes > MAX_HELD_BYTES && client.heldBytes() > Endpoints.SMALL_BYTES) {
+      // Input behind an unsent response cannot be shed, so little is read while memory is short.
+      boolean full = heldBytes > MAX_HELD_BYTES;
+      client.onReady(full ? scratch.clear().slice(0, Endpoints.SMALL_BYTES) : scratch, !stopping);
+      if (full && client.heldBytes() > Endpoints.SMALL_BYTES) {
         client.shed();
       }
     } catch (IOException e) {
@@ -167,7 +176,7 @@ public final class Server implements RequestLoop {
         }
         SelectionKey key =
             channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-        key.attach(new Connection(key, endpoints, busy));
+        key.attach(new Connection(key, endpoints, busy, unsent));
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       }
     } catch (IOException e) {

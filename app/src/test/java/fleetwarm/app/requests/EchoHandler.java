@@ -5,8 +5,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Answers a request with itself in brackets, slowly if it is "sleep MS", and works off {@code
- * slices}.
+ * Answers a request with itself in brackets, slowly if it is "sleep MS" and a million times if it
+ * starts with "many", and works off {@code slices}.
  */
 public final class EchoHandler implements Handler {
   public final AtomicInteger slices = new AtomicInteger();
@@ -19,7 +19,7 @@ public final class EchoHandler implements Handler {
         LockSupport.parkNanos(endNs - System.nanoTime());
       }
     }
-    return "[" + request + "]";
+    return ("[" + request + "]").repeat(request.startsWith("many") ? 1_000_000 : 1);
   }
 
   @Override
@@ -29,7 +29,8 @@ public final class EchoHandler implements Handler {
 
   @Override
   public Map<String, Long> statistics() {
-    return Map.of("waiting", 3L, "compile_cpu_ms", 1500L, "rejected_malformed", 2L);
+    return Map.of(
+        "waiting", 3L, "publishes_spooled", 4L, "compile_cpu_ms", 1500L, "rejected_malformed", 2L);
   }
 
   @Override

@@ -10,13 +10,17 @@ import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +30,7 @@ class ServerTest {
 
   private final EchoHandler handler = new EchoHandler();
   private final List<Socket> sockets = new ArrayList<>();
+  @TempDir private Path folder;
   private Server server;
   private InetSocketAddress address;
   private FutureTask<Void> running;
@@ -33,7 +38,11 @@ class ServerTest {
   @BeforeEach
   void start() throws IOException {
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new Server(anyPort, new PrintStream(OutputStream.nullOutputStream()));
+    server =
+        new Server(
+            anyPort,
+            new PrintStream(OutputStream.nullOutputStream()),
+            new Backlog(1 << 20, folder.toString()));
     address = server.address();
     running =
         new FutureTask<>(
@@ -134,6 +143,7 @@ class ServerTest {
     exchange(post("a"));
     assertThat(exchange("GET /metrics HTTP/1.1\r\n\r\n"))
         .contains("\nfleetwarm_instance_request_seconds_count 1\n")
+        .contains("gauge\nfleetwarm_instance_publishes_spooled 4\n")
         .contains("gauge\nfleetwarm_instance_waiting 3\n")
         .contains("counter\nfleetwarm_instance_compile_cpu_seconds_total 1.5\n")
         .contains("\nfleetwarm_instance_refusals_total{reason=\"malformed\"} 2\n");
@@ -173,6 +183,42 @@ class ServerTest {
     assertThat(silent.getInputStream().read()).isEqualTo(-1);
     send(prompt, body.substring(1000));
     assertThat(receive(prompt)).isEqualTo("200 [" + body + "]");
+  }
+
+  @Test
+  void run_unreadAnswersPastTheLimit_holdsUpNoRequestAndCutsNoAnswer() throws IOException {
+    List<Socket> slow = List.of(unread("many 0"), unread("many 1"), unread("many 2"));
+
+    for (int size : new int[] {1, 3_900, 5_000, 200_000}) {
+      String body = "x".repeat(size);
+      assertThat(exchange(post(body))).isEqualTo("200 [" + body + "]");
+    }
+
+    for (int i : new int[] {1, 2, 0}) {
+      String whole = "200 " + ("[many " + i + "]").repeat(1_000_000);
+      assertThat(receive(slow.get(i)).equals(whole)).isTrue();
+    }
+  }
+
+  @Test
+  void run_noFileForUnreadAnswers_saysSoInPlaceOfTheNext() throws IOException {
+    Files.delete(folder);
+    Socket slow = unread("many 0");
+
+    assertThat(exchange(post("many 1"))).startsWith("500 the request was handled");
+    assertThat(exchange(post("small"))).isEqualTo("200 [small]");
+    assertThat(receive(slow).length()).isEqualTo(8_000_004);
+    assertThat(exchange(post("many 1")).length()).isEqualTo(8_000_004);
+  }
+
+  /** Returns once the answer has begun to arrive. */
+  private Socket unread(String request) throws IOException {
+    Socket socket = connect();
+    send(socket, post(request));
+    while (socket.getInputStream().available() == 0) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    return socket;
   }
 
   @Test
