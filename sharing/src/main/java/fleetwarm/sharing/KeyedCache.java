@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,7 +187,7 @@ public final class KeyedCache<V> implements AutoCloseable {
         return made;
       }
       // A name is numbered for good, so a key that the cache lacks is wanted only once it compiles.
-      if (onMachine(locked -> mayBeCached())) {
+      if (isCached()) {
         made = loadCached(onMachine(locked -> slot()));
       }
       if (made == null) {
@@ -199,10 +200,17 @@ public final class KeyedCache<V> implements AutoCloseable {
       return made;
     }
 
-    private boolean mayBeCached() {
-      return sharing.find(name) >= 0
-          || (sharing.budget.hasMarks() && sharing.budget.isMarked(name))
-          || (sharing.awaitsPack() && System.nanoTime() - startNs < PACK_WAIT_NS);
+    /** Tells whether the cache has named the key, and waits for that while the pack may come. */
+    private boolean isCached() {
+      awaitPack(locked -> locked.find(name) >= 0);
+      return onMachine(locked -> locked.find(name) >= 0);
+    }
+
+    private void awaitPack(Predicate<Sharing<Object>> enough) {
+      while (System.nanoTime() - startNs < PACK_WAIT_NS
+          && onMachine(locked -> !enough.test(locked) && locked.awaitsPack())) {
+        LockSupport.parkNanos(RECHECK_NS);
+      }
     }
 
     private Slot<Object> slot() {
@@ -216,10 +224,8 @@ public final class KeyedCache<V> implements AutoCloseable {
     }
 
     private @Nullable V loadCached(Slot<Object> slot) {
-      while (onMachine(locked -> !slot.fill() && locked.awaitsPack())
-          && System.nanoTime() - startNs < PACK_WAIT_NS) {
-        LockSupport.parkNanos(RECHECK_NS);
-      }
+      awaitPack(locked -> slot.fill());
+      onMachine(locked -> slot.fill());
       for (byte[] cached = bytes; cached != null; cached = bytes) {
         try {
           return load.apply(cached);
