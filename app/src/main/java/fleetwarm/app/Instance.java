@@ -152,7 +152,8 @@ final class Instance extends Thread {
                   System.getenv(),
                   output.out,
                   output.err,
-                  new PublicNames(options.publicPatterns)));
+                  new PublicNames(options.publicPatterns)),
+              options.heap);
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
         tiering =

@@ -1,5 +1,6 @@
 package fleetwarm.app;
 
+import fleetwarm.runtime.HeapLimit;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.StatisticsFile;
@@ -19,6 +20,7 @@ final class InstanceOptions {
   final CacheOptions cache = new CacheOptions();
   final Map<String, String> properties = new HashMap<>();
   final List<String> publicPatterns = new ArrayList<>();
+  HeapLimit heap = HeapLimit.standard();
   String classPath = ".";
   @Nullable String pluginPath;
   boolean interpretOnly;
@@ -53,6 +55,7 @@ final class InstanceOptions {
     }
     options.outEncoding = options.encoding("stdout.encoding");
     options.errEncoding = options.encoding("stderr.encoding");
+    options.heap = GuestHeap.limit(System.getProperty(GuestHeap.PROPERTY));
     options.cache.check();
     if (options.seed && (options.interpretOnly || !options.cache.namesACache())) {
       throw new UsageException("--seed needs a cache, and cannot go with --interpret-only");

@@ -221,8 +221,7 @@ final class InstructionParser {
     } else {
       initialize(path, type);
       Node object = new Node(Op.NEW_OBJECT, Kinds.REFERENCE).subject(type).nonNull();
-      object.state = path.guardState(); // For a full heap.
-      path.push(graph.append(path, object), 1);
+      path.push(graph.guard(path, object), 1); // Even an unused one fails in a full heap.
     }
     return true;
   }

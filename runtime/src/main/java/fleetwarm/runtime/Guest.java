@@ -30,9 +30,14 @@ public final class Guest {
   private final Machine machine;
 
   public Guest(ClassSource source, Host host) {
+    this(source, host, HeapLimit.standard());
+  }
+
+  public Guest(ClassSource source, Host host, HeapLimit limit) {
     this.host = host;
     StandardLibrary library = new StandardLibrary(host);
-    this.machine = new Machine(new Modules(source, library, new Provenance(host.publicNames())));
+    this.machine =
+        new Machine(new Modules(source, library, new Provenance(host.publicNames())), limit);
     library.attach(machine);
   }
 

@@ -31,6 +31,7 @@ public final class Service {
 
   /** For a caller that must tell a failure from a response that only looks like one. */
   public String answer(String request) throws Escaped {
+    machine.admitRequest(request);
     Frame frame = machine.frameAt(0);
     frame.refs[0] = request;
     try {

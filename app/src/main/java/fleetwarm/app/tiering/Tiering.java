@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Counts heat, asks for compiles, and gives {@link Sharing} short slices of the guest thread. */
 public final class Tiering implements Tier {
   private static final int RESULTS_PER_SLICE = 16;
+
+  /** Received code must fit into the part of the host's heap that the guest cannot have. */
+  private static final long MAX_RECEIVED_BYTES = 128 << 20;
 
   /** How often the share of work in saved code is taken, and how long a start is left alone. */
   private static final long SHARE_INTERVAL_NS = 1_000_000_000;
@@ -77,7 +81,11 @@ public final class Tiering implements Tier {
       PrintStream log,
       boolean timed) {
     Sharing.Wiring wiring =
-        new Sharing.Wiring(cache == null ? null : new ClientTransport(cache, log), wake);
+        new Sharing.Wiring(
+            cache == null ? null : new ClientTransport(cache, log),
+            wake,
+            Math.min(guest.machine().heapLimit().stockBytes() / 8, MAX_RECEIVED_BYTES),
+            new Random());
     return new Tiering(guest, Thresholds.standard(), new CompileThread(), wiring, timed).attach();
   }
 

@@ -13,12 +13,13 @@ public class FullHeapTest {
   @Test
   void generatedPrograms_whoseAllocationsKeepFailingOnce_agreeInEveryTier()
       throws ReflectiveOperationException {
+    Patch askingEachTime = Patch.emptying("fleetwarm.runtime.exec.Quota", "grant");
     Patch failing =
         Patch.thenCalling(
             "fleetwarm.runtime.exec.Headroom", "require", FullHeapTest.class, "failNowAndThen");
 
     assertThat(
-            new PatchedProduct(List.of(failing))
+            new PatchedProduct(List.of(failing, askingEachTime))
                 .failureOf(DifferentialTest.class, "check_moreProgramsUnderAFullAudit"))
         .isNull();
   }

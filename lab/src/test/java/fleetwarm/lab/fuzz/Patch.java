@@ -34,6 +34,17 @@ record Patch(String className, String method, Consumer<InsnList> edit) {
         });
   }
 
+  /** Makes a void method without branches do nothing. */
+  static Patch emptying(String className, String method) {
+    return new Patch(
+        className,
+        method,
+        code -> {
+          code.insert(new FrameNode(Opcodes.F_SAME, 0, null, 0, null));
+          code.insert(new InsnNode(Opcodes.RETURN));
+        });
+  }
+
   /** Makes every {@code equals} in a method say yes. */
   static Patch alwaysEqual(String className, String method) {
     return new Patch(

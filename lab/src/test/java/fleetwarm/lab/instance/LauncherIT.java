@@ -85,7 +85,7 @@ class LauncherIT {
 
   @ParameterizedTest
   @CsvSource({
-    "FLEETWARM_JAVA_OPTS, -Xmx128m, MaxHeapSize=134217728",
+    "FLEETWARM_JAVA_OPTS, -XX:MaxHeapSize=128m, MaxHeapSize=134217728",
     "FLEETWARM_JAVA_OPTS, -XX:+UseG1GC, +UseG1GC",
     "FLEETWARM_JAVA_OPTS, -XX:+UseParallelGC -Xms64m -Xmx64m, +UseParallelGC",
     "JAVA_TOOL_OPTIONS, -XX:+UseG1GC -Xmx128m, MaxHeapSize=134217728"

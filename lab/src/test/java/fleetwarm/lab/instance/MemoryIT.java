@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,34 @@ class MemoryIT {
         }
         static int both(int size) { byte[] first = make(size); return buffer(size) + first.length; }
         static int list() { for (Link head = null; ; ) head = new Link(head); }
+        static final String SHARED = "shared".repeat(10);
+        static Object value(int i) {
+          switch (i % 9) {
+            case 0: return "text " + i;
+            case 1: return (long) i;
+            case 2: return new int[3][i % 5];
+            case 3: return new StringBuilder().append(SHARED).append(i);
+            case 4: return ("a b " + i).split(" ");
+            case 5: try { return 1 / (i - i); } catch (ArithmeticException e) { return e; }
+            case 6: return new Object[] {SHARED, SHARED, new Link(null) == null}.clone();
+            case 7: return (Runnable) () -> make(i);
+            default: return make(buffer(i % 300));
+          }
+        }
+        static int count(int most) {
+          int count = 0;
+          try {
+            for (Object[] head = null; count < most; count++) head = new Object[] {head, value(count)};
+          } catch (OutOfMemoryError e) { return count; }
+          return count;
+        }
+        static int links(int most) {
+          int count = 0;
+          try {
+            for (Link head = null; count < most; count++) head = new Link(head);
+          } catch (OutOfMemoryError e) { return count; }
+          return count;
+        }
         static int intern(int count) {
           String padding = "x".repeat(10_000);
           for (int i = 0; i < count; i++) (padding + i).intern();
@@ -57,6 +86,8 @@ class MemoryIT {
             case "natives": return "" + natives(size);
             case "both": return "" + both(size);
             case "intern": return "" + intern(size);
+            case "count": return "" + count(size);
+            case "links": return "" + links(size);
             case "list": return "" + list();
             default: try { return "" + list(); } catch (OutOfMemoryError e) { return "too big"; }
           }
@@ -98,12 +129,42 @@ class MemoryIT {
     assertThat(replay(tier, "intern 20000\n")).containsExactly("20000");
   }
 
+  @Test
+  void replay_anyTierAndCollector_runsOutAtTheSameObject() throws Exception {
+    String requests = "count 100\n".repeat(2000) + "count 9999999\n".repeat(2);
+
+    List<String> interpreted = replay("-Xmx8m", "--interpret-only", requests);
+
+    assertThat(Integer.parseInt(interpreted.get(2000))).isBetween(10_000, 100_000);
+    assertThat(interpreted.get(2001)).isEqualTo(interpreted.get(2000));
+    assertThat(replay("-Xmx8m", "-Dtier=optimized", requests)).isEqualTo(interpreted);
+    assertThat(replay("-Xmx8m -XX:+UseG1GC", "-Dtier=optimized", requests)).isEqualTo(interpreted);
+  }
+
+  @Test
+  void replay_smallObjects_takeWhatTheyDoOnTheStockJvm() throws Exception {
+    assertThat(replay("-Xmx8m", "-Dtier=optimized", "links 9999999\n"))
+        .containsExactly("" + (8 << 20) / 16);
+  }
+
+  @Test
+  void replay_hostHeapIsTheLimit_runsOutAtTheSameObject() throws Exception {
+    String requests = "count 9999999\n";
+
+    assertThat(replay("-XX:MaxHeapSize=96m", "-Dtier=optimized", requests))
+        .isEqualTo(replay("-XX:MaxHeapSize=96m", "--interpret-only", requests));
+  }
+
   private static List<String> replay(String tier, String requests) throws Exception {
+    return replay("-Xms64m -Xmx64m -Xmn16m", tier, requests);
+  }
+
+  private static List<String> replay(String heap, String tier, String requests) throws Exception {
     Files.writeString(box.path("requests"), requests);
     String script = "exec \"$0\" replay \"$1\" --stats stats -cp classes Memory <requests";
     Result result =
         box.start(
-                Map.of("FLEETWARM_JAVA_OPTS", "-Xms64m -Xmx64m -Xmn16m"),
+                Map.of("FLEETWARM_JAVA_OPTS", heap),
                 List.of("sh", "-c", script, Sandbox.LAUNCHER, tier))
             .endInput();
     assertThat(result.status()).as(result.err()).isZero();

@@ -8,9 +8,12 @@ import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Liveness;
 import fleetwarm.runtime.model.Routine;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Clears the references that running frames hold but will never read. Which those are differs
@@ -20,16 +23,22 @@ import java.util.Objects;
 final class DeadReferences {
   private DeadReferences() {}
 
-  /** Every optimized frame must be waiting in a call or a barrier. */
-  static void clear(Frame[] frames) {
+  /**
+   * Returns the references that are left. Every optimized frame must be waiting in a call or a
+   * barrier.
+   */
+  static List<@Nullable Object[]> clear(Frame[] frames) {
+    List<@Nullable Object[]> left = new ArrayList<>();
     IdentityHashMap<Body, Liveness> known = new IdentityHashMap<>();
     for (Frame frame : frames) {
       if (frame.running() instanceof LinkedCode linked) {
-        clearRegisters(linked, frame);
+        left.add(clearRegisters(linked, frame));
       } else if (frame.running() instanceof Body body && Liveness.fits(body)) {
         clearLocals(body, known.computeIfAbsent(body, Liveness::new), frame);
       }
+      left.add(frame.refs);
     }
+    return left;
   }
 
   private static void clearLocals(Body body, Liveness liveness, Frame frame) {
@@ -40,14 +49,20 @@ final class DeadReferences {
     }
   }
 
-  /** Keeps what the interpreter needs. The code may need more, so the frame has to leave it. */
-  private static void clearRegisters(LinkedCode linked, Frame frame) {
+  /**
+   * Keeps what the interpreter needs. The code may need more, so the frame has to leave it. Returns
+   * the constants that the interpreter would have in its slots.
+   */
+  private static @Nullable Object[] clearRegisters(LinkedCode linked, Frame frame) {
+    List<@Nullable Object> constants = new ArrayList<>();
     BitSet live = pendingArguments(linked, frame.pc);
     FrameState[] states = linked.code.states();
     for (int at = Op.d(linked.words[frame.pc]); at >= 0; at = states[at].caller()) {
       for (int value : states[at].values()) {
         if (FrameState.source(value) == FrameState.REF_REGISTER) {
           live.set(FrameState.index(value));
+        } else if (FrameState.source(value) == FrameState.LINK) {
+          constants.add(linked.links[FrameState.index(value)]);
         }
       }
     }
@@ -57,6 +72,7 @@ final class DeadReferences {
       }
     }
     Executor.exit(frame);
+    return constants.toArray();
   }
 
   /** A call passes its arguments only after it has initialized its target's module. */

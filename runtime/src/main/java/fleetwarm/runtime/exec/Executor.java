@@ -157,6 +157,14 @@ final class Executor {
     return pc;
   }
 
+  private Object allocate(int opcode, GuestModule type, long[] p, int length) {
+    try {
+      return opcode == Op.NEW_OBJECT ? heap.tryObject(type) : heap.tryArray(type, (int) p[length]);
+    } catch (OutOfMemoryError e) {
+      return null;
+    }
+  }
+
   /** Runs one of the less frequent or more expensive instructions, and tells whether to go on. */
   private boolean other(long word, LinkedCode linked, Frame frame) {
     Object[] links = linked.links;
@@ -175,12 +183,11 @@ final class Executor {
         return ((Field) links[b]).setQuietly(0, r[a]);
       }
       case Op.NEW_OBJECT, Op.NEW_ARRAY -> {
-        GuestModule type = (GuestModule) links[b];
-        try {
-          r[a] = opcode == Op.NEW_OBJECT ? heap.newObject(type) : heap.newArray(type, (int) p[c]);
-        } catch (OutOfMemoryError e) {
+        Object made = allocate(opcode, (GuestModule) links[b], p, c);
+        if (made == null) {
           return false; // The interpreter tries again, without the dead registers.
         }
+        r[a] = made;
       }
       case Op.INSTANCE_OF -> p[a] = heap.isInstance(r[b], (GuestModule) links[c]) ? 1 : 0;
       case Op.CHECK_CAST -> {

@@ -7,6 +7,7 @@ import fleetwarm.runtime.model.GuestArray;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.GuestObject;
 import fleetwarm.runtime.model.Modules;
+import fleetwarm.runtime.model.Sizes;
 import java.lang.reflect.Array;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class Heap {
   private final Modules modules;
   private final Throwables throwables;
-  private final Headroom headroom;
+  private final Quota quota;
 
-  Heap(Modules modules, Throwables throwables, Headroom headroom) {
-    this.headroom = headroom;
+  Heap(Modules modules, Throwables throwables, Quota quota) {
+    this.quota = quota;
     this.modules = modules;
     this.throwables = throwables;
   }
@@ -31,40 +32,53 @@ public final class Heap {
     return "[" + "ZCFDBSIJ".charAt(operand - T_BOOLEAN);
   }
 
-  /** Throws the host's {@link OutOfMemoryError}; see {@link Machine#makeRoom}. */
-  GuestObject newObject(GuestModule type) {
+  /** For optimized code. Returns null unless the object is known to fit. */
+  @Nullable GuestObject tryObject(GuestModule type) {
     GuestObject object = new GuestObject(type);
-    headroom.require();
+    return quota.take(Sizes.onHost(object)) ? object : null;
+  }
+
+  /** For optimized code. Returns null unless the array is known to fit. */
+  @Nullable Object tryArray(GuestModule type, int length) {
+    Object array = newArray(type, length);
+    return quota.take(0) ? array : null;
+  }
+
+  /** Like {@link #newArray}. */
+  public GuestObject newObject(GuestModule type) {
+    GuestObject object = new GuestObject(type);
+    quota.spend(Sizes.onHost(object));
     return object;
   }
 
-  /** Throws the host's {@link OutOfMemoryError}; see {@link Machine#makeRoom}. */
+  /**
+   * Counts the array, and leaves it to {@link Machine#admit}. Throws the host's {@link
+   * OutOfMemoryError}; see {@link Machine#makeRoom}.
+   */
   public Object newArray(GuestModule type, int length) {
-    if (length < 0) {
-      throw throwables.make("NegativeArraySizeException", Integer.toString(length));
+    requireLength(length);
+    long bytes = Sizes.arrayOnHost(type, length);
+    if (bytes > quota.limit.stockBytes()) {
+      requirePossible((double) Sizes.arrayOnStock(type, length));
     }
-    Object array =
-        switch (type.name.charAt(1)) {
-          case 'Z' -> new boolean[length];
-          case 'B' -> new byte[length];
-          case 'C' -> new char[length];
-          case 'S' -> new short[length];
-          case 'I' -> new int[length];
-          case 'J' -> new long[length];
-          case 'F' -> new float[length];
-          case 'D' -> new double[length];
-          default -> new GuestArray(type, new Object[length]);
-        };
-    headroom.require();
-    return array;
+    quota.spend(bytes);
+    return switch (type.name.charAt(1)) {
+      case 'Z' -> new boolean[length];
+      case 'B' -> new byte[length];
+      case 'C' -> new char[length];
+      case 'S' -> new short[length];
+      case 'I' -> new int[length];
+      case 'J' -> new long[length];
+      case 'F' -> new float[length];
+      case 'D' -> new double[length];
+      default -> new GuestArray(type, new Object[length]);
+    };
   }
 
   /** Makes nested arrays whose lengths stand from {@code from} up to {@code to}. */
   Object newArrays(GuestModule type, long[] lengths, int from, int to) {
-    for (int i = from; i < to; i++) {
-      if (lengths[i] < 0) {
-        return newArray(type, (int) lengths[i]);
-      }
+    if (from + 1 < to) {
+      requirePossible(stockBytes(type, lengths, from, to));
     }
     Object array = newArray(type, (int) lengths[from]);
     if (from + 1 < to) {
@@ -74,6 +88,30 @@ public final class Heap {
       }
     }
     return array;
+  }
+
+  /** A double, as the product of the lengths can overflow a long. */
+  private double stockBytes(GuestModule type, long[] lengths, int from, int to) {
+    int length = (int) lengths[from];
+    requireLength(length);
+    double row =
+        from + 1 < to
+            ? stockBytes(Objects.requireNonNull(type.element()), lengths, from + 1, to)
+            : 0;
+    return Sizes.arrayOnStock(type, length) + length * row;
+  }
+
+  private void requireLength(int length) {
+    if (length < 0) {
+      throw throwables.make("NegativeArraySizeException", Integer.toString(length));
+    }
+  }
+
+  /** Spares the host an allocation that would not fit even an empty heap of the guest's. */
+  private void requirePossible(double stockBytes) {
+    if (stockBytes > quota.limit.stockBytes()) {
+      throw throwables.outOfMemory();
+    }
   }
 
   public int length(@Nullable Object array) {

@@ -1,5 +1,6 @@
 package fleetwarm.runtime.exec;
 
+import fleetwarm.runtime.HeapLimit;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.Kinds;
@@ -7,7 +8,9 @@ import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
+import fleetwarm.runtime.model.Sizes;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 
@@ -25,6 +28,9 @@ public final class Machine {
   /** So many frames fit well into the {@link Headroom}. */
   private static final int MAX_FRAMES_ADDED = 1024;
 
+  /** How far the requests that a guest keeps may take it over its limit. */
+  private static final long EXCESS_OF_REQUESTS = 4 << 20;
+
   public final Modules modules;
   public final Throwables throwables;
   public final Heap heap;
@@ -36,19 +42,25 @@ public final class Machine {
 
   private final Initializer initializer;
   private final Headroom headroom = new Headroom();
+  private final Quota quota;
   private Frame[] frames = {};
 
   /** Set once the runtime's own work has been cut short for lack of memory. */
   private boolean exhausted;
 
-  public Machine(Modules modules) {
+  public Machine(Modules modules, HeapLimit limit) {
     this.modules = modules;
-    this.throwables = new Throwables(modules);
-    this.heap = new Heap(modules, throwables, headroom);
+    this.quota = new Quota(modules, limit, headroom);
+    this.throwables = new Throwables(modules, quota);
+    this.heap = new Heap(modules, throwables, quota);
     this.initializer = new Initializer(this);
     this.interpreter = new Interpreter(this);
     this.deoptimizer = new Deoptimizer(this);
     this.executor = new Executor(this);
+  }
+
+  public HeapLimit heapLimit() {
+    return quota.limit;
   }
 
   public void setTier(Tier tier) {
@@ -68,10 +80,8 @@ public final class Machine {
     if (depth >= DEPTH_LIMIT) {
       throw throwables.make("StackOverflowError", null);
     }
-    try {
-      headroom.require();
-    } catch (OutOfMemoryError e) {
-      throw outOfMemory();
+    if (!headroom.isFree()) {
+      throw throwables.outOfMemory();
     }
     return grow(depth);
   }
@@ -131,12 +141,34 @@ public final class Machine {
     if (routine.is(Opcodes.ACC_ABSTRACT)) {
       throw throwables.make("AbstractMethodError", routine.toString());
     }
+    long result =
+        frame.refs[0] instanceof StringBuilder builder
+            ? runOnBuilder(routine, frame, builder)
+            : runNative(routine, frame);
+    Object made = frame.result();
+    if (made != null && made != frame.refs[0] && !(made instanceof GuestModule)) {
+      frame.answer(null);
+      admit(made, Sizes.ofResult(made));
+      frame.answer(made);
+    }
+    return result;
+  }
+
+  /** A builder's growth cannot be taken back, so it fails the next allocation or addition. */
+  private long runOnBuilder(Routine routine, Frame frame, StringBuilder builder) {
+    if (routine.resultKind == Kinds.REFERENCE) {
+      admit(builder, 0);
+    }
+    int capacity = builder.capacity();
+    long result = runNative(routine, frame);
+    quota.spend(builder.capacity() - capacity);
+    return result;
+  }
+
+  private long runNative(Routine routine, Frame frame) {
     for (boolean first = true; ; first = false) {
       try {
         frame.repeatable = true;
-        if (routine.resultKind == Kinds.REFERENCE) {
-          headroom.require();
-        }
         return routine.nativeCode().call(frame);
       } catch (Thrown e) {
         throw e;
@@ -153,17 +185,57 @@ public final class Machine {
   }
 
   /**
-   * Deals with an allocation for the guest that has failed: returns if it is worth another attempt,
-   * and otherwise throws the guest's {@code OutOfMemoryError}. A failure anywhere else may have
-   * left a change of fact half done, so it goes on up and ends the process.
+   * Throws the guest's {@code OutOfMemoryError} if a new value takes it over its limit.
+   *
+   * @param uncounted the host's bytes that the quota has not heard of
+   */
+  void admit(Object made, long uncounted) {
+    if (!quota.take(uncounted)) {
+      admitSlowly(made);
+    }
+  }
+
+  private void admitSlowly(Object made) {
+    List<@Nullable Object[]> roots = DeadReferences.clear(frames);
+    roots.add(new Object[] {made});
+    if (!quota.fits(roots, 0)) {
+      throw throwables.outOfMemory();
+    }
+    if (!headroom.isFree()) {
+      giveUpMemory();
+      if (!headroom.isFree()) {
+        throw throwables.outOfMemory();
+      }
+    }
+  }
+
+  /**
+   * Counts a request, between two calls. A guest with a full heap still gets it, as it may be the
+   * one that frees memory. Throws the host's {@link OutOfMemoryError} if the guest keeps too many.
+   */
+  public void admitRequest(String request) {
+    if (!quota.take(Sizes.ofResult(request))
+        && !quota.fits(List.<@Nullable Object[]>of(new Object[] {request}), EXCESS_OF_REQUESTS)) {
+      throw new OutOfMemoryError("the guest keeps more requests than its heap holds");
+    }
+  }
+
+  /**
+   * Deals with an allocation for the guest that the host has failed: returns if it is worth another
+   * attempt, and otherwise throws the guest's {@code OutOfMemoryError}. A failure anywhere else may
+   * have left a change of fact half done, so it goes on up and ends the process.
    */
   void makeRoom(OutOfMemoryError failure, boolean mayRepeat) {
     if (exhausted) {
       throw failure;
     } else if (!mayRepeat) {
-      throw outOfMemory();
+      throw throwables.outOfMemory();
     }
     DeadReferences.clear(frames);
+    giveUpMemory();
+  }
+
+  private void giveUpMemory() {
     try {
       tier.giveUpMemory();
     } catch (OutOfMemoryError e) {
@@ -173,14 +245,14 @@ public final class Machine {
   }
 
   /**
-   * Throws the host's {@link OutOfMemoryError} unless the runtime's own part of the heap is free.
+   * Throws the host's {@link OutOfMemoryError} if the host's heap or the guest's is full. Only
+   * between two calls.
    */
   public void requireHeadroom() {
     headroom.require();
-  }
-
-  private Thrown outOfMemory() {
-    return throwables.make("OutOfMemoryError", "Java heap space");
+    if (!quota.take(0) && !quota.fits(List.of(), 0)) {
+      throw new OutOfMemoryError("the guest's heap is full");
+    }
   }
 
   /** Returns what a virtual call of {@code resolved} runs on an object of the given type. */

@@ -112,14 +112,20 @@ final class PoolInstructions {
         };
     int dimensions = opcode == NEW ? 0 : opcode == MULTIANEWARRAY ? operand >> 16 & 0xFF : 1;
     int at = sp - dimensions;
+    if (!type.hostValued) { // Otherwise the constructor makes it.
+      Object made = make(type, frame, at, sp);
+      machine.admit(made, 0);
+      frame.refs[at] = made;
+    }
+    return at + 1;
+  }
+
+  private Object make(GuestModule type, Frame frame, int from, int to) {
     for (boolean first = true; ; first = false) {
       try {
-        if (dimensions > 0) {
-          frame.refs[at] = machine.heap.newArrays(type, frame.prims, at, sp);
-        } else if (!type.hostValued) { // Otherwise the constructor makes it.
-          frame.refs[at] = machine.heap.newObject(type);
-        }
-        return at + 1;
+        return from < to
+            ? machine.heap.newArrays(type, frame.prims, from, to)
+            : machine.heap.newObject(type);
       } catch (OutOfMemoryError e) {
         machine.makeRoom(e, first);
       }

@@ -7,6 +7,7 @@ import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
+import fleetwarm.runtime.model.Sizes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Throwables {
   private final Modules modules;
+  private final Quota quota;
 
-  Throwables(Modules modules) {
+  Throwables(Modules modules, Quota quota) {
+    this.quota = quota;
     this.modules = modules;
   }
 
@@ -28,6 +31,7 @@ public final class Throwables {
 
   public Thrown make(GuestModule type, @Nullable String message, @Nullable GuestObject cause) {
     GuestObject throwable = new GuestObject(type);
+    quota.spend(Sizes.onHost(throwable) + (message == null ? 0 : Sizes.ofResult(message)));
     throwable.refs[field("message").index] = message;
     throwable.refs[field("cause").index] = cause;
     // The constructors of these two give a cause even where it is null.
@@ -74,6 +78,10 @@ public final class Throwables {
       return "/ by zero";
     }
     return thrower.resultKind == Kinds.WIDE ? "long overflow" : "integer overflow";
+  }
+
+  Thrown outOfMemory() {
+    return make("OutOfMemoryError", "Java heap space");
   }
 
   public Object nonNull(@Nullable Object value) {

@@ -54,7 +54,7 @@ final class Instantiation implements Native {
     if (frame.refs[1] != null && machine.heap.length(frame.refs[1]) > 0) {
       throw machine.throwables.make("IllegalArgumentException", "wrong number of arguments");
     }
-    GuestObject object = type.hostValued ? null : new GuestObject(type);
+    GuestObject object = type.hostValued ? null : machine.heap.newObject(type);
     frame.repeatable = false;
     Frame callee = machine.frameAt(frame.depth + 1);
     callee.refs[0] = object;

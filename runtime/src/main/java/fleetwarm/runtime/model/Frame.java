@@ -84,6 +84,10 @@ public final class Frame {
     running = null;
   }
 
+  public @Nullable Object result() {
+    return result;
+  }
+
   /** Returns the reference that the call at this depth has answered, and lets go of it. */
   public @Nullable Object takeResult() {
     Object taken = result;

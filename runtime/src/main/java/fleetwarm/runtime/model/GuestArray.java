@@ -9,6 +9,9 @@ public final class GuestArray {
 
   public final @Nullable Object[] elements;
 
+  /** The last {@link Census} that counted it. */
+  int mark;
+
   public GuestArray(GuestModule module, @Nullable Object[] elements) {
     this.module = module;
     this.elements = elements;

@@ -47,6 +47,7 @@ public final class GuestModule {
   Routine[] routines = {};
   int primFields;
   int refFields;
+  int fieldBytes;
   List<Plugin> plugins = List.of();
 
   /** The final methods of this class and its superclasses. */
@@ -91,6 +92,7 @@ public final class GuestModule {
       inherit(superclass, all);
       primFields = superclass.primFields;
       refFields = superclass.refFields;
+      fieldBytes = superclass.fieldBytes;
     }
     for (GuestModule implemented : interfaces) {
       inherit(implemented, all);

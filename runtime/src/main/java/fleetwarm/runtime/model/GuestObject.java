@@ -17,6 +17,9 @@ public final class GuestObject {
   /** The identity hash code, or zero until the guest asks for it. */
   public int identityHash;
 
+  /** The last {@link Census} that counted it. */
+  int mark;
+
   public GuestObject(GuestModule module) {
     this.module = module;
     this.prims = module.primFields == 0 ? NO_PRIMS : new long[module.primFields];

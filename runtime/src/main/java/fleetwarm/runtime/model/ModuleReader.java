@@ -96,6 +96,7 @@ final class ModuleReader {
       index = module.primFields++;
     }
     Field field = new Field(module, access, position, reader.readInt(at + 2), descriptor, index);
+    module.fieldBytes += field.isStatic() ? 0 : Sizes.ofType(descriptor.charAt(0));
     at = afterAttributes(at + 6);
     return field;
   }

@@ -32,6 +32,9 @@ public final class Modules {
   /** Scratch space for reading texts, under this object's lock. */
   final char[] textBuffer = new char[Character.MAX_VALUE];
 
+  /** Numbers each {@link Census}. */
+  int censuses;
+
   private final ClassSource source;
   private final Map<String, GuestModule> loaded = new ConcurrentHashMap<>();
   private final Set<String> loading = new HashSet<>();
@@ -63,6 +66,10 @@ public final class Modules {
   public @Nullable GuestModule find(String name) {
     GuestModule module = loaded.get(name);
     return module == null && name.startsWith("java/") ? peek(name) : module;
+  }
+
+  Iterable<GuestModule> all() {
+    return loaded.values();
   }
 
   /** Loads a module for the guest's own use, or returns null if there is none of that name. */
