@@ -143,8 +143,10 @@ class MemoryIT {
 
   @Test
   void replay_smallObjects_takeWhatTheyDoOnTheStockJvm() throws Exception {
+    int sharedString = 104;
+
     assertThat(replay("-Xmx8m", "-Dtier=optimized", "links 9999999\n"))
-        .containsExactly("" + (8 << 20) / 16);
+        .containsExactly("" + ((8 << 20) - sharedString) / 16);
   }
 
   @Test
