@@ -1,4 +1,4 @@
-# Open: the tools of d6c36f9 take an upgraded cache for down
+# The tools of d6c36f9 take an upgraded cache for down
 
 **Found by** a model tester, at e0f0cbc.
 
@@ -6,8 +6,7 @@
 
 **Cause.** A node's status then has a kind of note that they reject.
 
-**Why no fix is possible.** Both releases are out, and send the same bytes to ask for the status, so they get the same answer. The tools of d6c36f9 reject any answer with that kind of note,
-and the `await` of e0f0cbc keeps its promise to fail at once only if it gets one. To leave the note out, or to send it as another kind, would break the later release's tools to mend the earlier one's.
-Today's tools skip kinds that they do not know, and the changelog has the step of replacing the old ones.
+**Fix.** Requests now name a revision, and those without one get only the oldest kinds; see [the design](../service-keys.md#versions).
+The price is that the `await` of e0f0cbc and ad5bf258 learns of a seeder that cannot seed only by its timeout.
 
-**Test.** `faults/keys/old-tools-see-upgraded-cache-as-down`, expected to fail.
+**Test.** `faults/keys/old-tools-see-upgraded-cache-as-down`.

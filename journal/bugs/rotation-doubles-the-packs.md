@@ -1,4 +1,4 @@
-# Open: a rotation of the key doubles the packs' room
+# A rotation of the key doubles the packs' room
 
 **Found by** a model tester.
 
@@ -10,7 +10,6 @@
 But a herd of 100 on a pack of 8 MB took the node 5.6 s of CPU time in place of 1.8 (one run each, on busy cores), and that work is on the threads that answer all requests.
 Each download also holds a whole frame in the heap, outside any budget. From step 3 until the next deploy every instance holds the second key, so this would put each herd at risk to spare a short disk. It was not kept.
 
-**Left to try.** The same on the workers, within the budget for bodies; or one copy under a key that the answer names, which is a new protocol.
-To write a key's file only when it is asked for would pass the case, but all four keys are in use in the later steps. The runbook names the room.
+**Fix.** One copy, under a key that the answer carries; see [the design](../service-keys.md#packs). Only instances of earlier releases still cause copies.
 
-**Test.** `faults/keys/rotation-doubles-the-packs`, expected to fail.
+**Test.** `faults/keys/rotation-doubles-the-packs`.

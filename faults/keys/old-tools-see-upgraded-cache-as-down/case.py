@@ -1,17 +1,9 @@
-import os
-import subprocess
 import sys
 
-from rig import Rig, broken
+from rig import Rig, broken, release
 
 r = Rig(sys.argv[1])
-old = os.environ.get("OLD_LAUNCHER")  # Else it is built from the history of the launcher's checkout.
-if not old:
-    old = r.work + "/old/fleetwarm"
-    top = subprocess.getoutput("git -C '%s' rev-parse --show-toplevel" % os.path.dirname(r.launcher))
-    if os.system("mkdir %s/old && git -C '%s' archive d6c36f9 | tar -xC %s/old" % (r.work, top, r.work)):
-        broken("name d6c36f9's launcher in OLD_LAUNCHER")
-r.run("--help", launcher=old, timeout=600)[0] == 0 or broken("d6c36f9 does not build")
+old = release("d6c36f9")
 r.up(launcher=old)
 for i in range(3):
     r.stop(i)

@@ -21,6 +21,7 @@ public class Shop {
     boolean busy = a.length < 2;
     while (System.nanoTime() < end) {
       if (busy) for (int i = 0; i < 2000; i++) s += basket(50); else Thread.sleep(50);
+      if (!busy && a[1].equals("slow")) s += basket(1);
     }
     System.out.println(s == 1 ? "" : "done");
   }
@@ -32,6 +33,13 @@ JVM = ["-XX:+UseSerialGC", "-Xmx128m", "-XX:-CreateCoredumpOnCrash"]
 def broken(why):
     print("the case could not run:", why)
     sys.exit(2)
+
+
+def release(commit):
+    """The launcher of an earlier release."""
+    script = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../release")
+    launcher = subprocess.run([script, commit], stdout=subprocess.PIPE, text=True).stdout.strip()
+    return launcher or broken(commit + " does not build")
 
 
 def until(test, seconds, step=0.1):

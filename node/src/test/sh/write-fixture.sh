@@ -62,5 +62,5 @@ write() {
 
 write data/lone 127.0.0.1:17400
 write data/three 127.0.0.1:17401,127.0.0.1:17402,127.0.0.1:17403
-rm data/*/*/store/LOG*
+rm -rf data/*/*/store/LOG* data/*/*/ballast* data/*/*/spare
 jar --create --no-manifest --file "$out" -C data .

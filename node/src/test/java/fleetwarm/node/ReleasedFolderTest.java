@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /** Opens the data folders that write-fixture.sh had each release write. */
 class ReleasedFolderTest {
-  static final List<String> RELEASES = List.of("0.1.0", "d6c36f9", "e0f0cbc");
+  static final List<String> RELEASES = List.of("0.1.0", "d6c36f9", "e0f0cbc", "ad5bf258");
 
   @TempDir Path folder;
 
