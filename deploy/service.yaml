@@ -52,7 +52,10 @@ spec:
             - configMapRef: {name: shop-fleetwarm}
           env:
             - name: FLEETWARM_OPTIONS
-              value: --seed --name v42 --metrics 0.0.0.0:9404
+              # The build is seeded once the service's own metric has counted so many requests.
+              value: >-
+                --seed --name v42 --program service.jar --metrics 0.0.0.0:9404 --requests 20000
+                --counter http://127.0.0.1:8080/actuator/prometheus#http_server_requests_seconds_count{uri="/"}
           ports:
             - {name: http, containerPort: 8080}
             - {name: fleetwarm, containerPort: 9404}

@@ -11,3 +11,5 @@
 **Cost.** Beside three or more health checks a second, a timer that reads as often counts as work.
 
 **Test.** `faults/seeding/await-counts-each-way-of-input`, on many cores.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -11,3 +11,5 @@
 **Cost.** None more.
 
 **Test.** `faults/seeding/await-fails-for-a-thread-per-request`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -11,3 +11,5 @@
 **Cost.** Several timers that between them are awake at every look count as work.
 
 **Test.** `faults/seeding/await-fails-for-jetty-under-traffic`, `TrafficTest`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

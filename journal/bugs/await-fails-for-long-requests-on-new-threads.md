@@ -1,4 +1,4 @@
-# `await` fails for long requests on new threads (open)
+# `await` fails for long requests on new threads
 
 **Found by** a model tester. It came with the fix for [a timer's threads](await-passes-for-a-timers-threads.md), which was worse: that bug let `await` pass.
 
@@ -9,4 +9,6 @@
 **Left to try.** Count the last reading of a thread that a look saw read, and that has ended since. It was not coded. It would also count a timer's threads that read a file,
 or any beside a health check in a JVM that is not dumpable, so `await` would pass for more seeders without traffic. And it misses what a thread does after its last look.
 
-**Test.** `faults/seeding/await-fails-for-long-requests-on-new-threads`, which is expected to fail.
+**Test.** `faults/seeding/await-fails-for-long-requests-on-new-threads`.
+
+**Fixed later** by [asking for evidence](../evidence-for-await.md), which deleted the sensors and the shares. The case now runs in CI.

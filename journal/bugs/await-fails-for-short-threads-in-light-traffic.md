@@ -11,3 +11,5 @@
 **Cost.** One system call for each thread at such a look.
 
 **Test.** `faults/seeding/await-fails-for-short-threads-in-light-traffic`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -1,4 +1,4 @@
-# `await` fails for short threads on a Unix socket (open)
+# `await` fails for short threads on a Unix socket
 
 **Found by** a model tester. It came with the fix for [an idle seeder](await-passes-for-idle-seeder.md), which was worse.
 
@@ -10,4 +10,8 @@
 
 **Left to try.** The same without the JVM's own socket, or the reads of ended threads from the process's counts.
 
-**Test.** `faults/seeding/await-fails-on-a-unix-socket`, which is expected to fail.
+**Test.** `faults/seeding/await-fails-on-a-unix-socket`.
+
+**Fixed later** by [asking for evidence](../evidence-for-await.md), which deleted the sensors and the shares. The case now runs in CI.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

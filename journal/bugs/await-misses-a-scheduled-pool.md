@@ -9,3 +9,5 @@
 **Fix.** Those reads count again.
 
 **Test.** `faults/seeding/await-misses-a-scheduled-pool`. Its verdict rests on the clock, so it is only reported.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -1,4 +1,4 @@
-# `await` misses short connections on a shared event loop (open)
+# `await` misses short connections on a shared event loop
 
 **Found by** a model tester. It came with the fix for [a neighbour's connections](await-passes-for-a-neighbours-connections.md), which was worse: that opened the gate, and this shuts it.
 
@@ -10,4 +10,6 @@
 
 **Left to try.** A hook on the C library's `accept`.
 
-**Test.** `faults/seeding/await-misses-a-shared-event-loop`, which is expected to fail.
+**Test.** `faults/seeding/await-misses-a-shared-event-loop`.
+
+**Fixed later** by [asking for evidence](../evidence-for-await.md), which deleted the sensors and the shares. The case now runs in CI.

@@ -1,4 +1,4 @@
-# `await` misses `recv` on a Unix socket (open)
+# `await` misses `recv` on a Unix socket
 
 **Found by** a model tester. It came with the fix for [an idle seeder](await-passes-for-idle-seeder.md), which was worse: that opened the gate, and this shuts it.
 
@@ -11,4 +11,6 @@ but `MSG_PEEK` then found nothing, so it changes what the service reads.
 
 **Left to try.** A hook on the C library's `recv`.
 
-**Test.** `faults/seeding/await-misses-recv-on-a-unix-socket`, which is expected to fail.
+**Test.** `faults/seeding/await-misses-recv-on-a-unix-socket`.
+
+**Fixed later** by [asking for evidence](../evidence-for-await.md), which deleted the sensors and the shares. The case now runs in CI.

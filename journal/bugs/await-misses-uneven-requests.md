@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **Test.** `faults/seeding/await-misses-uneven-requests`, `TrafficTest`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -1,4 +1,4 @@
-# `await` passes after a full heap (open)
+# `await` passes after a full heap
 
 **Found by** a model, in checking [the exit status](full-heap-ends-replay-with-zero.md).
 
@@ -8,4 +8,6 @@
 
 **Left to try.** Let go of the guest's data before the exit, or hold memory back for it. Neither was coded: tiering and claims refer to that data, and a reserve would make every guest run out sooner.
 
-**Test.** `faults/seeding/await-passes-after-a-full-heap`, which is expected to fail.
+**Test.** `faults/seeding/await-passes-after-a-full-heap`.
+
+**Fixed later** by [asking for evidence](../evidence-for-await.md), which deleted the sensors and the shares. The case now runs in CI.

@@ -9,3 +9,5 @@
 **Fix.** That attempt was taken out, so its bug is open again.
 
 **Test.** `faults/seeding/await-passes-after-a-jcmd`. Its verdict rests on the clock, so it is only reported.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -13,3 +13,5 @@
 **What failed.** Leaving out those threads altogether. A service that works from a timer then stayed at 0%.
 
 **Test.** `faults/seeding/await-passes-for-a-busy-timer`, `TrafficTest`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -14,3 +14,5 @@ No count is tied to the listener, so housekeeping that does one of these three t
 **What failed.** Leaving out the reads of timers' threads. A server on a scheduled pool then stayed at 0%: `faults/seeding/await-misses-a-scheduled-pool`.
 
 **Test.** `faults/seeding/await-passes-for-a-neighbours-connections`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -11,3 +11,5 @@
 **Cost.** A server whose threads end between two looks needs about five requests a second, however busy it is. That is [an open bug](await-fails-for-long-requests-on-new-threads.md).
 
 **Test.** `faults/seeding/await-passes-for-a-timers-threads`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

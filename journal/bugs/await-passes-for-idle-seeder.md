@@ -14,3 +14,5 @@
 **Not taken.** A share of a core alone cannot tell a light load from a timer. Counts of reads miss servers that use `recv` or io_uring.
 
 **Test.** `faults/seeding/await-passes-for-idle-seeder`, `TrafficTest`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

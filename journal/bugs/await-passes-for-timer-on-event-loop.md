@@ -16,3 +16,5 @@ Where the kernel keeps no counts of reads, any thread that ran is taken to have 
 **What failed.** Asking only the open sockets. Netty's native transport, with a connection for each request, then stayed at 0%: `faults/seeding/await-counts-short-connections`.
 
 **Tests.** `faults/seeding/await-passes-for-timer-on-event-loop`, `TrafficTest`, and `faults/seeding/await-counts-each-way-of-input` for servers on virtual threads, NIO2 and UDP, which passed before too.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

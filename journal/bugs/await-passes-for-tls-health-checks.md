@@ -11,3 +11,5 @@
 **Cost.** That of the other fix. Five or more checks a second over TLS are traffic.
 
 **Test.** `faults/seeding/await-passes-for-tls-health-checks`, `TrafficTest`.
+
+The sensors, and the cases that only tested them, [have been replaced](../evidence-for-await.md#the-cases).

@@ -1,4 +1,4 @@
-# A seeder that fails undoes a stopped one's share (open)
+# A seeder that fails undoes a stopped one's share
 
 **Found by** a model, as the limit of [an earlier fix](failed-seeder-undoes-anothers-share.md).
 
@@ -9,4 +9,6 @@
 **Left to try.** Call `keepSeeded` after a signal too. It was not coded: if two seeders are in [a long boot](await-passes-for-a-long-boot.md), and one is stopped and the other fails, `await` would pass.
 It would also give every mature seeder one more note to save after its signal.
 
-**Test.** `faults/seeding/failed-seeder-undoes-a-stopped-ones-share`, which is expected to fail.
+**Test.** `faults/seeding/failed-seeder-undoes-a-stopped-ones-share`.
+
+**Fixed later** by [asking for evidence](../evidence-for-await.md), which deleted the sensors and the shares. The case now runs in CI.

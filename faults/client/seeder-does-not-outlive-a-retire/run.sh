@@ -1,12 +1,14 @@
 #!/bin/sh
 # A seeder whose build is retired while it runs never seeds it again.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 compile classes "$here/../../lib/clients/Stepped.java"
 touch traffic
-"$launcher" java --seed --name case -- $jvm -cp classes Stepped serve </dev/null >seeder.out 2>&1 &
-seeder=$!
+start_seeder case --while "$(until_file hot)" -- $jvm -cp classes Stepped serve
+until_said case '[1-9][0-9]* entries'
+: >hot
 ask() {
-  "$launcher" await --name case --percent 50 --timeout "$1" >await.out 2>&1
+  "$launcher" await --name case --timeout "$1" >await.out 2>&1
   echo "await exits with $?" >got
 }
 echo 'await exits with 0' >expected
@@ -17,6 +19,4 @@ compare "control: before the retire"
 ask 20s
 compare "after it"
 cat await.out >>report
-kill $seeder
-wait $seeder
 finish

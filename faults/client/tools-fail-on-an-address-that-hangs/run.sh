@@ -2,8 +2,9 @@
 # The tools fail if the first of a name's two addresses accepts them and then hangs.
 . "$(dirname "$0")/../../lib/clients/private.sh"
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 compile classes "$here/../../lib/clients/Hot.java"
-seed -cp classes Hot 1
+seed_batch -cp classes Hot 1
 build=$(sed -n 's/.*"fingerprint": "\(.*\)".*/\1/p' seeder.json)
 printf '127.0.0.1 localhost\n127.0.0.1 good.test\n127.0.0.2 good.test bad.test\n127.0.0.1 bad.test\n' >hosts
 mount --bind hosts /etc/hosts || broken "cannot mount"

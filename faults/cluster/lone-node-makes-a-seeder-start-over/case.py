@@ -8,7 +8,9 @@ from rig import JAVA, Rig, case, could_not_run, spawn
 def seeder(r, log, *arguments):
     cache = "--cache", r.cache(), "--key-file", r.key
     java = "-XX:+UseG1GC", "-Xmx256m", "-cp", r.work / "classes", "Till", *arguments
-    return spawn(r.cli, "java", "--seed", "--name", "till", *cache, "--", *java, stderr=open(log, "w"))
+    return spawn(
+        r.cli, "java", "--seed", "--while", "true", "--name", "till", *cache, "--", *java, stderr=open(log, "w")
+    )
 
 
 def main():
@@ -27,7 +29,9 @@ def main():
             time.sleep(0.5)
         return log.read_text().count("was retired")
 
-    assert r.admin("await", "--name", "till", "--percent", 5, "--timeout", "90s").returncode == 0
+    deadline = time.time() + 90
+    while r.admin("await", "--name", "till", "--timeout", "0s").returncode != 0:
+        assert time.time() < deadline
     r.wipe(2)
     r.restart(2)
     if starts_over(12):

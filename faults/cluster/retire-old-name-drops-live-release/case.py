@@ -14,7 +14,7 @@ def release(name, code):
     open(folder + "/banner.html", "w").write(name)
     jar = "%s/%s.jar" % (r.work, name)
     subprocess.run([os.environ["JAVA_HOME"] + "/bin/jar", "cfe", jar, "Shop", "-C", folder, "."], check=True)
-    r.run("java", "--seed", "--name", name, "--", *JVM, "-jar", jar, "1500")
+    r.run("java", "--seed", "--batch", "--name", name, "--", *JVM, "-jar", jar, "1500")
     if r.run("await", "--name", name, "--timeout", "60s")[0]:
         broken(name + " was not seeded")
     return jar

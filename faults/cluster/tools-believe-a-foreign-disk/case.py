@@ -15,8 +15,8 @@ def must(*words):
 
 
 # The earlier cluster has v1, which was pinned for a while, and v2.
-r.seed(1, "v1")
-r.seed(2, "v2")
+r.seed(1, "v1", "--batch")
+r.seed(2, "v2", "--batch")
 must("pin", "v1")
 must("unpin", "v1")
 
@@ -37,7 +37,7 @@ shutil.rmtree(r.data(0))
 shutil.rmtree(r.data(1))
 # The cluster is deployed anew, with the same names and key. It has only v1, which is pinned.
 r.up()
-r.seed(1, "v1")
+r.seed(1, "v1", "--batch")
 must("pin", "v1")
 
 

@@ -11,7 +11,7 @@ for i in range(5000): shutil.copy("app/Pricing.class", "rules/Rule%d.class" % i)
 tenants() {
   for i in $(seq "$1"); do mkdir -p "app/tenants/t$i" && ln -sfn "$work/rules" "app/tenants/t$i/rules"; done
   sleep 1
-  "$launcher" java --seed --name "links-$1" -- $jvm -cp app Main </dev/null >got 2>&1
+  "$launcher" java --seed --batch --name "links-$1" -- $jvm -cp app Main </dev/null >got 2>&1
   "$launcher" await --name "links-$1" --timeout 0s >/dev/null 2>&1
   echo "await exits with $?" >>got
   compare "$1 links to a folder of 5,000 classes"

@@ -8,7 +8,7 @@ echo "await fails" >>expected
 home=${launcher%/*}
 [ -d "$home/lib" ] || home=$home/target/fleetwarm
 JDK_JAVA_OPTIONS="@$home/conf/java.options @$home/conf/seeder.options \
--javaagent:$home/lib/hotspot/agent.jar=--seed;--name=v1" "$bin/java" -cp classes Service >got
+-javaagent:$home/lib/hotspot/agent.jar=--seed;--batch;--program=*;--name=v1" "$bin/java" -cp classes Service >got
 echo "exit $?" >>got
 if "$launcher" await --name v1 --timeout 2s; then echo "await passes"; else echo "await fails"; fi | tail -1 >>got
 compare "a seeder that starts a helper JVM"

@@ -5,7 +5,7 @@
 write_service classes 1
 # deploy LOCALE NAME
 deploy() {
-  LC_ALL=$1 "$launcher" java --seed --name "$2" -- $jvm -cp classes Main </dev/null >seeder.out 2>&1 || broken "$(cat seeder.out)"
+  LC_ALL=$1 "$launcher" java --seed --batch --name "$2" -- $jvm -cp classes Main </dev/null >seeder.out 2>&1 || broken "$(cat seeder.out)"
   LC_ALL=$1 "$launcher" await --name "$2" --timeout 2s
   echo "await: $?" >got
   LC_ALL=$1 "$launcher" pin "$2"

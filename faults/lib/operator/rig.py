@@ -154,9 +154,9 @@ class Rig:
                 broken("javac failed")
         return [*JVM, "-cp", folder, "Shop"]
 
-    def seed(self, version, name, **how):
+    def seed(self, version, name, *options, **how):
         naming = ["--name", name] if name else []
-        return self.run("java", "--seed", *naming, "--", *self.build(version), "1500", **how)
+        return self.run("java", "--seed", *naming, *options, "--", *self.build(version), "1500", **how)
 
     def instance(self, version, ms=2000, **how):
         """Runs an instance to its end, and gives its statistics."""

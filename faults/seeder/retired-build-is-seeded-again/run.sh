@@ -1,6 +1,7 @@
 #!/bin/sh
 # When await passes again after a retire, the code that the seeder had saved before is back. So it is twice.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 . "$here/../../lib/claims/claims.sh"
 cat >Till.java <<'END'
 public class Till {
@@ -15,9 +16,12 @@ public class Till {
 }
 END
 compile classes Till.java
-"$launcher" java --seed --name case -- $jvm -cp classes Till serve </dev/null >seeder.out 2>&1 &
-seeder=$!
-trap 'kill $seeder $node; wait; rm -rf "$work"' EXIT
+start_seeder case --while "$(until_file hot)" -- $jvm -cp classes Till serve
+until "$launcher" explain --pid $seeder Till.tally 2>&1 | grep -q 'is published'; do
+  kill -0 $seeder || broken "$(cat case.log)"
+  sleep 0.2
+done
+: >hot
 printf 'await exits with 0\nTill.tally had cached code\n' >wanted
 
 for retires in 0 1 2; do

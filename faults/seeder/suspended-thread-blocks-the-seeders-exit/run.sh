@@ -1,6 +1,7 @@
 #!/bin/sh
 # A thread that is suspended with the lock of the JDK's cleaner blocks a seeder's exit, which ends after 10 s with no word, no statistics and no seeded build.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 compile classes "$here/Unpacker.java"
 # This only makes it likelier that a thread stops inside the cleaner.
 echo 'exclude jdk/internal/ref/CleanerImpl*.*' >commands
@@ -9,7 +10,7 @@ printf 'done\nstatistics: written\nawait exits with 0\n' >expected
 
 attempt() {
   rm -f seeder.json
-  seed -cp classes Unpacker "$1"
+  seed_batch -cp classes Unpacker "$1"
   {
     grep -v '^CompileCommand' seeder.out
     if [ -s seeder.json ]; then echo "statistics: written"; else echo "statistics: none"; fi

@@ -6,10 +6,10 @@ java=$(dirname "$launcher")/bin/java
 
 # script NAME PAUSE: a start script under bin/java, and then the verdict.
 script() {
-  FLEETWARM_OPTIONS="--seed --name $1" "$java" -XX:TieredStopAtLevel=1 -cp classes Job step >step.out 2>&1 ||
+  FLEETWARM_OPTIONS="--seed --batch --program Job* --name $1" "$java" -XX:TieredStopAtLevel=1 -cp classes Job step >step.out 2>&1 ||
     broken "$(cat step.out)"
   sleep "$2"
-  FLEETWARM_OPTIONS="--seed --name $1" "$java" $jvm -cp classes Job >job.out 2>&1 || broken "$(cat job.out)"
+  FLEETWARM_OPTIONS="--seed --batch --program Job* --name $1" "$java" $jvm -cp classes Job >job.out 2>&1 || broken "$(cat job.out)"
   "$launcher" await --name "$1" --timeout 2s >await.out 2>&1
   echo "await exits with $?" >got
 }

@@ -1,3 +1,4 @@
+import signal
 import sys
 import time
 
@@ -6,7 +7,7 @@ from rig import Rig, broken, until
 r = Rig(sys.argv[1], nodes=1)
 r.up()
 service = r.build(1)
-r.run("java", "--seed", "--name", "v1", "--", "-Xbatch", *service, "1500", "idle")
+r.run("java", "--seed", "--batch", "--name", "v1", "--", "-Xbatch", *service, "1500", "idle")
 refused = until(lambda: "cannot seed" in r.run("await", "--name", "v1", "--timeout", "0s")[1], 40)
 print("== control: await tells of a seeder that cannot seed:", refused)
 refused or broken("the control failed")
@@ -14,7 +15,9 @@ refused or broken("the control failed")
 time.sleep(1)  # Notes bear their second.
 gate = r.spawn("await", "await", "--name", "v1", "--timeout", "120s")
 time.sleep(3)  # The mended seeder's container takes a moment.
-r.seed(1, "v1")
+gate.send_signal(signal.SIGSTOP)  # So the time of the seeder's own start, which load can stretch, does not count.
+r.seed(1, "v1", "--batch")
+gate.send_signal(signal.SIGCONT)
 code = gate.wait()
 print("== its flag is mended\nexpected: await gives 0\ngot:      await gives %d: %s" % (code, r.log("await")))
 sys.exit(int(code != 0))

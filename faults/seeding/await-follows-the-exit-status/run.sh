@@ -5,10 +5,10 @@ compile classes "$here/Job.java"
 
 # try WAY CLASS STATUS
 try() {
-  "$launcher" java --seed --name "$1" -- $jvm -cp classes "$2" "$1" </dev/null >seeder.out 2>&1
+  "$launcher" java --seed --batch --name "$1" -- $jvm -cp classes "$2" "$1" </dev/null >seeder.out 2>&1
   "$launcher" await --name "$1" --timeout 0s >await.out 2>&1
   echo "await exits with $?" >got
-  grep -q 'seeded share' await.out || broken "$(cat await.out seeder.out)"
+  grep -qE 'is seeded|has ended|has failed' await.out || broken "$(cat await.out seeder.out)"
   echo "await exits with $3" >expected
   compare "a program that $1"
 }

@@ -8,5 +8,6 @@ import time
 while True:
     with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", int(sys.argv[1]))) as peer:
         peer.send(b"one request")
-        peer.recv(999)
+        if peer.recv(999):
+            print("answered", flush=True)
     time.sleep(0.01)

@@ -9,7 +9,7 @@ r = Rig(sys.argv[1])
 r.up()
 source = os.path.dirname(os.path.abspath(__file__)) + "/../../lib/clients/Stepped.java"
 subprocess.run([os.environ["JAVA_HOME"] + "/bin/javac", "-d", r.work + "/classes", source], check=True)
-seeder = ["java", "--seed", "--name", "case", "--", *JVM, "-cp", "classes", "Stepped"]
+seeder = ["java", "--seed", "--batch", "--name", "case", "--", *JVM, "-cp", "classes", "Stepped"]
 
 
 def ask(title):
@@ -21,7 +21,9 @@ def ask(title):
 
 r.run(*seeder, "build")[0] == 0 or broken("the build step failed")
 server = r.spawn("server", *seeder, "serve")
-until(lambda: "not yet mature" in r.run("status")[1], 60) or broken("the server was not heard")
+until(lambda: "waits for" in r.run("await", "--name", "case", "--timeout", "0s")[1], 60) or broken(
+    "the server was not heard"
+)
 r.stop(2, signal.SIGKILL)
 ask("control, one node is down") == 1 or broken("the control failed")
 r.stop(1)

@@ -33,7 +33,7 @@ def tell(name, step):
 
 def outlive(name, flag, lose):
     """Two nodes save the job's code and restart, with or without their disks. Then the job ends."""
-    job = r.spawn(name, "java", "--seed", "--name", name, "--", flag, *JVM, "-cp", "job", "Job", name)
+    job = r.spawn(name, "java", "--seed", "--batch", "--name", name, "--", flag, *JVM, "-cp", "job", "Job", name)
     until(lambda: name in r.names(FLEETWARM_CACHE=r.addresses[2]), 40) or broken("the job has no name")
     r.stop(2)
     before = r.names()[name]

@@ -1,26 +1,16 @@
 #!/bin/sh
-# Under a name that is used again, await passes for the old fingerprint if the new seeder takes over 10 s to start.
+# Under a name that is used again, await answers for the run before, if the new seeder starts late.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 compile classes "$here/../../lib/clients/Stepped.java"
-seed -cp classes Stepped build
+start_seeder case --batch --run 1 -- $jvm -cp classes Stepped build
+wait $seeder
+gate "control: the first run" 0 'is seeded' --name case --run 1 --timeout 0s
+gate "the second run has not started" 1 'no seeder' --name case --run 2 --timeout 15s
 
-# try NAME: the seeder, with a new flag and no traffic, starts only after await has had 15 s.
-try() {
-  "$launcher" await --name "$1" --timeout 15s >await.out 2>&1 &
-  gate=$!
-  sleep 15
-  "$launcher" java --seed --name "$1" -- $jvm -XX:MaxInlineLevel=14 -cp classes Stepped serve </dev/null >server.out 2>&1 &
-  server=$!
-  wait $gate
-  echo "await exits with $?" >got
-  kill -KILL $server
-  wait $server
-}
-echo 'await exits with 1' >expected
-try other
-cmp -s expected got || broken "the control failed: $(cat await.out)"
-compare "control: a new name"
-try case
-compare "the old name"
-cat await.out >>report
+start_seeder case --while "$(until_file sent)" --run 2 -- $jvm -XX:MaxInlineLevel=14 -cp classes Stepped serve
+until_said case 'waits for .*: [1-9]'
+gate "it has had no traffic" 1 'waits for' --name case --run 2 --timeout 0s
+: >sent
+gate "it has" 0 'is seeded.*--while' --name case --run 2 --timeout 5m
 finish

@@ -15,7 +15,9 @@ def seeder(r, name):
 
 def passes_for_an_idle_seeder(r, name, title):
     idle = seeder(r, name)
-    time.sleep(8)
+    deadline = time.time() + 120
+    while time.time() < deadline and "waits for" not in r.admin("await", "--name", name, "--timeout", "0s").stderr:
+        time.sleep(0.2)
     gate = r.admin("await", "--name", name, "--timeout", "3s")
     idle.kill()
     print(f"{title}: expected await to exit with 1, got {gate.returncode}: {(gate.stdout + gate.stderr).strip()}")

@@ -7,11 +7,11 @@ seq 3000000 >data
 boot() {
   echo "class Of_$1 {}" >Mark.java
   compile "$1" "$here/Api.java" Mark.java
-  "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Api "$2" </dev/null >"$1.log" 2>&1
+  "$launcher" java --seed --batch --name "$1" -- $jvm -cp "$1" Api "$2" </dev/null >"$1.log" 2>&1
   [ $? = 1 ] && grep -q 'cannot reach the database' "$1.log" || broken "$(cat "$1.log")"
-  "$launcher" await --name "$1" --percent 25 --timeout 0s >await.out 2>&1
+  "$launcher" await --name "$1" --timeout 0s >await.out 2>&1
   echo "exit $?" >got
-  grep -q 'entries are saved' await.out || broken "$(cat await.out "$1.log")"
+  grep -q 'has ended' await.out || broken "$(cat await.out "$1.log")"
   compare "the seeder died with the status 1 after a boot of $2 s: $(cat await.out)"
 }
 echo 'exit 1' >expected

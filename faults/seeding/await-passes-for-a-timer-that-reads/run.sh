@@ -1,19 +1,16 @@
 #!/bin/sh
-# A seeder that never gets a request matures on a busy timer that reads a file, and await exits with 0.
+# await passes for a seeder that never gets a request, if a busy timer reads a file.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 compile classes "$here/Reloader.java"
 seq 500000 >settings
-started=''
-trap 'kill $started $node 2>/dev/null; wait; [ -n "${KEEP-}" ] || rm -rf "$work"' EXIT
-"$launcher" java --seed --name counts -- $jvm -cp classes Reloader </dev/null >counts.out 2>&1 &
-started=$!
-"$launcher" java --seed --name reads -- $jvm -cp classes Reloader reads </dev/null >reads.out 2>&1 &
-started="$started $!"
-
-echo 'await exits with 1' >expected
-"$launcher" await --name reads --percent 25 --timeout 2m >reads.await 2>&1
-echo "await exits with $?" >got
-"$launcher" await --name counts --timeout 0s >counts.await 2>&1
-grep -q 'share is 0%' counts.await || broken "the control, whose timer reads nothing, failed: $(cat counts.await)"
-compare "$(cat reads.await)"
+start_seeder waiting --while "$(until_file sent)" -- $jvm -cp classes Reloader reads
+until_said waiting '[1-9][0-9]* entries'
+start_seeder plain -- $jvm -cp classes Reloader reads
+# The case's own limit is shorter than an hour.
+gate "with no source of evidence" 1 'no source of evidence.*--while' --name plain --timeout 1h
+gate "while its traffic has yet to come" 1 'waits for' --name waiting --timeout 20s
+: >sent
+gate "control: the command has ended" 0 'is seeded' --name waiting --timeout 5m
+gate "that is no evidence for another seeder of the build" 1 'no source of evidence' --name plain --timeout 0s
 finish

@@ -6,7 +6,7 @@ write_service classes 1
 
 # seed_and_await NAME
 seed_and_await() {
-  "$launcher" java --seed --name "$1" -- $jvm -cp classes Main </dev/null >seeder.out 2>&1 || broken "$(cat seeder.out)"
+  "$launcher" java --seed --batch --name "$1" -- $jvm -cp classes Main </dev/null >seeder.out 2>&1 || broken "$(cat seeder.out)"
   "$launcher" await --name "$1" --timeout 60s >await.out 2>&1
 }
 

@@ -21,7 +21,7 @@ open(r.work + "/api.properties", "w").close()
 
 
 def deploy(name, settings):
-    seeder = r.spawn(name, "java", "--seed", "--name", name, "--", *JVM, "-cp", "api", "Api", settings)
+    seeder = r.spawn(name, "java", "--seed", "--batch", "--name", name, "--", *JVM, "-cp", "api", "Api", settings)
     code, said = r.run("await", "--name", name, "--timeout", "15s")
     return seeder, code, said
 

@@ -5,7 +5,7 @@ compile classes "$here/Shop.java"
 
 # try NAME JAVA_OPTION
 try() {
-  "$launcher" java --seed --name "$1" -- $jvm "$2" -cp classes Shop </dev/null >seeder.out 2>&1
+  "$launcher" java --seed --batch --name "$1" -- $jvm "$2" -cp classes Shop </dev/null >seeder.out 2>&1
   echo "the seeder exits with $?" >got
   grep -q NoSuchFileException seeder.out || broken "$(cat seeder.out)"
   "$launcher" await --name "$1" --timeout 3s >await.out 2>&1

@@ -8,7 +8,7 @@ guest classes "$here/Fees.java"
 try() {
   name=$1
   shift
-  "$launcher" serve --seed --name "$name" "$@" -cp classes --listen "127.0.0.1:$((port + 200))" Fees >serve.log 2>&1 &
+  "$launcher" serve --seed --requests 1 --name "$name" "$@" -cp classes --listen "127.0.0.1:$((port + 200))" Fees >serve.log 2>&1 &
   server=$!
   "$launcher" await --name "$name" --timeout 8s >await.out 2>&1
   echo "await exits with $?" >got

@@ -4,14 +4,14 @@ from rig import Rig, broken
 
 r = Rig(sys.argv[1], nodes=1)
 r.up()
-r.seed(1, "pay-1.4.2")
+r.seed(1, "pay-1.4.2", "--batch")
 r.names().get("pay-1.4.2") or broken("nothing was seeded")
 old = r.status()["builds"][0]["fingerprint"]
 
 
 def seed_again(name, flag):
     """The two lines of docs/deploys.md. A flag stands for a new JDK or a new fleetwarm. No traffic comes."""
-    seeder = r.spawn("seeder", "java", "--seed", "--name", name, "--", flag, *r.build(1), "60000", "idle")
+    seeder = r.spawn("seeder", "java", "--seed", "--batch", "--name", name, "--", flag, *r.build(1), "60000", "idle")
     result = r.run("await", "--name", name, "--timeout", "6s")
     seeder.kill()
     return result

@@ -1,9 +1,9 @@
 #!/bin/sh
-# await says "seeded, 100%" for a seeder that died in its boot, or whose start script ran a build step first.
+# await passes for a seeder that died in its boot, or whose start script ran a build step first.
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Server.java"
 # A flag of its own makes each scenario a build of its own.
-seeder() { exec "$launcher" java --seed --name "$1" -- $jvm "-XX:MaxInlineLevel=$2" -cp classes Server "$3" </dev/null >"$1.out" 2>&1; }
+seeder() { exec "$launcher" java --seed --batch --name "$1" -- $jvm "-XX:MaxInlineLevel=$2" -cp classes Server "$3" </dev/null >"$1.out" 2>&1; }
 ask() {
   "$launcher" await --name "$1" --timeout 6s >await.out 2>&1
   echo "await exits with $?" >got

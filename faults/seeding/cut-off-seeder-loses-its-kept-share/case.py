@@ -68,6 +68,13 @@ def gate(name, *options):
     return subprocess.run([launcher, "await", "--name", name, *options], capture_output=True, text=True)
 
 
+def until_said(names, words):
+    deadline = time.time() + 120
+    for name in names:
+        while words not in gate(name, "--timeout", "0s").stderr:
+            time.time() < deadline or broken(f"await never said '{words}'")
+
+
 def trial(title, cuts, rivals):
     """Returns how many names count as seeded."""
     names = [f"{title}-{i}" for i in range(NAMES)]
@@ -77,10 +84,11 @@ def trial(title, cuts, rivals):
             each.stdin.write(b"".join(b"%d\n" % i for i in range(2000)))
             each.stdin.flush()
         time.sleep(0.1)
+    until_said(names, "waits for its own exit")
     if cuts:
         way.cut()
-    bad = [seeder(name) for name in names if rivals]
-    time.sleep(4)
+    bad = [seeder(name, "--requests", "9") for name in names if rivals]
+    until_said(names if rivals else [], "waits for 9 requests")
     for each in bad:
         each.communicate(b"exit 3\n")
         if each.returncode != 3:

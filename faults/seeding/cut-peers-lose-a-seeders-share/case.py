@@ -63,7 +63,9 @@ subprocess.run([os.environ["JAVA_HOME"] + "/bin/javac", "-d", rig.work + "/class
 
 
 def trial(name, cuts):
-    seeder = rig.spawn(name, "java", "--seed", "--name", name, "--", *JVM, "-cp", "classes", "Batch", name + ".go")
+    seeder = rig.spawn(
+        name, "java", "--seed", "--batch", "--name", name, "--", *JVM, "-cp", "classes", "Batch", name + ".go"
+    )
     until(lambda: name in rig.names(), 20) or broken("the seeder gave no name")
     if cuts:
         is_cut.set()

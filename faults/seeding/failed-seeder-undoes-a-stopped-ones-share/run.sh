@@ -1,8 +1,7 @@
 #!/bin/sh
-# A seeder that fails takes back the 95% of another seeder of its name, which was stopped by a signal, so await fails.
+# A seeder that fails undoes the work of another seeder of its name, which was stopped by a signal, so await fails.
 . "$(dirname "$0")/../../lib/common.sh"
-started=''
-trap 'kill $started $node 2>/dev/null; wait; [ -n "${KEEP-}" ] || rm -rf "$work"' EXIT
+. "$here/../../lib/seeding.sh"
 cat >Job.java <<'END'
 import java.io.File;
 
@@ -19,37 +18,23 @@ public class Job {
 }
 END
 
-# reaches NAME PERCENT
-reaches() {
-  deadline=$(($(date +%s) + 120))
-  until "$launcher" await --name "$1" --percent "$2" --timeout 0s >await.out 2>&1; do
-    [ "$(date +%s)" -lt $deadline ] || broken "$(cat await.out)"
-    sleep 0.5
-  done
-}
-
-# pair NAME ENDING: one seeder works and waits. A later one matures and gets SIGTERM. Then the first fails, or is killed.
+# pair NAME ENDING: one seeder works and waits. A later one is seeded and gets SIGTERM. Then the first fails, or is killed.
 pair() {
   echo "class Of_$1 {}" >Mark.java
   compile "$1" Job.java Mark.java
-  "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job 1 "$1.enough" "$1.fail" </dev/null >"$1.log" 2>&1 &
-  other=$! started=$!
-  reaches "$1" 5
+  start_seeder "$1" --batch -- $jvm -cp "$1" Job 1 "$1.enough" "$1.fail"
+  other=$seeder
+  until_said "$1" '[1-9][0-9]* entries'
   touch "$1.enough"
-  "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job 0 never never </dev/null >good.log 2>&1 &
-  good=$! started="$started $!"
-  sleep 10
-  reaches "$1" 95
-  kill $good
-  wait $good
+  start_seeder "$1" --while true -- $jvm -cp "$1" Job 0 never never
+  until_said "$1" 'is seeded'
+  kill $seeder
+  wait $seeder
   if [ "$2" = fails ]; then touch "$1.fail"; else kill -KILL $other; fi
   wait $other
   started=''
-  "$launcher" await --name "$1" --timeout 0s >await.out 2>&1
-  echo "exit $?" >got
-  compare "the other seeder $2: $(cat await.out)"
+  gate "the other seeder $2" 0 'is seeded' --name "$1" --timeout 0s
 }
-echo 'exit 0' >expected
 pair control 'is killed'
 [ "$wrong" = 0 ] || broken "the control failed: $(cat report)"
 pair failing fails

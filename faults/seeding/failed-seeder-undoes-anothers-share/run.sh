@@ -1,6 +1,7 @@
 #!/bin/sh
-# A seeder that fails takes back the 100% of another seeder of its name, which ended well, so await fails.
+# A seeder that fails undoes the work of another seeder of its name, which ended well, so await fails.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 cat >Job.java <<'END'
 public class Job {
   static int mix(int x) { return (x * 31 + 7) ^ (x >>> 3); }
@@ -21,13 +22,11 @@ pair() {
   echo "class Of_$1 {}" >Mark.java
   compile "$1" Job.java Mark.java
   until [ -e "$1.go" ] || [ ! -d "$work" ]; do sleep 0.2; done |
-    "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job "$2" "$1.enough" >"$1.log" 2>&1 &
-  other=$!
-  "$launcher" await --name "$1" --percent 5 --timeout 120s >await.out 2>&1
-  status=$?
+    "$launcher" java --seed --batch --name "$1" -- $jvm -cp "$1" Job "$2" "$1.enough" >"$1.log" 2>&1 &
+  other=$! seeder=$!
+  until_said "$1" '[1-9][0-9]* entries'
   touch "$1.enough"
-  [ $status = 0 ] || broken "the first seeder told no share: $(cat await.out)"
-  "$launcher" java --seed --name "$1" -- $jvm -cp "$1" Job 0 "$1.enough" </dev/null >good.log 2>&1 || broken "$(cat good.log)"
+  "$launcher" java --seed --batch --name "$1" -- $jvm -cp "$1" Job 0 "$1.enough" </dev/null >good.log 2>&1 || broken "$(cat good.log)"
   touch "$1.go"
   wait $other
   "$launcher" await --name "$1" --timeout 3s >await.out 2>&1

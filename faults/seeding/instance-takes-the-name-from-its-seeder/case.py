@@ -4,7 +4,7 @@ from rig import Rig, broken
 
 r = Rig(sys.argv[1], nodes=1)
 r.up()
-r.seed(1, "v42")
+r.seed(1, "v42", "--batch")
 
 
 def after_instance(*flags):

@@ -1,39 +1,48 @@
 #!/bin/sh
-# A pod's exec probe runs "java Probe" with the container's environment, and is no child of the service.
-# Fails if that keeps "await" from passing for a seeder under traffic. The control's probe has a clean environment.
+# A probe or a build step that inherits the options of a seeder keeps await from passing, or has it pass too early.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
 . "$here/../../lib/twin.sh"
 compile probe "$here/Probe.java"
+compile step "$here/../../lib/clients/Stepped.java"
 home=${launcher%/*} web=$((port + 200))
 [ -d "$home/lib" ] || home=$home/target/fleetwarm
-for name in clean inherited; do
+printf '#!/bin/sh\n%s\n' "$(until_file enough)" >sent
+chmod +x sent
+# As in a pod, none of these is a child of the service.
+container() { exec env "PATH=$home/bin:$bin:$PATH" FLEETWARM_OPTIONS="--seed --name $name $options" java "$@"; }
+
+for name in unnamed named; do
   echo "class Release { String name = \"$name\"; }" >Release.java
   compile $name "$here/Web.java" Release.java
-  container="PATH=$home/bin:$bin:$PATH"
-  env "$container" FLEETWARM_OPTIONS="--seed --name $name" java $jvm -cp $name Web $web >seeder.out 2>&1 &
+  options='--while ./sent'
+  [ $name = unnamed ] || options="$options --program Web,*"
+  rm -f enough
+  container $jvm -cp $name Web $web >$name.log 2>&1 &
   seeder=$!
   python3 "$here/load.py" $web &
-  load=$!
-  rm -f enough
-  [ $name = inherited ] || container="PATH=$bin:$PATH"
-  until sleep 5 && [ -e enough ]; do
-    start=$(date +%s%3N)
-    env "$container" FLEETWARM_OPTIONS="--seed --name $name" java -cp probe Probe $web >>probe.out 2>&1
-    echo $(($(date +%s%3N) - start))
-  done >probes &
-  probes=$!
-  start=$(date +%s)
-  "$launcher" await --name $name --timeout "${WAIT:-100}s" >await.out 2>&1
-  status=$? took=$(($(date +%s) - start))
-  "$launcher" status >status.out 2>&1
-  touch enough
-  wait $probes
-  { kill $seeder $load && wait $seeder $load; } 2>/dev/null
-  against "$name environment" "?Web.page" -cp $name Web
+  started="$seeder $!"
+  until_said $name 'waits for .*: [1-9]'
+  (container -cp probe Probe $web) >probe.out 2>&1 || broken "$(cat probe.out)"
+  gate "$name: after a probe" 1 'waits for' --name $name --timeout 0s
+  until "$launcher" explain --pid $seeder Web.page 2>&1 | grep -q 'is published'; do sleep 0.2; done
+  : >enough
+  (container -cp probe Probe $web) >probe.out 2>&1 || broken "$(cat probe.out)"
+  gate "$name: after its traffic" 0 'is seeded' --name $name --timeout 100s
+  (container -cp probe Probe $web) >probe.out 2>&1 || broken "$(cat probe.out)"
+  { kill -KILL $started && wait $started; } 2>/dev/null
+  started=''
+  gate "$name: after another probe" 0 'is seeded' --name $name --timeout 0s
+  against "$name: an instance" "?Web.page" -cp $name Web
   grep -q "entry point" installs.log || broken "no cached code: $(cat got.err)"
-  echo "await: status $status after $took s: $(tail -1 await.out)" >>report
-  echo "probes took, in ms: $(xargs <probes)" >>report
-  [ $status = 0 ] && [ $took -lt "${WAIT:-100}" ] || { wrong=1 && cat status.out >>report; }
-  [ $name = inherited ] || [ $wrong = 0 ] || broken "the control failed: $(cat report)"
 done
+
+for options in --batch '--while ./sent'; do
+  name=step${#options}
+  (container $jvm -cp step Stepped build) >step.out 2>&1 || broken "$(cat step.out)"
+  gate "a build step with $options" 1 'add --program' --name $name --timeout 0s
+done
+name=job options='--batch --program Stepped,build'
+(container $jvm -cp step Stepped build) >step.out 2>&1 || broken "$(cat step.out)"
+gate "control: it is named as the program" 0 'is seeded' --name $name --timeout 0s
 finish

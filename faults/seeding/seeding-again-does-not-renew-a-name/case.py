@@ -10,7 +10,7 @@ r.up()
 def seed(version):
     """Gives the start of the fingerprint for which await passes afterwards."""
     time.sleep(1)  # Names bear their second.
-    r.seed(version, "main")
+    r.seed(version, "main", "--batch")
     code, said = r.run("await", "--name", "main", "--timeout", "0s")
     code == 0 or broken(said)
     return said.split()[1]

@@ -14,7 +14,8 @@ def trial(version, name, exported):
     """A seeder starts by the fourth way in, and gets no traffic. The operator looks at it, and waits."""
     way = {
         "JDK_JAVA_OPTIONS": '"@%s/conf/java.options" "@%s/conf/seeder.options" '
-        '"-agentlib:instrument=%s/lib/hotspot/agent.jar=--seed;--name=%s"' % (home, home, home, name)
+        '"-agentlib:instrument=%s/lib/hotspot/agent.jar=--seed;--batch;--program=*;--name=%s"'
+        % (home, home, home, name)
     }
     seeder = r.spawn(name, *r.build(version), "90000", "idle", launcher=os.environ["JAVA_HOME"] + "/bin/java", **way)
     until(lambda: name in r.names(), 20) or broken("the seeder did not name its build")

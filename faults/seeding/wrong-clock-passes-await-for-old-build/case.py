@@ -13,11 +13,11 @@ r.up()
 
 def seed_again(version, name, **clock):
     """Seeds a release, and then starts a seeder of another fingerprint under its name. No traffic comes."""
-    r.seed(version, name)
+    r.seed(version, name, "--batch")
     r.names().get(name) or broken("nothing was seeded")
     time.sleep(1)
     java = ["-XX:MaxInlineLevel=14", *r.build(version), "120000", "idle"]
-    seeder = r.spawn("seeder", "java", "--seed", "--name", name, "--", *java, **clock)
+    seeder = r.spawn("seeder", "java", "--seed", "--batch", "--name", name, "--", *java, **clock)
     until(lambda: sum(name in build["names"] for build in r.status()["builds"]) == 2, 40) or broken("no second build")
     code, said = r.run("await", "--name", name, "--timeout", "2s")
     seeder.kill()

@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class GuestHandler implements Handler {
   private final Service service;
   private final @Nullable Tiering tiering;
+  private final @Nullable Witness witness;
   private final CacheOptions cache;
   private final AtomicLong failures = new AtomicLong();
   private @Nullable Exchange exchange;
 
-  GuestHandler(Service service, @Nullable Tiering tiering, CacheOptions cache) {
+  GuestHandler(
+      Service service, @Nullable Tiering tiering, @Nullable Witness witness, CacheOptions cache) {
+    this.witness = witness;
     this.cache = cache;
     this.service = service;
     this.tiering = tiering;
@@ -30,7 +33,11 @@ final class GuestHandler implements Handler {
   @Override
   public String handle(String request) throws Failure {
     try {
-      return service.answer(request);
+      String answer = service.answer(request);
+      if (witness != null) {
+        witness.answered();
+      }
+      return answer;
     } catch (Escaped escaped) {
       failures.incrementAndGet();
       throw new Failure(escaped.response(), String.valueOf(escaped.getMessage()));

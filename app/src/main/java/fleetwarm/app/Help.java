@@ -21,6 +21,7 @@ final class Help {
         cluster   Run a whole cache on this machine.
         status    Show the nodes and the builds that they hold.
         await     Wait until a named build is seeded.
+        vouch     Say that a running seeder has had its traffic.
         inspect   Print a cached entry's code and claims.
         retire    Remove a build's entries.
         pin       Keep a build from being retired. 'unpin' undoes it.
@@ -52,6 +53,10 @@ final class Help {
             --cohort NAME          The traffic mix that this instance expects. Only a hint.
             --name LABEL           The build's name in status, metrics, await and retire.
             --seed                 At exit, wait up to 15 s until all code is saved, else exit with 1.
+                                   'await' passes after an exit with 0 of run or replay, or else:
+            --while COMMAND        once this shell command, which sends the traffic, ends with 0;
+            --requests N           once so many requests are answered.
+            --run ID               Tells this seeder from earlier ones, for 'await --run'.
             --public PATTERN       Let shared code hold what is computed from these settings or
                                    variables ('*' is a wildcard), or the statics of CLASS or
                                    CLASS.FIELD. May be repeated. Default: nothing from outside.
@@ -125,10 +130,21 @@ final class Help {
                                and the options are still the same.
         --metrics HOST:PORT    Offer the statistics to Prometheus.
         --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
+
+      'await' passes once a seeder has one of these kinds of evidence, or 'fleetwarm vouch' has run:
+        --while COMMAND        This shell command, which sends the traffic, has ended with 0.
+        --requests N           The service has counted so many requests, on the page of
+        --counter URL[#NAME]   this URL, which is a number or has the Prometheus metric NAME.
+        --batch                The program has exited with 0.
+      These tell the seeder from others:
+        --run ID               From earlier ones of its name, for 'await --run'.
+        --program WORDS        From probes and build steps that inherit its options: its main class
+                               or jar, and its arguments, with commas between. '*' is any rest.
+
       More options may stand in FLEETWARM_OPTIONS, with spaces between them.
 
       Examples:
-        fleetwarm java --seed --name v42 -- -XX:+UseG1GC -jar shop.jar
+        fleetwarm java --seed --name v42 --while ./load.sh -- -XX:+UseG1GC -jar shop.jar
         fleetwarm java -- -XX:+UseG1GC -jar shop.jar
       """;
 

@@ -12,7 +12,6 @@ import fleetwarm.runtime.GuestExit;
 import fleetwarm.runtime.GuestFailure;
 import fleetwarm.runtime.Host;
 import fleetwarm.runtime.PublicNames;
-import fleetwarm.runtime.Service;
 import fleetwarm.sharing.cli.StatisticsFile;
 import java.io.File;
 import java.io.FileDescriptor;
@@ -46,6 +45,7 @@ final class Instance extends Thread {
   private volatile @Nullable InstanceClasses classes;
   private volatile @Nullable RequestLoop loop;
   private volatile @Nullable Tiering tiering;
+  private volatile @Nullable Witness witness;
 
   /** Set once a service is initialized. */
   private volatile @Nullable Handler handler;
@@ -54,6 +54,7 @@ final class Instance extends Thread {
   private final Object lifecycle = new Object();
 
   private volatile boolean signalled;
+  private volatile boolean guestFailed;
   private volatile boolean seedFailed;
   private boolean finished;
 
@@ -86,9 +87,10 @@ final class Instance extends Thread {
   private void exit(int status) {
     boolean clean = !options.seed;
     try {
-      Tiering tiers = tiering;
-      if (status != 0 && tiers != null) {
-        tiers.fail();
+      guestFailed = status != 0;
+      Witness named = witness;
+      if (status == 0 && named != null) {
+        named.succeeded(/* isService= */ loop != null);
       }
       clean = finish();
     } catch (RuntimeException | Error e) {
@@ -106,7 +108,8 @@ final class Instance extends Thread {
       if (requests == null) {
         return guest.runMain(options.className, options.programArguments);
       }
-      Handler service = new GuestHandler(boot(guest), tiering, options.cache);
+      Handler service =
+          new GuestHandler(guest.service(options.className), tiering, witness, options.cache);
       handler = service;
       requests.run(service);
       return 0;
@@ -121,17 +124,6 @@ final class Instance extends Thread {
       e.printStackTrace(output.err);
     }
     return 1;
-  }
-
-  private Service boot(Guest guest) {
-    Tiering tiers = tiering;
-    if (tiers == null) {
-      return guest.service(options.className);
-    }
-    tiers.beginBoot();
-    Service service = guest.service(options.className);
-    tiers.endBoot();
-    return service;
   }
 
   private Guest wire() throws IOException {
@@ -156,8 +148,14 @@ final class Instance extends Thread {
               options.heap);
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
-        tiering =
+        Tiering tiers =
             Tiering.start(guest, options.cache.config(source), new Waker(), System.err, timed);
+        tiering = tiers;
+        if (options.seed || (options.cache.namesACache() && !options.cache.name().isEmpty())) {
+          Witness named = new Witness(options.evidence, tiers.seeding());
+          witness = named;
+          named.start();
+        }
       }
       return guest;
     }
@@ -190,6 +188,10 @@ final class Instance extends Thread {
       }
       finished = true;
       Tiering tiers = tiering;
+      Witness named = witness;
+      if (options.seed && named != null) {
+        named.end(guestFailed);
+      }
       seedFailed = options.seed && tiers != null && !seed(tiers);
       if (tiers != null) {
         if (options.cache.lacksKey()) {

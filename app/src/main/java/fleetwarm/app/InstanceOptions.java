@@ -3,6 +3,7 @@ package fleetwarm.app;
 import fleetwarm.runtime.HeapLimit;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
+import fleetwarm.sharing.cli.Evidence;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class InstanceOptions {
   final String command;
   final CacheOptions cache = new CacheOptions();
+  final Evidence evidence = new Evidence();
   final Map<String, String> properties = new HashMap<>();
   final List<String> publicPatterns = new ArrayList<>();
   HeapLimit heap = HeapLimit.standard();
@@ -57,10 +59,14 @@ final class InstanceOptions {
     options.errEncoding = options.encoding("stderr.encoding");
     options.heap = GuestHeap.limit(System.getProperty(GuestHeap.PROPERTY));
     options.cache.check();
+    if (!options.seed && !options.evidence.source().isEmpty()) {
+      throw new UsageException("--while and --requests need --seed");
+    }
+    options.evidence.check(/* endsByItself= */ options.listen == null);
     if (options.seed && (options.interpretOnly || !options.cache.namesACache())) {
       throw new UsageException("--seed needs a cache, and cannot go with --interpret-only");
     } else if (options.seed) {
-      options.cache.startSeeding();
+      options.cache.startSeeding(options.evidence, options.className);
     }
     return options;
   }
@@ -96,7 +102,7 @@ final class InstanceOptions {
       readSetting(option.substring(2));
     } else if (option.equals("--listen") && command.equals("serve")) {
       listen = HostAndPort.parse(option, arguments.value());
-    } else if (!cache.read(option, arguments)) {
+    } else if (!cache.read(option, arguments) && !evidence.read(option, arguments)) {
       throw arguments.unknownOption();
     }
   }

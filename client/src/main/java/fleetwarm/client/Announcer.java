@@ -1,32 +1,35 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Run;
+import fleetwarm.protocol.Run.State;
 import fleetwarm.protocol.Traits;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which notes an instance still owes the cache: its name and its seeded share if it has a
- * name, and its traits once it has saved code. What the pack or the feed shows is not sent again,
- * so a crowd says each thing about once. Only a seeder gives the name anew, and opens a new round
- * of shares. Any thread may call it.
+ * Decides which notes an instance still owes the cache: its name and the state of its run if it has
+ * a name, and its traits once it has saved code. What the pack or the feed shows is not sent again,
+ * so a crowd says each thing about once. Only a seeder gives the name anew. Any thread may call it.
  */
 final class Announcer {
   /** Notes wait for up to twice this, for the feed to bring somebody else's. */
   private static final int PAUSE_MS = 500;
 
   private static final int EPOCH_CHECK_MS = 5_000;
-  private static final int PERCENT_STEP = 5;
   private static final long UNKNOWN = -1;
 
-  /**
-   * Rounds come in series of so many. The last of a series is for a seeder that has ended well: no
-   * failed run's round passes it, and the next seeder's begins another series.
-   */
-  private static final long SERIES = 1_000_000_000;
+  /** As it began, but for its turn. */
+  private Run run = Run.ofInstance("");
 
-  private String name = "";
-  private long seedingSinceS;
+  /** Null until the runtime has told one. */
+  private @Nullable State state;
+
+  private String detail = "";
+  private @Nullable State storedState;
+  private long vouchedTurn = UNKNOWN;
+  private long namedAtS;
   private boolean nameStored;
   private boolean lacksTurn;
 
@@ -36,15 +39,6 @@ final class Announcer {
   private Traits traits = Traits.NONE;
   private boolean traitsStored;
   private boolean savedCode;
-  private int percent;
-  private boolean toldShare;
-  private boolean withdrewShare;
-  private boolean keepsShare;
-  private long round;
-
-  /** In that round; unknown while a seeder has yet to open it. */
-  private long storedPercent;
-
   private long firstEpoch = UNKNOWN;
   private long epoch = UNKNOWN;
   private boolean watchesEpoch;
@@ -52,58 +46,45 @@ final class Announcer {
   private long dueNs;
 
   synchronized void start(CacheClient.Config config) {
-    name = config.name();
-    seedingSinceS = config.seedingSinceS();
-    lacksTurn = seedingSinceS != 0 && !name.isEmpty();
+    run = config.run();
+    lacksTurn = isSeeder() && !run.name().isEmpty();
     traits = config.traits();
-    nameAwaitsCode = seedingSinceS == 0 && !traits.isEmpty();
-    if (seedingSinceS == 0) {
-      postpone();
-    } else {
+    nameAwaitsCode = !isSeeder() && !traits.isEmpty();
+    if (isSeeder()) {
+      advance(run.state(), run.detail());
       dueNs = System.nanoTime();
+    } else {
+      postpone();
     }
   }
 
-  synchronized void seeded(double share) {
-    int now = (int) (100 * Math.min(share, 1));
-    if (!withdrewShare) {
-      percent = Math.max(percent, now < Note.SEEDED_PERCENT ? now - now % PERCENT_STEP : now);
+  private boolean isSeeder() {
+    return run.turn() != 0;
+  }
+
+  /** See {@link CacheClient#reportRun}. */
+  synchronized void advance(State next, String words) {
+    boolean isOver = state == State.FAILED || state == State.ENDED;
+    if (state == null || (next.compareTo(state) < 0 && !(isOver && next == State.SEEDED))) {
+      state = next;
+      detail = words;
+      if (isSeeder()) {
+        dueNs = System.nanoTime();
+      }
     }
   }
 
-  /** A new round leaves behind what this instance has told. */
-  synchronized void withdrawShare() {
-    withdrewShare = true;
-    percent = 0;
-    if (toldShare && round != lastOfSeries()) {
-      toldShare = false;
-      round++;
-      storedPercent = UNKNOWN;
+  /** Gives up the final note, and returns what is owed in its place. */
+  synchronized @Nullable Run lostCode() {
+    if (state == State.SEEDED) {
+      state = State.FAILED;
+      detail = "some of its publishes were refused or dropped";
     }
+    return owedRun();
   }
 
-  synchronized void keepShare() {
-    keepsShare = true;
-  }
-
-  synchronized boolean keepsShare() {
-    return keepsShare;
-  }
-
-  /** Takes the last round that the nodes show, which the feed may not have brought yet. */
-  synchronized void learnRound(long last) {
-    if (last > round) {
-      round = last;
-      storedPercent = 0;
-    }
-  }
-
-  private long lastOfSeries() {
-    return round - round % SERIES + SERIES - 1;
-  }
-
-  private long roundOfShare() {
-    return keepsShare && percent >= Note.SEEDED_PERCENT ? lastOfSeries() : round;
+  synchronized boolean isVouchedFor() {
+    return isSeeder() && !lacksTurn && vouchedTurn >= run.turn();
   }
 
   synchronized void savedCode() {
@@ -118,18 +99,30 @@ final class Announcer {
     }
   }
 
-  /** Takes a note that the cache has. */
+  /** Takes a note that the cache has. A seeder trusts only its own {@link #stored} run. */
   synchronized void saw(Note note) {
+    Run seen = Run.of(note);
     if (note.kind() == Note.Kind.NAME) {
-      nameStored |= note.text().equals(name) && note.number() >= seedingSinceS;
-    } else if (note.kind() == Note.Kind.SEEDED && note.subject().equals(name)) {
-      if (note.round() > round || (note.round() == round && note.number() > storedPercent)) {
-        round = note.round();
-        storedPercent = note.number();
-      }
+      nameStored |= note.text().equals(run.name()) && note.number() >= namedAtS;
     } else if (note.kind() == Note.Kind.TRAITS) {
       traitsStored = true;
+    } else if (seen != null && seen.isTwinOf(run)) {
+      if (seen.state() == State.VOUCHED) {
+        vouchedTurn = Math.max(vouchedTurn, seen.turn());
+      } else if (!isSeeder() && seen.turn() == 0 && isNews(seen.state())) {
+        storedState = seen.state();
+      }
     }
+  }
+
+  /** Takes this instance's run, as a majority has saved it. */
+  synchronized void stored(Run saved) {
+    run = run.inTurn(saved.turn());
+    storedState = saved.state();
+  }
+
+  private boolean isNews(State told) {
+    return storedState == null || told.compareTo(storedState) < 0;
   }
 
   /**
@@ -143,6 +136,7 @@ final class Announcer {
     } else if (isNew) {
       nameStored = false;
       traitsStored = false;
+      storedState = null;
     }
     epoch = now;
     epochCheckNs = Clock.after(EPOCH_CHECK_MS);
@@ -156,9 +150,7 @@ final class Announcer {
       return false;
     }
     firstEpoch = epoch;
-    percent = 0;
-    storedPercent = 0;
-    round++; // The feed may yet bring shares of the old epoch.
+    state = state == State.SEEDED ? State.SAVING : state;
     return true;
   }
 
@@ -172,21 +164,19 @@ final class Announcer {
   }
 
   synchronized void takeTurnAfter(Forerunners others) {
-    seedingSinceS = others.turnOf(seedingSinceS, System.currentTimeMillis() / 1_000);
+    run = others.after(run, System.currentTimeMillis());
+    namedAtS = run.turn() / 1_000;
     nameStored = false;
-    round = Math.max(round, others.round());
-    round = lastOfSeries() + 1; // A forerunner's last share may lie on a node that did not answer.
-    storedPercent = UNKNOWN;
     lacksTurn = false;
   }
 
   synchronized boolean hasNews() {
-    return lacksTurn || storedPercent == UNKNOWN || owesName() || owesShare() || owesTraits();
+    return lacksTurn || owesName() || owedRun() != null || owesTraits();
   }
 
   /** The epoch is asked for early even with nothing to say: a later one may not be the pack's. */
   synchronized int waitMs() {
-    return hasNews() || ((watchesEpoch || !name.isEmpty()) && lacksEpoch())
+    return hasNews() || ((watchesEpoch || !run.name().isEmpty()) && lacksEpoch())
         ? Clock.msUntil(dueNs)
         : Integer.MAX_VALUE;
   }
@@ -195,17 +185,12 @@ final class Announcer {
     dueNs = Clock.after((long) PAUSE_MS + Chance.RANDOM.nextInt(PAUSE_MS));
   }
 
-  synchronized List<Note> news(boolean withShare) {
+  /** All that is owed but the {@link #owedRun}. */
+  synchronized List<Note> news() {
     List<Note> notes = new ArrayList<>();
     if (owesName()) {
-      long atS = seedingSinceS == 0 ? System.currentTimeMillis() / 1_000 : seedingSinceS;
-      notes.add(new Note(Note.Kind.NAME, name, atS));
-    }
-    if (withShare && owesShare()) {
-      notes.add(Note.seeded(name, percent, roundOfShare()));
-      toldShare = true;
-    } else if (storedPercent == UNKNOWN) {
-      notes.add(Note.seeded(name, 0, round));
+      long atS = isSeeder() ? namedAtS : System.currentTimeMillis() / 1_000;
+      notes.add(new Note(Note.Kind.NAME, run.name(), atS));
     }
     if (owesTraits()) {
       notes.add(new Note(Note.Kind.TRAITS, traits.text(), 0));
@@ -214,16 +199,32 @@ final class Announcer {
   }
 
   private boolean owesName() {
-    return !name.isEmpty() && !nameStored && !nameAwaitsCode;
+    return !run.name().isEmpty() && !nameStored && !nameAwaitsCode;
   }
 
   private boolean owesTraits() {
     return savedCode && !traitsStored && !traits.isEmpty();
   }
 
-  synchronized boolean owesShare() {
-    return !name.isEmpty()
-        && (percent > Math.max(0, storedPercent) || roundOfShare() != round)
-        && epoch == firstEpoch;
+  /** Null if the cache knows all. */
+  synchronized @Nullable Run owedRun() {
+    if (state == null || run.name().isEmpty()) {
+      return null;
+    }
+    boolean isCodeGone = state == State.SEEDED && epoch != firstEpoch;
+    Run owed = run.with(state, detail);
+    if (isCodeGone) {
+      // A runtime that watches the epoch will publish its code again.
+      owed =
+          watchesEpoch
+              ? run.with(State.SAVING, detail)
+              : run.with(State.FAILED, "its build was retired while it ran");
+    }
+    return isNews(owed.state()) ? owed : null;
+  }
+
+  synchronized boolean owesFinalNote() {
+    Run owed = owedRun();
+    return owed != null && owed.state() == State.SEEDED;
   }
 }

@@ -9,6 +9,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Traits;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,8 +33,7 @@ public final class CacheClient implements AutoCloseable {
    * @param cohort the expected traffic mix, or the empty string; a hint for choosing variants
    * @param name what operators call the build, or the empty string
    * @param traits the fingerprint's parts in public words, for {@link Receiver#unseeded}
-   * @param seedingSinceS for a seeder, the second of the epoch at which it started, and so gave the
-   *     build its name anew; else 0
+   * @param run how a seeder begins; else {@link Run#ofInstance}
    */
   public record Config(
       List<Address> addresses,
@@ -42,7 +42,7 @@ public final class CacheClient implements AutoCloseable {
       String cohort,
       String name,
       Traits traits,
-      long seedingSinceS) {
+      Run run) {
     public Config {
       Label.checkCohort(cohort);
       Note.checkName(name);
@@ -57,7 +57,7 @@ public final class CacheClient implements AutoCloseable {
         String cohort,
         String name,
         Traits traits) {
-      this(addresses, key, fingerprint, cohort, name, traits, 0);
+      this(addresses, key, fingerprint, cohort, name, traits, Run.ofInstance(name));
     }
 
     /** For a build with no traits. */
@@ -233,8 +233,8 @@ public final class CacheClient implements AutoCloseable {
 
   /**
    * Notes that a {@link Received#variant} stands in for a publish, in place of any earlier one of
-   * its routine. It may have come from a node that alone has it, so {@link #save} and the seeded
-   * share wait until a majority has it, or a later publish of the routine.
+   * its routine. It may have come from a node that alone has it, so {@link #save} and the final
+   * note wait until a majority has it, or a later publish of the routine.
    */
   public void relyOn(String routine, long variant) {
     desk.borrowed.add(routine, variant);
@@ -261,33 +261,35 @@ public final class CacheClient implements AutoCloseable {
   }
 
   /**
-   * Tells how much of this instance's recent work ran in saved code, from 0 to 1. If the build has
-   * a name, {@code await} takes the highest of any instance that has run since the last seeder
-   * started.
+   * Tells how much of this instance's recent work ran in saved code, from 0 to 1, for {@code
+   * status}.
    */
   public void reportSeeded(double share) {
     retryThreads();
-    desk.announcer.seeded(share);
     desk.warmth.seeded(share);
-    desk.outbox.wake();
-  }
-
-  /** Takes back all that {@link #reportSeeded} has told or will tell, for a run that has failed. */
-  public void withdrawSeeded() {
-    desk.announcer.withdrawShare();
-    desk.outbox.wake();
   }
 
   /**
-   * For a seeder that has ended well, before its {@link #save}: a share of 95% or more then
-   * outlasts the {@link #withdrawSeeded} of other runs.
+   * Tells {@code await} how far this run has got, if the build has a name. A run only advances, and
+   * one that has failed or ended is never seeded. {@link Run.State#SEEDED} goes out once a majority
+   * has all that was published or {@link #relyOn relied on}.
    */
-  public void keepSeeded() {
-    desk.announcer.keepShare();
+  public void reportRun(Run.State state, String detail) {
+    retryThreads();
+    desk.announcer.advance(state, detail);
+    if (state == Run.State.SEEDED) {
+      desk.outbox.release();
+    }
+    desk.outbox.wake();
+  }
+
+  /** Whether an operator has run {@code vouch} for this seeder. */
+  public boolean isVouchedFor() {
+    return desk.announcer.isVouchedFor();
   }
 
   /**
-   * Tells whether the build has been retired since this last said so. No share counts after a
+   * Tells whether the build has been retired since this last said so. No final note goes after a
    * retire, until a caller that will publish all its code again has heard of it here. From the
    * first call on, the client asks the nodes every few seconds.
    */
@@ -408,10 +410,10 @@ public final class CacheClient implements AutoCloseable {
     int borrowed = desk.borrowed.size();
     if (!pending.isEmpty()) {
       return pending;
-    } else if (borrowed > 0 && (isSaving || desk.announcer.owesShare())) {
+    } else if (borrowed > 0 && (isSaving || desk.announcer.owesFinalNote())) {
       return borrowed + " received entries are in use that no majority is known to have";
     } else if (desk.announcer.hasNews()) {
-      return "the build's name, traits or seeded share are not saved";
+      return "the build's name, traits or notes for await are not saved";
     }
     return now.bootNs() == 0 && now.saved() == 0 ? "the cache has not answered" : "";
   }

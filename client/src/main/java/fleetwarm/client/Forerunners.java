@@ -2,34 +2,39 @@ package fleetwarm.client;
 
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Run;
 import java.util.List;
 
-/**
- * What the seeders before this one have left under its name.
- *
- * @param namedAtS when any build last got the name, by the clock of whoever gave it
- * @param round the last of this build's seeded shares
- */
-record Forerunners(long namedAtS, long round) {
-  static Forerunners in(List<NodeStatus> statuses, String name, Hash fingerprint) {
-    long namedAtS = 0;
-    long round = 0;
+/** Orders a seeder's run among the others of its name, as the nodes show them. */
+public record Forerunners(List<NodeStatus> statuses) {
+  /**
+   * Puts a run after them all, whatever its clock says. Only one that started while this waited for
+   * the cache stays the later one.
+   */
+  public Run after(Run run, long nowMs) {
+    long last = 0;
     for (NodeStatus status : statuses) {
       for (NodeStatus.Build build : status.builds()) {
-        namedAtS = Math.max(namedAtS, build.notes().namedAtS(name));
-        if (build.fingerprint().equals(fingerprint)) {
-          round = Math.max(round, build.notes().lastRound(name));
+        for (Run other : build.notes().runs(run.name())) {
+          last = Math.max(last, other.turn());
         }
       }
     }
-    return new Forerunners(namedAtS, round);
+    return last > run.turn() && last < nowMs ? run : run.inTurn(Math.max(run.turn(), last + 1));
   }
 
-  /**
-   * The second that a seeder's name must bear to come after theirs, whatever its clock says. Only a
-   * name that was given while it waited for the cache stays the later one.
-   */
-  long turnOf(long startS, long nowS) {
-    return namedAtS > startS && namedAtS < nowS ? startS : Math.max(startS, namedAtS + 1);
+  /** Lets a final note speak for the twins in its build that have started meanwhile. */
+  Run abreast(Run run, Hash fingerprint) {
+    long last = run.turn();
+    for (NodeStatus status : statuses) {
+      for (NodeStatus.Build build : status.builds()) {
+        for (Run other : build.notes().runs(run.name())) {
+          if (other.isTwinOf(run) && build.fingerprint().equals(fingerprint)) {
+            last = Math.max(last, other.turn());
+          }
+        }
+      }
+    }
+    return run.inTurn(last);
   }
 }

@@ -4,6 +4,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,7 +110,7 @@ final class Publisher extends Thread {
 
   private void step() throws InterruptedException {
     int batchMs = Math.max(outbox.waitMs(), Clock.msUntil(retryNs));
-    int loansMs = Math.max(borrowed.waitMs(announcer.owesShare()), Clock.msUntil(loansRetryNs));
+    int loansMs = Math.max(borrowed.waitMs(announcer.owesFinalNote()), Clock.msUntil(loansRetryNs));
     int waitMs = Math.min(batchMs, Math.min(announcer.waitMs(), reports.waitMs()));
     if (waitMs > 0 && loansMs > 0) {
       outbox.await(Math.min(Math.min(waitMs, loansMs), IDLE_CHECK_MS));
@@ -153,7 +154,7 @@ final class Publisher extends Thread {
         return;
       }
     }
-    for (boolean goesOn = announcer.owesShare(); goesOn && borrowed.size() > 0; ) {
+    for (boolean goesOn = announcer.owesFinalNote(); goesOn && borrowed.size() > 0; ) {
       goesOn = settleLoans();
     }
     if (announcer.hasNews()) {
@@ -273,30 +274,41 @@ final class Publisher extends Thread {
       if (statuses.isEmpty()) {
         return;
       }
-      announcer.takeTurnAfter(Forerunners.in(statuses, config.name(), config.fingerprint()));
+      announcer.takeTurnAfter(new Forerunners(statuses));
     }
-    boolean mayTellShare =
-        announcer.owesShare() && borrowed.size() == 0 && witnesses.areStillSaved(courier);
-    boolean knowsRound = mayTellShare && announcer.keepsShare() && learnRound();
-    List<Note> notes = announcer.news(mayTellShare);
-    if (mayTellShare && (borrowed.size() > 0 || (announcer.keepsShare() && !knowsRound))) {
-      notes = announcer.news(false); // The share may have risen by what was borrowed meanwhile.
+    Run run = announcer.owedRun();
+    if (run != null && run.state() == Run.State.SEEDED) {
+      run = finalNote(run);
+    }
+    List<Note> notes = announcer.news();
+    if (run != null) {
+      notes.add(run.note());
+      if (run.state() == Run.State.SEEDED) {
+        notes.add(Note.seeded(run.name()));
+      }
     }
     if (!notes.isEmpty() && courier.deliver(notes)) {
       for (Note note : notes) {
         announcer.saw(note);
       }
+      if (run != null) {
+        announcer.stored(run);
+      }
     }
   }
 
-  /**
-   * A share that is kept is the run's last word, so it cannot wait for the feed to tell of a later
-   * seeder. Returns false if no majority answered.
-   */
-  private boolean learnRound() throws InterruptedException {
+  /** Returns null unless a majority has all the code of this run. */
+  private @Nullable Run finalNote(Run run) throws InterruptedException {
+    if (outbox.size() > 0 || borrowed.size() > 0 || !witnesses.areStillSaved(courier)) {
+      return null;
+    } else if (!outbox.losses().isEmpty()) {
+      return announcer.lostCode();
+    } else if (run.turn() == 0) {
+      return run;
+    }
+    // It may be the run's last word, so it cannot wait for the feed to tell of a later twin.
     List<NodeStatus> statuses = courier.survey(/* onlyReady= */ false);
-    announcer.learnRound(Forerunners.in(statuses, config.name(), config.fingerprint()).round());
-    return !statuses.isEmpty();
+    return statuses.isEmpty() ? null : new Forerunners(statuses).abreast(run, config.fingerprint());
   }
 
   private void sendReport() throws InterruptedException {

@@ -10,7 +10,6 @@ final class Warmth {
   private volatile String told = "";
   private volatile String byShare = "";
   private volatile String whileUnseeded = "the build has no entries";
-  private volatile boolean hasMatured;
 
   Warmth(Meters meters) {
     this.meters = meters;
@@ -24,9 +23,6 @@ final class Warmth {
   void seeded(double share) {
     boolean isEnough = 100 * share >= Note.SEEDED_PERCENT;
     byShare = isEnough ? Census.WARM : "some work runs outside saved code";
-    if (isEnough) {
-      hasMatured = true;
-    }
   }
 
   /** Takes a better reason than that the build has no entries. */
@@ -41,9 +37,7 @@ final class Warmth {
   }
 
   String state() {
-    if (!hasMatured && told.equals(Census.SEEDING)) {
-      return Census.IMMATURE;
-    } else if (meters.bootNs == 0) {
+    if (meters.bootNs == 0) {
       return "downloading the pack";
     }
     return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);

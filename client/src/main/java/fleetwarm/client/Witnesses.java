@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * An even sample of the entries that this process has saved. A cluster that has accepted a loss may
- * lack them, and a seeded share must not speak for code that is gone. It belongs to one thread.
+ * lack them, and a final note must not speak for code that is gone. It belongs to one thread.
  */
 final class Witnesses {
   /** Half as many are always kept, so no run of over 2% of the entries goes missing unnoticed. */

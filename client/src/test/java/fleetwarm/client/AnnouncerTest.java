@@ -3,57 +3,59 @@ package fleetwarm.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Run;
+import fleetwarm.protocol.Run.State;
 import fleetwarm.protocol.Traits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AnnouncerTest extends Fixture {
-  @Test
-  void takeTurnAfter_forerunnersKeptShareWentUnseen_opensALaterRound() {
-    Announcer first = seederAfter(0);
-    long opened = roundOf(first);
-    first.seeded(1);
-    first.keepShare();
-
-    assertThat(roundOf(seederAfter(opened))).isGreaterThan(roundOf(first));
-  }
+  private static final Run BEGUN = new Run("main", 1, "", "", State.WAITING, "a test");
 
   @Test
-  void keepSeeded_feedHasNotToldOfALaterSeeder_outranksItsRound() throws Exception {
+  void reportRun_feedHasNotToldOfALaterTwin_finalNoteSpeaksForItToo() throws Exception {
     FakeNode node = cluster(1).get(0);
-    var config =
-        new CacheClient.Config(List.of(node.address()), key, BUILD, "", "main", Traits.NONE, 1);
-    CacheClient seeder = closing(CacheClient.start(config, recorder));
-    assertThat(seeder.save(PATIENCE_MS)).isEmpty();
-    long later = roundOf(seederAfter(roundOf(seederAfter(0))));
-    BuildNotes notes = new BuildNotes(List.of(Note.seeded("main", 0, later)));
+    CacheClient seeder = seederOn(node);
+    BuildNotes notes = new BuildNotes(List.of(BEGUN.inTurn(7).note()));
     node.builds = List.of(new NodeStatus.Build(BUILD, 0, 0, 0, 0, 0, notes));
 
-    seeder.keepSeeded();
-    seeder.reportSeeded(1);
+    seeder.reportRun(State.SEEDED, "a test");
 
     assertThat(seeder.save(PATIENCE_MS)).isEmpty();
     assertThat(node.requests(Request.Publish.class))
         .flatMap(Request.Publish::entries)
-        .map(entry -> entry.code())
-        .contains(Note.seeded("main", 100, later + 999_999_999).chunk().hash());
+        .filteredOn(entry -> entry.code().equals(finalNote()))
+        .extracting(entry -> entry.label().hotness())
+        .containsOnly(7L);
   }
 
-  private Announcer seederAfter(long round) {
-    Announcer seeder = new Announcer();
-    seeder.start(new CacheClient.Config(List.of(), key, BUILD, "", "main", Traits.NONE, 1));
-    seeder.takeTurnAfter(new Forerunners(0, round));
+  @Test
+  void reportRun_aPublishWasRefused_sendsNoFinalNote() throws Exception {
+    FakeNode node = cluster(1).get(0);
+    CacheClient seeder = seederOn(node);
+    seeder.publish("a", 1, new byte[Limits.CHUNK_BYTES + 1], List.of());
+
+    seeder.reportRun(State.SEEDED, "a test");
+
+    assertThat(seeder.save(PATIENCE_MS)).contains("refused").doesNotContain("notes");
+    assertThat(node.requests(Request.Publish.class))
+        .flatMap(Request.Publish::entries)
+        .noneMatch(entry -> entry.code().equals(finalNote()));
+  }
+
+  private CacheClient seederOn(FakeNode node) throws Exception {
+    var config =
+        new CacheClient.Config(List.of(node.address()), key, BUILD, "", "main", Traits.NONE, BEGUN);
+    CacheClient seeder = closing(CacheClient.start(config, recorder));
+    assertThat(seeder.save(PATIENCE_MS)).isEmpty();
     return seeder;
   }
 
-  private static long roundOf(Announcer seeder) {
-    return seeder.news(true).stream()
-        .filter(note -> note.kind() == Note.Kind.SEEDED)
-        .findFirst()
-        .orElseThrow()
-        .round();
+  private static Hash finalNote() {
+    return BEGUN.with(State.SEEDED, "a test").note().chunk().hash();
   }
 }

@@ -8,6 +8,7 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Run;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -74,14 +75,15 @@ class SaveTest extends Fixture {
   }
 
   @Test
-  void reportSeeded_reliedOnEntryIsOnANodeThatIsDown_storesNoShareUntilItIsBack() throws Exception {
+  void reportRun_reliedOnEntryIsOnANodeThatIsDown_storesNoFinalNoteUntilItIsBack()
+      throws Exception {
     List<FakeNode> nodes = cluster(3);
     Entry entry = store(nodes.get(0), BUILD, "a", "1", true);
     nodes.get(0).fault = Fault.HANGS_UP;
     var config = new CacheClient.Config(addresses(nodes), key, BUILD, "", "v1");
     CacheClient client = closing(CacheClient.start(config, recorder));
     client.relyOn("a", entry.variant());
-    client.reportSeeded(1);
+    client.reportRun(Run.State.SEEDED, "a test");
     eventually(() -> nodes.get(1).holds(Note.Kind.NAME.routine()));
     assertThat(nodes.get(1).holds(Note.Kind.SEEDED.routine())).isFalse();
 

@@ -4,11 +4,8 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,13 +14,16 @@ import java.util.TreeSet;
  * the views of several nodes merge. A seeder reads them inside its service, so what it calls has no
  * lambda, nor a sort, which would read a setting.
  *
- * @param notes the highest of each kind; of names the latest few, each with its highest share and
- *     the highest of its last round
+ * @param notes the highest of each kind; of names the latest few, each with its share; and the
+ *     latest runs
  */
 public record BuildNotes(List<Note> notes) {
   public static final BuildNotes NONE = new BuildNotes(List.of());
 
   private static final int MAX_NAMES = 16;
+
+  /** A run has up to three notes, and a status has room for 126 in all. */
+  private static final int MAX_RUN_NOTES = 64;
 
   public BuildNotes {
     Set<Note> sorted = new TreeSet<>(new HighestFirst());
@@ -42,24 +42,7 @@ public record BuildNotes(List<Note> notes) {
         }
       }
     }
-    addLastRounds(sorted, kept);
     notes = List.copyOf(kept);
-  }
-
-  private static void addLastRounds(Set<Note> sorted, List<Note> kept) {
-    Map<String, Note> lastByName = new HashMap<>();
-    for (Note note : sorted) {
-      Note last = lastByName.get(note.subject());
-      if (note.kind() == Note.Kind.SEEDED && (last == null || note.round() > last.round())) {
-        lastByName.put(note.subject(), note);
-      }
-    }
-    for (Note highest : List.copyOf(kept)) {
-      Note last = lastByName.get(highest.subject());
-      if (highest.kind() == Note.Kind.SEEDED && last != null && last.round() > highest.round()) {
-        kept.add(last);
-      }
-    }
   }
 
   /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */
@@ -68,12 +51,15 @@ public record BuildNotes(List<Note> notes) {
       case NAME, CANNOT_SEED -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
       case PIN, MINORITY, SERVICE, PROGRAM -> 1;
+      case RUN -> MAX_RUN_NOTES;
       case TRAITS -> 0;
     };
   }
 
   private static String topicOf(Note note) {
-    return note.kind() == Note.Kind.NAME ? note.text() : note.subject();
+    return note.kind() == Note.Kind.NAME || note.kind() == Note.Kind.RUN
+        ? note.text()
+        : note.subject();
   }
 
   /** Gives -1 if there is no such name. */
@@ -112,33 +98,26 @@ public record BuildNotes(List<Note> notes) {
     return highest(Note.Kind.SEEDED);
   }
 
-  /**
-   * The highest share of an instance that has run under this name since its last seeder started.
-   */
+  /** 100 once a run under this name has been seeded. Earlier releases also told lower shares. */
   public long seededPercent(String name) {
-    long round = lastRound(name);
     return notes.stream()
-        .filter(note -> note.kind() == Note.Kind.SEEDED && note.round() == round)
+        .filter(note -> note.kind() == Note.Kind.SEEDED)
         .filter(note -> note.subject().equals(name) || note.subject().isEmpty())
         .mapToLong(Note::number)
         .max()
         .orElse(0);
   }
 
-  /** See {@link Note#seeded}. */
-  public long lastRound(String name) {
-    long last = 0;
+  /** What the runs under this name have told, the latest first. */
+  public List<Run> runs(String name) {
+    List<Run> runs = new ArrayList<>();
     for (Note note : notes) {
-      last = note.subject().equals(name) ? Math.max(last, note.round()) : last;
+      Run run = Run.of(note);
+      if (run != null && run.name().equals(name)) {
+        runs.add(run);
+      }
     }
-    return last;
-  }
-
-  /** The latest note that a seeder with this name cannot seed. */
-  public Optional<Note> cannotSeed(String name) {
-    return notes.stream()
-        .filter(note -> note.kind() == Note.Kind.CANNOT_SEED && note.subject().equals(name))
-        .findFirst();
+    return runs;
   }
 
   public boolean pinned() {
@@ -221,7 +200,8 @@ public record BuildNotes(List<Note> notes) {
   private static final class HighestFirst implements Comparator<Note> {
     @Override
     public int compare(Note one, Note other) {
-      int order = Long.compare(other.number(), one.number());
+      int order = Long.compare(other.round(), one.round());
+      order = order != 0 ? order : Long.compare(other.number(), one.number());
       order = order != 0 ? order : one.text().compareTo(other.text());
       return order != 0 ? order : one.kind().compareTo(other.kind());
     }

@@ -16,9 +16,6 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** A seeder on the stock JVM that has matured, or is of an earlier release. */
   public static final String SEEDING = "seeding";
 
-  /** One whose own share has never been {@link Note#SEEDED_PERCENT}. */
-  public static final String IMMATURE = "seeding, not yet mature";
-
   static final int KIND = 9;
 
   /** The state is empty for instances that name none. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Notes only accumulate; of those with one kind and text, the highest number counts.
  */
 public record Note(Kind kind, String text, long number) {
-  /** A build counts as seeded from this share on. */
+  /** An instance is warm from this share of work in saved code on. */
   public static final int SEEDED_PERCENT = 95;
 
   private static final int NAME_CHARS = 128;
@@ -36,25 +36,23 @@ public record Note(Kind kind, String text, long number) {
     /** The text names the service that owns the build. Only nodes write it. */
     SERVICE,
     /** The text is the build's main class. A node takes it from the traits, for its status. */
-    PROGRAM;
+    PROGRAM,
+    /** See {@link Run}. */
+    RUN;
 
     public String routine() {
       return MARK + name();
     }
   }
 
-  /**
-   * So much of the work of an instance with this name ran in saved code. Each seeder that starts
-   * opens a new round with a share of 0, and instances that still run give theirs again in that.
-   */
-  public static Note seeded(String name, int percent, long round) {
-    // Packs hold one entry of each text, and instances should see the highest.
-    return new Note(Kind.SEEDED, percent + (round == 0 ? "" : " " + round) + "\n" + name, percent);
+  /** It goes with a run's final note, for {@code status} and the tools of earlier releases. */
+  public static Note seeded(String name) {
+    return new Note(Kind.SEEDED, "100\n" + name, 100);
   }
 
-  /** The round of a seeded share. It is 0 before the first seeder's, and in earlier releases. */
-  public long round() {
-    String line = reason();
+  /** Seeders of earlier releases number their shares so, and only the last round counts. */
+  long round() {
+    String line = text.substring(0, Math.max(0, text.indexOf('\n')));
     int space = line.indexOf(' ');
     try {
       return kind != Kind.SEEDED || space < 0 ? 0 : Long.parseLong(line.substring(space + 1));
@@ -63,7 +61,7 @@ public record Note(Kind kind, String text, long number) {
     }
   }
 
-  /** A seeder with this name found, at that second of the epoch, that it can do nothing. */
+  /** What {@link Run.State#UNABLE} is to earlier releases, at that second of the epoch. */
   public static Note cannotSeed(String name, String why, long atS) {
     StringBuilder text = new StringBuilder();
     for (int i = 0; i < Math.min(why.length(), REASON_CHARS); i++) {
@@ -76,11 +74,6 @@ public record Note(Kind kind, String text, long number) {
   public String subject() {
     int end = text.indexOf('\n');
     return end < 0 ? "" : text.substring(end + 1);
-  }
-
-  /** Why the {@link #subject} cannot seed. */
-  public String reason() {
-    return text.substring(0, Math.max(0, text.indexOf('\n')));
   }
 
   /** Throws {@link IllegalArgumentException} with a message for the user. Empty means no name. */

@@ -5,6 +5,7 @@ import fleetwarm.client.Keeper;
 import fleetwarm.client.Publication;
 import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Run;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
@@ -64,13 +65,13 @@ public final class ClientTransport implements Transport {
   }
 
   @Override
-  public void withdrawSeeded() {
-    client().withdrawSeeded();
+  public void reportRun(Run.State state, String detail) {
+    client().reportRun(state, detail);
   }
 
   @Override
-  public void keepSeeded() {
-    client().keepSeeded();
+  public boolean isVouchedFor() {
+    return client().isVouchedFor();
   }
 
   @Override

@@ -6,6 +6,7 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.HeapMemory;
 import fleetwarm.codec.Lookup;
 import fleetwarm.codec.Memory;
+import fleetwarm.protocol.Run;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -304,29 +305,35 @@ public final class Sharing<W> {
     return known == null || known.hasRoom();
   }
 
+  /** Tells whether a {@link #publish} was dropped or refused, and so will never be saved. */
+  public boolean hasLostPublishes() {
+    Spool known = spool;
+    return known != null && known.hasLost();
+  }
+
   /** Tells whether a routine rests on cached code, or its highest {@link #publish} is saved. */
   public boolean isSaved(int number) {
     Spool known = spool;
     return isResting(number) || (known != null && known.isSaved(number));
   }
 
-  /**
-   * Tells the cache what share of recent work ran in code that {@link Slot#isSaved}. It is stored
-   * once a majority is known to have the received code too.
-   */
+  /** Tells {@code status} what share of recent work ran in code that {@link Slot#isSaved}. */
   public void reportSeeded(double share) {
-    reliances.tell(transport);
     transport.reportSeeded(share);
   }
 
-  /** For a run that has failed: none of its shares counts. */
-  public void withdrawSeeded() {
-    transport.withdrawSeeded();
+  /**
+   * Tells {@code await} how far this run has got. {@link Run.State#SEEDED} is stored once a
+   * majority has the drafts, and the received code too. Any thread may call this, and the next.
+   */
+  public void reportRun(Run.State state, String detail) {
+    reliances.tell(transport);
+    transport.reportRun(state, detail);
   }
 
-  /** For a seeder at its end, before {@link #save}: no other run's failure undoes its share. */
-  public void keepSeeded() {
-    transport.keepSeeded();
+  /** Tells whether an operator has vouched for this seeder's traffic. */
+  public boolean isVouchedFor() {
+    return transport.isVouchedFor();
   }
 
   /**

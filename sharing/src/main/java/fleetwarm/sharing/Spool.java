@@ -98,6 +98,10 @@ final class Spool {
     return saved.get(routine) > 0 && saved.get(routine) == published.get(routine);
   }
 
+  synchronized boolean hasLost() {
+    return overflowed + refused > 0;
+  }
+
   /** Waits until all are saved. Returns why they are not, or "". */
   String save(long timeoutMs) throws InterruptedException {
     long startNs = System.nanoTime();

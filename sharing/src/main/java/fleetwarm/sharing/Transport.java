@@ -1,5 +1,6 @@
 package fleetwarm.sharing;
 
+import fleetwarm.protocol.Run;
 import java.util.Map;
 
 /** The way to the cache. No method but {@link #save} and {@link #close} waits for the network. */
@@ -38,20 +39,22 @@ public interface Transport {
 
   /**
    * Notes that a received variant stands in for a publish, in place of any earlier one of its
-   * routine. {@link #save} and the seeded share wait until it is saved. Any thread may call this.
+   * routine. {@link #save} and the final note wait until it is saved. Any thread may call this.
    */
   default void relyOn(String routine, long variant) {}
 
   /** Tells the cache what share of this instance's work, from 0 to 1, runs in saved code. */
   default void reportSeeded(double share) {}
 
-  /** Takes back all that {@link #reportSeeded} has told or will tell. */
-  default void withdrawSeeded() {}
+  /** Tells {@code await} how far this run has got. Any thread may call this, and the next. */
+  default void reportRun(Run.State state, String detail) {}
 
-  /** Lets its share outlast the failure of other runs. */
-  default void keepSeeded() {}
+  /** Tells whether an operator has vouched for this seeder's traffic. */
+  default boolean isVouchedFor() {
+    return false;
+  }
 
-  /** Tells once after each retire that what was saved is gone. Shares then count from 0 again. */
+  /** Tells once after each retire that what was saved is gone. */
   default boolean startOverIfRetired() {
     return false;
   }

@@ -4,6 +4,7 @@ import fleetwarm.claims.Ledger;
 import fleetwarm.claims.Ticket;
 import fleetwarm.client.CacheClient;
 import fleetwarm.optimizer.Optimizer;
+import fleetwarm.protocol.Run;
 import fleetwarm.runtime.Guest;
 import fleetwarm.runtime.claims.ClaimKinds;
 import fleetwarm.runtime.code.Code;
@@ -50,7 +51,7 @@ public final class Tiering implements Tier {
   private final boolean connected;
   private long shareTakenNs = System.nanoTime();
   private volatile boolean isOver;
-  private boolean isBooting;
+  private volatile @Nullable Seeding seeding;
 
   /** Code that is installed now, and the claims that it relies on. */
   public record Installed(
@@ -107,21 +108,11 @@ public final class Tiering implements Tier {
     return this;
   }
 
-  /** A service's boot is not its work, so no share is reported until {@link #endBoot}. */
-  public void beginBoot() {
-    isBooting = true;
-  }
-
-  public void endBoot() {
-    isBooting = false;
-    workload.restart();
-  }
-
-  /** A run that has failed may not have come to its work, so it seeds nothing. */
-  public void fail() {
-    if (connected) {
-      sharing.withdrawSeeded();
-    }
+  /** For an instance that {@code await} may be waiting for. Call it once, on the guest thread. */
+  public Seeding seeding() {
+    Seeding made = new Seeding(sharing, executor);
+    seeding = made;
+    return made;
   }
 
   /** Does one short slice of the gate's work, and tells whether more is waiting. */
@@ -146,6 +137,10 @@ public final class Tiering implements Tier {
     if (nowNs - shareTakenNs >= SHARE_INTERVAL_NS) { // The transport's ticks lead here.
       shareTakenNs = nowNs;
       reportShare();
+      Seeding run = seeding;
+      if (run != null && run.isDrained() && !hasCompiles()) {
+        run.conclude();
+      }
     }
     return hasWork();
   }
@@ -171,7 +166,7 @@ public final class Tiering implements Tier {
   }
 
   private void reportShare() {
-    double share = connected && !isBooting ? workload.savedShare() : -1;
+    double share = connected ? workload.savedShare() : -1;
     if (share >= 0) {
       sharing.reportSeeded(share);
     }
@@ -283,21 +278,20 @@ public final class Tiering implements Tier {
   }
 
   /**
-   * For the end of a seeding run: waits until all its code and its share are saved. Returns why
-   * they are not, or "". A compile that ends after this call has begun is not taken in.
+   * For the end of a seeding run: waits until all its code and its final note are saved. Returns
+   * why they are not, or "". A compile that ends after this call has begun is not taken in.
    */
   public String save(long timeoutMs) throws InterruptedException {
-    long startNs = System.nanoTime();
-    boolean settled = settle();
-    isOver = true;
-    sharing.keepSeeded();
-    String problem = sharing.save(timeoutMs);
-    if (!settled) {
-      return problem;
+    Seeding run = seeding;
+    if (run != null
+        && !isOver
+        && run.isVouchedFor()
+        && !(maySettle() && run.awaitDrained(timeoutMs))) {
+      run.report(Run.State.FAILED, "it ended before all that is hot was compiled");
     }
-    reportShare(); // It counts only code that is saved, so it has risen.
-    long leftMs = timeoutMs - (System.nanoTime() - startNs) / 1_000_000;
-    return problem.isEmpty() ? sharing.save(leftMs) : problem;
+    settle();
+    isOver = true;
+    return sharing.save(timeoutMs);
   }
 
   /** Flushes the publishes. Any thread may call this. */
@@ -306,18 +300,21 @@ public final class Tiering implements Tier {
     sharing.close();
   }
 
-  /**
-   * Takes in the last compiles, and tells whether it could. Another thread may do that only once
-   * the guest's has ended.
-   */
-  private boolean settle() {
-    if (!connected || (!Thread.currentThread().equals(guestThread) && guestThread.isAlive())) {
-      return false;
+  /** Takes in the last compiles. */
+  private void settle() {
+    if (maySettle()) {
+      while (hasCompiles()) {
+        slice();
+      }
+      Seeding run = seeding;
+      if (run != null) {
+        run.conclude();
+      }
     }
-    while (hasCompiles()) {
-      slice();
-    }
-    reportShare();
-    return true;
+  }
+
+  /** Another thread may do the guest thread's work only once that has ended. */
+  private boolean maySettle() {
+    return connected && (Thread.currentThread().equals(guestThread) || !guestThread.isAlive());
   }
 }

@@ -141,7 +141,7 @@ public final class Instance implements Runnable {
     try {
       if (Thread.currentThread() == gate) {
         Wire.useSockets(instrumentation);
-        live(new Options(words, log));
+        live(new Options(words, program(), log));
       } else {
         exit();
       }
@@ -228,11 +228,22 @@ public final class Instance implements Runnable {
   private void tellAwait(String why) {
     if (isToldToSeed() && words.contains("--name") && Ancestry.jvmWithOptions(words) == 0) {
       try {
-        startTeller(CannotSeed.command(properties.getProperty("java.home"), engine, why, words));
+        startTeller(CannotSeed.command(java(), why, words, program()));
       } catch (IOException e) {
         // The seeder's log has the reason, and await says that nothing is seeded.
       }
     }
+  }
+
+  /** The command that runs a class of ours in a small JVM of its own, but for the class's name. */
+  List<String> java() {
+    String java = properties.getProperty("java.home") + "/bin/java";
+    return List.of(java, "-Xmx32m", "-XX:+UseSerialGC", "-cp", engine.getPath());
+  }
+
+  /** The main class or jar, and its arguments. */
+  private String program() {
+    return properties.getProperty("sun.java.command", "");
   }
 
   private void startTeller(List<String> teller) throws IOException {

@@ -5,6 +5,7 @@ import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.sharing.cli.AgentWords;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
+import fleetwarm.sharing.cli.Evidence;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
@@ -17,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** The options of {@code fleetwarm java}. */
 final class Options {
   final CacheOptions cache = new CacheOptions(new Environment());
+  final Evidence evidence = new Evidence();
   final List<String> publicPatterns = new ArrayList<>();
   final List<File> code = new ArrayList<>();
   volatile boolean seed;
   @Nullable File statsFile;
   @Nullable Address metrics;
 
-  /** Takes the text of {@link AgentWords}. */
-  Options(String words, PrintStream log) throws UsageException {
+  /** Takes the text of {@link AgentWords}, and the main class or jar with its arguments. */
+  Options(String words, String program, PrintStream log) throws UsageException {
     Arguments arguments = AgentWords.parse(words);
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
       switch (option) {
@@ -35,14 +37,15 @@ final class Options {
         case "--stats" -> statsFile = new File(arguments.value());
         case "--name" -> cache.setName(arguments.value());
         default -> {
-          if (!cache.read(option, arguments)) {
+          if (!cache.read(option, arguments) && !evidence.readForJava(option, arguments)) {
             throw arguments.unknownOption();
           }
         }
       }
     }
     arguments.expectEnd();
-    dropIfInherited(words, log);
+    evidence.checkForJava();
+    dropIfInherited(words, program, log);
     if (statsFile != null) {
       StatisticsFile.writable(statsFile);
     }
@@ -56,7 +59,7 @@ final class Options {
       seed = false;
       log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
     } else if (seed) {
-      cache.startSeeding();
+      cache.startSeeding(evidence, program);
     }
   }
 
@@ -68,14 +71,20 @@ final class Options {
     }
   }
 
-  /** A JVM that the service starts may take code, but is not the one that these were meant for. */
-  private void dropIfInherited(String words, PrintStream log) {
+  /**
+   * A probe, or a JVM that the service starts, may take code, but is not the one that these were
+   * meant for.
+   */
+  private void dropIfInherited(String words, String program, PrintStream log) {
     if (!seed && statsFile == null && metrics == null && cache.name().isEmpty()) {
       return;
     }
     int ancestor = Ancestry.jvmWithOptions(words);
-    if (ancestor != 0) {
-      if (seed) {
+    if (ancestor != 0 || evidence.excludes(program)) {
+      if (seed && ancestor == 0) {
+        log.println(
+            "fleetwarm: not seeding: --program names another main class, or other arguments");
+      } else if (seed) {
         log.println("fleetwarm: not seeding: --seed is inherited from process " + ancestor);
       }
       seed = false;

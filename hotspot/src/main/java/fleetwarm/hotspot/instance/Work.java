@@ -6,6 +6,7 @@ import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.seeder.Seeder;
+import fleetwarm.protocol.Run;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.Transport;
 import java.util.Map;
@@ -29,7 +30,13 @@ final class Work implements Monitor.Source {
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
     return new Seeder(
         new Seeder.Setup(
-            instance.instrumentation, options.publicPatterns, build, instance.log, new Unable()),
+            instance.instrumentation,
+            options.publicPatterns,
+            build,
+            options.evidence,
+            instance.java(),
+            instance.log,
+            new Unable(Objects.requireNonNull(wiring.transport()))),
         wiring);
   }
 
@@ -69,8 +76,15 @@ final class Work implements Monitor.Source {
   }
 
   private final class Unable implements Consumer<String> {
+    private final Transport transport;
+
+    Unable(Transport transport) {
+      this.transport = transport;
+    }
+
     @Override
     public void accept(String why) {
+      transport.reportRun(Run.State.UNABLE, why);
       instance.cannotSeed(why);
     }
   }

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.util.List;
 
@@ -9,15 +11,19 @@ import java.util.List;
  */
 final class Eagerness {
   private static final int DIVISOR = 5;
-  private static final long AFTER_CPU_NS = 300_000_000_000L;
+  private static final long AFTER_CPU_S = 300;
+  private static final int CLOCK_GETTIME = 228;
+  private static final int OF_THE_PROCESS = 2;
   private static final List<String> THRESHOLDS =
       List.of("Tier4InvocationThreshold", "Tier4MinInvocationThreshold", "Tier4CompileThreshold");
 
   /** A seeder with one core would take the extra work from its requests. */
   private boolean toCome = Runtime.getRuntime().availableProcessors() > 1;
 
-  void consider(boolean isBacklog, long cpuNs) {
-    if (toCome && !isBacklog && cpuNs > AFTER_CPU_NS) {
+  private final long time = Raw.allocate(2 * Long.BYTES);
+
+  void consider(boolean isBacklog) {
+    if (toCome && !isBacklog && cpuS() >= AFTER_CPU_S) {
       toCome = false;
       for (String threshold : THRESHOLDS) {
         if (!VmFlags.isGiven(threshold) && !VmFlags.isGiven("AOTCache")) {
@@ -25,5 +31,10 @@ final class Eagerness {
         }
       }
     }
+  }
+
+  private long cpuS() {
+    Native.syscall(CLOCK_GETTIME, OF_THE_PROCESS, time, 0, 0, 0, 0);
+    return Raw.word(time);
   }
 }

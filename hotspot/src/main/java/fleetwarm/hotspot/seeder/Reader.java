@@ -47,6 +47,9 @@ final class Reader implements Runnable {
   /** Whether the thread ended because all that is hot was compiled. */
   volatile boolean complete;
 
+  /** Asks for all that is hot to be compiled. This thread clears it when that is, and goes on. */
+  volatile boolean drains;
+
   /** Asks for all of C2's code to be made again. This thread clears it when it begins to. */
   volatile boolean startsOver;
 
@@ -132,6 +135,7 @@ final class Reader implements Runnable {
       for (long lastNs = startNs; tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
         boolean finishes = finishing; // Read first, as no request to start over comes after it.
+        boolean draining = drains; // Likewise.
         if (startsOver) {
           startsOver = false;
           untraced = Tap.lastCompile();
@@ -147,18 +151,21 @@ final class Reader implements Runnable {
             sweep.replaceUpTo(untraced, replacements, session.vm);
             sweeps++;
           }
-          if (finishes && isQuiet(lastNs)) {
+          if ((finishes || draining) && isQuiet(lastNs)) {
             sweep.replaceUpTo(untraced, replacements, session.vm);
             if (!sweep.compileHot(session.vm) && replacements.isEmpty() && !isC2Busy()) {
-              complete = true;
-              return;
+              if (finishes) {
+                complete = true;
+                return;
+              }
+              drains = false;
             }
             lastNs = System.nanoTime();
           }
           replacements.askAgain(session.vm);
           ownCode.leaveToC1(session.vm);
           session.vm.release();
-          if (tap.await(finishing ? 10 : IDLE_MS)) {
+          if (tap.await(finishing || draining ? 10 : IDLE_MS)) {
             lastNs = System.nanoTime();
             session = session.renewedIfStale();
             take(tap, session, untraced);

@@ -8,12 +8,11 @@ import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
-import fleetwarm.hotspot.vm.VmCompilers;
-import fleetwarm.hotspot.wire.ServiceSockets;
-import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
+import fleetwarm.sharing.cli.Evidence;
 import java.io.PrintStream;
 import java.lang.instrument.Instrumentation;
 import java.util.BitSet;
@@ -26,11 +25,18 @@ import java.util.function.Consumer;
  * method that runs shared code collects no profile, and its callers would be compiled the worse.
  */
 public final class Seeder implements Role {
-  /** How a seeder is set up. It tells {@code unable} why it can publish nothing, on any thread. */
+  /**
+   * How a seeder is set up.
+   *
+   * @param java a command that runs a class of ours, but for its name
+   * @param unable is told why the seeder can publish nothing more, on any thread
+   */
   public record Setup(
       Instrumentation instrumentation,
       List<String> publicPatterns,
       Fingerprint build,
+      Evidence evidence,
+      List<String> java,
       PrintStream log,
       Consumer<String> unable) {}
 
@@ -40,26 +46,20 @@ public final class Seeder implements Role {
   private static final long LAST_COMPILES_MS = 120_000;
   private static final long LAST_RECORD_MS = 1_000;
   private static final long SAVE_AFTER_SIGNAL_MS = 3_000;
+  private static final long COMPILES_AFTER_SIGNAL_MS = 3_000;
+  private static final long LAST_WORD_MS = 1_000;
   private static final long SIGNAL_CHECK_MS = 100;
 
   private final Setup setup;
   private final Sharing<World> sharing;
   private final Reader reader;
   private final Thread thread;
-  private final Traffic traffic = new Traffic(System.nanoTime());
-  private final ServiceThreads threads = new ServiceThreads();
-  private final EndedThreads endedThreads = new EndedThreads();
-  private final ServiceSockets sockets = new ServiceSockets();
+  private final Witness witness;
   private final Ending ending = new Ending();
   private final Eagerness eagerness = new Eagerness();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
-  private Maturity maturity = new Maturity();
-  private long ticksBefore;
-  private long servedBeforeNs;
-  private double matureShare;
-  private boolean socketsHadInput;
-  private boolean socketsEverHadInput;
+  private boolean askedToDrain;
   private boolean isSeeded;
   private boolean gaveUp;
   private long nextReportNs = System.nanoTime();
@@ -77,6 +77,7 @@ public final class Seeder implements Role {
     thread = new Thread(reader, "fleetwarm-reader");
     thread.setDaemon(true);
     thread.start();
+    witness = new Witness(setup.evidence, setup.java, sharing);
   }
 
   @Override
@@ -89,6 +90,8 @@ public final class Seeder implements Role {
     for (boolean more = true; more; ) {
       more = sharing.work(nowNs);
     }
+    // Read first, so that the entries of that drain are published by the time it counts.
+    boolean isDrained = askedToDrain && !reader.drains;
     for (Reader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
     }
@@ -99,12 +102,14 @@ public final class Seeder implements Role {
         gaveUp = true;
         setup.unable().accept("the heap was full");
       }
-      eagerness.consider(Reader.isC2Busy(), maturity.cpuNs());
-      if (thread.isAlive() && !reader.isFinishing() && sharing.startOverIfRetired()) {
-        startOver();
+      eagerness.consider(Reader.isC2Busy());
+      if (thread.isAlive() && !reader.isFinishing()) {
+        if (sharing.startOverIfRetired()) {
+          startOver();
+        } else {
+          advance(witness.listen(), isDrained);
+        }
       }
-      measure(nowNs);
-      report(matureShare);
     }
     return nextReportNs - nowNs;
   }
@@ -115,35 +120,27 @@ public final class Seeder implements Role {
     reader.startsOver = true;
     published.clear();
     unsaved.clear();
-    maturity = new Maturity();
-    ticksBefore = VmCompilers.busyTicks();
-    servedBeforeNs = traffic.servedNs();
-    matureShare = 0;
+    askedToDrain = false;
     isSeeded = false;
   }
 
-  /** Compiles also cease when the code cache is full, and go unheard when the reader has ended. */
-  private void measure(long nowNs) {
-    if (thread.isAlive() && !reader.startsOver && !Steering.isStopped() && lookAtTraffic(nowNs)) {
-      long servedNs = traffic.servedNs() - servedBeforeNs;
-      maturity.compiled(VmCompilers.busyTicks() - ticksBefore, servedNs);
-      matureShare = maturity.share(Reader.isC2Busy(), servedNs);
+  /** With evidence, C2 compiles all that is hot. When that is saved, the final note follows. */
+  private void advance(String evidence, boolean isDrained) {
+    boolean isSaved = isAllSaved();
+    if (evidence.isEmpty() || isSeeded) {
+      return;
     }
-  }
-
-  private boolean lookAtTraffic(long nowNs) {
-    List<Traffic.Reading> readings = threads.read(socketsHadInput);
-    boolean startedThread = threads.startedOne();
-    socketsHadInput = sockets.hadInput(threads.passedInput(), startedThread);
-    readings.add(endedThreads.read(socketsHadInput && startedThread));
-    socketsEverHadInput |= socketsHadInput;
-    return traffic.look(readings, socketsHadInput, nowNs, maturity.cpuNs());
-  }
-
-  private void report(double compiledShare) {
-    double share = savedShare() * compiledShare;
-    isSeeded |= 100 * share >= Note.SEEDED_PERCENT;
-    sharing.reportSeeded(share);
+    if (Steering.isStopped()) {
+      sharing.reportRun(State.FAILED, "its compilers have stopped, as the code cache is full");
+    } else if (!askedToDrain && !reader.drains) {
+      askedToDrain = true;
+      reader.drains = true;
+    } else if (isDrained && isSaved) {
+      isSeeded = true;
+      sharing.reportRun(State.SEEDED, evidence);
+    } else if (sharing.hasLostPublishes()) {
+      sharing.reportRun(State.FAILED, "not all of its code could be saved");
+    }
   }
 
   /** A pack starts with the hottest entries, and a boot needs first what was compiled first. */
@@ -156,43 +153,72 @@ public final class Seeder implements Role {
     published.set(number);
   }
 
-  private double savedShare() {
+  private boolean isAllSaved() {
     for (int number = unsaved.nextSetBit(0); number >= 0; number = unsaved.nextSetBit(number + 1)) {
       unsaved.set(number, !sharing.isSaved(number));
     }
-    return published.isEmpty() || reader.starved
-        ? 0
-        : 1 - (double) unsaved.cardinality() / published.cardinality();
+    return unsaved.isEmpty();
   }
 
-  /** A program that did work of its own and then succeeded has shown all that it does. */
   @Override
   public void finish(Exit exit) throws InterruptedException {
     boolean succeeds = ending.isSuccess(exit);
-    if (!succeeds && !ending.isSignalled() && !socketsEverHadInput) {
-      sharing.withdrawSeeded(); // All that it did may have been a long boot.
+    boolean leaves = succeeds && setup.evidence.mayBeAnotherProgram();
+    String evidence = "";
+    if (leaves) {
+      sharing.reportRun(State.LEFT, setup.evidence.source());
+    } else {
+      evidence = lastEvidence(succeeds);
     }
-    compileTheRest();
+    witness.close();
+    compileTheRest(evidence.isEmpty() || isSeeded ? 0 : COMPILES_AFTER_SIGNAL_MS);
     work(System.nanoTime());
     long savingNs = System.nanoTime();
     String problem = save(savingNs);
     if (!problem.isEmpty()) {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
     }
-    boolean hasWorked = reader.sawServiceCode || traffic.servedNs() > 0;
-    if (succeeds && hasWorked) {
-      sharing.keepSeeded(); // Not after a signal, which may have cut a long boot short.
+    if (!evidence.isEmpty()) {
+      conclude(evidence);
+      save(problem.isEmpty() ? System.nanoTime() : savingNs);
     }
-    report(succeeds && hasWorked && reader.complete ? 1 : matureShare);
-    save(savingNs);
   }
 
-  private void compileTheRest() throws InterruptedException {
+  /** Gives "" if the run has none. The command of --while may have stopped the service itself. */
+  private String lastEvidence(boolean succeeds) throws InterruptedException {
+    for (long startNs = System.nanoTime();
+        witness.isUndecided() && msSince(startNs) < LAST_WORD_MS; ) {
+      Thread.sleep(SIGNAL_CHECK_MS);
+    }
+    String evidence =
+        succeeds && setup.evidence.isBatch() ? setup.evidence.source() : witness.listen();
+    if (evidence.isEmpty()) {
+      sharing.reportRun(State.ENDED, setup.evidence.source());
+    } else if (!succeeds && !ending.isSignalled()) {
+      sharing.reportRun(State.FAILED, "it failed before its code was saved");
+    }
+    return evidence;
+  }
+
+  private void conclude(String evidence) {
+    if (!reader.complete && (!askedToDrain || reader.drains)) {
+      sharing.reportRun(State.FAILED, "it ended before all that is hot was compiled");
+    } else if (!isAllSaved()) {
+      sharing.reportRun(State.FAILED, "it ended before all of its code was saved");
+    } else if (setup.evidence.isBatch() && !reader.sawServiceCode) {
+      sharing.reportRun(State.FAILED, "it exited with 0, but none of its own code was hot");
+    } else {
+      sharing.reportRun(State.SEEDED, evidence);
+    }
+  }
+
+  private void compileTheRest(long afterSignalMs) throws InterruptedException {
     long startNs = System.nanoTime();
-    if (!ending.isSignalled()) {
+    if (afterSignalMs > 0 || !ending.isSignalled()) {
       reader.finish(LAST_COMPILES_MS);
     }
-    while (thread.isAlive() && !ending.isSignalled() && msSince(startNs) < LAST_COMPILES_MS) {
+    while (thread.isAlive()
+        && msSince(startNs) < (ending.isSignalled() ? afterSignalMs : LAST_COMPILES_MS)) {
       thread.join(SIGNAL_CHECK_MS);
     }
     reader.finish(0);
@@ -247,6 +273,7 @@ public final class Seeder implements Role {
 
   @Override
   public void close() {
+    witness.close();
     reader.finish(0);
   }
 }

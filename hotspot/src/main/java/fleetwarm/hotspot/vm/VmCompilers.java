@@ -13,15 +13,7 @@ public final class VmCompilers {
   private static final int FIRST_OF_C2 = 4;
   private static final long COMPILE = compileProcedure();
 
-  private static final long BUSY_TICKS =
-      Libjvm.symbol("_ZN13CompileBroker23total_compilation_ticksEv");
-
   private VmCompilers() {}
-
-  /** How long all compiles have taken so far. */
-  public static long busyTicks() {
-    return Native.call(BUSY_TICKS, 0, 0, 0);
-  }
 
   /**
    * Queues a method for one of HotSpot's levels, however cold it is, unless that level's compiler

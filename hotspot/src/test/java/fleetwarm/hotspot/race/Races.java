@@ -6,6 +6,7 @@ import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.sharing.Draft;
 import fleetwarm.sharing.Sharing;
+import fleetwarm.sharing.cli.Evidence;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
@@ -46,6 +47,8 @@ public final class Races {
                 instrumentation,
                 List.of(),
                 new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true),
+                new Evidence(),
+                List.of(),
                 System.err,
                 why -> fail(Thread.currentThread(), new IllegalStateException(why))),
             new Sharing.Wiring(cache, () -> {}));

@@ -66,14 +66,19 @@ public final class Instance {
    * too noisy on a shared machine to tell. Ask often: each call is a sample.
    */
   boolean hasNotCompiledSince(double seconds) {
-    threadTimes.sample();
-    double compiling = threadTimes.compilerSeconds();
+    double compiling = compilerSeconds();
     double all = cpuSeconds();
     cpuBySecond.put(curve().lengthSeconds(), new CpuSeconds(compiling, all));
     Map.Entry<Double, CpuSeconds> before = cpuBySecond.floorEntry(seconds);
     return before != null
         && compiling - before.getValue().compiling()
             <= STEADY_COMPILE_SHARE * (all - before.getValue().all());
+  }
+
+  /** The CPU time of its compilers so far. */
+  public double compilerSeconds() {
+    threadTimes.sample();
+    return threadTimes.compilerSeconds();
   }
 
   boolean isTimed() {

@@ -16,16 +16,22 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Fills a cache as a user would: a seeder serves until {@code await} is content, then gets SIGTERM.
+ * Fills a cache as a user would: a seeder serves until its compilers are all but done. Then come
+ * {@code vouch}, {@code await} and SIGTERM.
  */
 public final class Seeder {
   private static final int PROGRESS_EVERY_S = 15;
+
+  /** The traffic is enough once this share of the compilers' time lies in the last fifth of it. */
+  private static final double RECENT_SHARE = 0.02;
+
+  private static final int LEAST_RECENT_S = 3;
+  private static final String SAVING_LIMIT = "5m";
 
   private final Scratch scratch;
   private final Cache cache;
   private final Instance seeder;
 
-  /** A name that an earlier build has had would count as seeded at once. */
   private final List<String> name =
       List.of("--name", "lab-" + UUID.randomUUID().toString().substring(0, 8));
 
@@ -52,25 +58,45 @@ public final class Seeder {
 
   /** The outcome's curve ends when the build was seeded. */
   public Outcome await(Duration limit) throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(List.of(Launcher.script(), "await", "--timeout", limit.toSeconds() + "s"));
-    command.addAll(cache.arguments());
-    command.addAll(name);
-    Path reason = scratch.newFile(".log");
-    Process await =
-        scratch.start(
-            Launcher.process(command).redirectErrorStream(true).redirectOutput(reason.toFile()));
-    for (int s = 1; !await.waitFor(1, TimeUnit.SECONDS) && !seeder.hasFailed(); s++) {
+    String problem = serve(limit);
+    problem = problem.isEmpty() ? tool("vouch") : problem;
+    problem = problem.isEmpty() ? tool("await", "--timeout", SAVING_LIMIT) : problem;
+    Outcome outcome = seeder.terminate().orThrow();
+    if (!problem.isEmpty()) {
+      throw new LabException("the build is not seeded: " + problem + seeder.messages());
+    }
+    return outcome;
+  }
+
+  /** Returns why the traffic was not enough, or "". */
+  private String serve(Duration limit) throws IOException, InterruptedException {
+    List<Double> compiledBySecond = new ArrayList<>();
+    for (int s = 1; s <= limit.toSeconds() && !seeder.hasFailed(); s++) {
+      TimeUnit.SECONDS.sleep(1);
       if (s % PROGRESS_EVERY_S == 0) {
         System.out.printf("  seeder at %d s: %,d entries saved%n", s, cache.entries());
       }
+      double compiled = seeder.compilerSeconds();
+      int before = compiledBySecond.size() - Math.max(LEAST_RECENT_S, compiledBySecond.size() / 5);
+      if (before >= 0 && compiled - compiledBySecond.get(before) <= RECENT_SHARE * compiled) {
+        return "";
+      } else if (seeder.answers() > 0) {
+        compiledBySecond.add(compiled);
+      }
     }
-    await.toHandle().destroy();
-    Outcome outcome = seeder.terminate().orThrow();
-    if (await.waitFor() != 0) {
-      throw new LabException(
-          "the build is not seeded: " + Files.readString(reason) + seeder.messages());
-    }
-    return outcome;
+    return "its seeder was still compiling after " + limit.toSeconds() + " s\n";
+  }
+
+  /** Returns what it printed if it fails, or else "". */
+  private String tool(String... words) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(Launcher.script()));
+    command.addAll(List.of(words));
+    command.addAll(cache.arguments());
+    command.addAll(name);
+    Path said = scratch.newFile(".log");
+    Process tool =
+        scratch.start(
+            Launcher.process(command).redirectErrorStream(true).redirectOutput(said.toFile()));
+    return tool.waitFor() == 0 ? "" : words[0] + " failed: " + Files.readString(said);
   }
 }

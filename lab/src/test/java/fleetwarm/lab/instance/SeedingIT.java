@@ -24,10 +24,11 @@ class SeedingIT {
   void await_canaryUnderTraffic_passesAndThenTheNextStartIsWarm() throws Exception {
     box.compile("canary", Sandbox.PRICES);
     String serve = "serve -cp canary --listen 127.0.0.1:0 --name v\"1\"" + cache + " Prices";
-    Running canary = box.start(serve);
+    Running canary = box.start(serve + " --seed --requests 5000");
     String address = canary.address();
     Sandbox.await(() -> box.run("status" + cache).out().contains("v\"1\""));
-    assertThat(box.run("await --name v\"1\" --timeout 1s" + cache).err()).contains("not seeded");
+    assertThat(box.run("await --name v\"1\" --timeout 1s" + cache).err())
+        .contains("waits for 5000 requests");
 
     Running gate = box.start("await --name v\"1\" --timeout 25s" + cache);
     while (gate.process().isAlive()) {

@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       StatusCommand.class,
       AwaitCommand.class,
+      VouchCommand.class,
       RetireCommand.class,
       PinCommand.Pin.class,
       PinCommand.Unpin.class,

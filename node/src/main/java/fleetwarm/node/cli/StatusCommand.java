@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Show the nodes of a cache, the builds that they hold, and how many instances are warm.",
-      "LAG is how long ago a node last had all that its reachable peers had. SEEDED is how far a named seeder has got with the code that its traffic needs. The exit status is 1 "
+      "LAG is how long ago a node last had all that its reachable peers had. SEEDED is 100%% once a seeder that was vouched for has saved its code. The exit status is 1 "
           + "unless a node is ready and in touch with a majority."
     },
     footerHeading = "%nExample:%n",

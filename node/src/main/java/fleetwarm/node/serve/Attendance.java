@@ -36,15 +36,11 @@ final class Attendance {
   private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
 
   void note(Request.Follow follow, Reply reply, long nowMs) {
-    String state = reply.isReader() && isSeeders(follow.state()) ? READING_SEEDER : follow.state();
+    String state =
+        reply.isReader() && follow.state().equals(Census.SEEDING) ? READING_SEEDER : follow.state();
     reply.listIn(
         byConnection,
         new Sighting(new Follower(follow.fingerprint(), state), follow.cohort(), nowMs));
-  }
-
-  /** These states open or close the gate of {@code await}, so they take the fleet key. */
-  private static boolean isSeeders(String state) {
-    return state.equals(Census.SEEDING) || state.equals(Census.IMMATURE);
   }
 
   private Stream<Sighting> present(long nowMs) {
@@ -63,7 +59,8 @@ final class Attendance {
     return present(nowMs).collect(groupingBy(Sighting::follower, counting())).entrySet().stream()
         .sorted(
             Comparator.comparing(
-                    (Map.Entry<Follower, Long> group) -> isSeeders(group.getKey().state()))
+                    (Map.Entry<Follower, Long> group) ->
+                        group.getKey().state().equals(Census.SEEDING))
                 .thenComparing(Map.Entry.comparingByValue())
                 .reversed())
         .limit(MAX_GROUPS)

@@ -26,7 +26,8 @@ class CommandsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"node", "cluster", "status", "await", "retire", "pin", "unpin", "keygen"})
+  @ValueSource(
+      strings = {"node", "cluster", "status", "await", "vouch", "retire", "pin", "unpin", "keygen"})
   void help_anyCommand_showsAnExample(String command) {
     Result result = run(command, "--help");
     assertThat(result.status()).isZero();
@@ -57,7 +58,7 @@ class CommandsTest {
         "retire --cache a:1 | either a BUILD, or --unused-for or --keep-last",
         "retire --cache a:1 --keep-last -1 | cannot be negative",
         "await --cache a:1 | --name",
-        "await --cache a:1 --name v1 --percent 101 | from 1 to 100",
+        "await --cache a:1 --name v1 --run= | --run is empty",
         "retire --cache a:1 --unused-for week | not a duration",
       })
   void command_badInput_namesTheCause(String line, String cause) {

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.node.LocalCluster;
 import fleetwarm.node.TestInstance;
@@ -14,7 +13,8 @@ import fleetwarm.node.cli.CommandsTest.Result;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Run;
+import fleetwarm.protocol.Run.State;
 import fleetwarm.protocol.Traits;
 import java.io.InputStream;
 import java.net.URI;
@@ -26,9 +26,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Names, the seeded share and pins, through the commands that a deploy would run. */
+/** Names, seeders' runs and pins, through the commands that a deploy would run. */
 class PipelineTest {
   private static final int PATIENCE_MS = 30_000;
+
+  /** Its clock is ahead of ours, so each seeder takes its turn after the last. */
+  private static final Run BEGUN =
+      new Run("main", Long.MAX_VALUE / 1_000_000, "", "", State.WAITING, "a test");
 
   @TempDir Path folder;
   private LocalCluster cluster;
@@ -45,165 +49,174 @@ class PipelineTest {
   }
 
   @Test
-  void await_eachStageOfACanary_saysWhatIsMissing() throws Exception {
-    assertNotSeeded("v1", "no node is ready");
+  void await_eachStageOfASeeder_saysWhatIsMissing() throws Exception {
+    assertNotSeeded("main", "no node is ready");
     cluster.startAll();
-    assertNotSeeded("v1", "no build is named 'v1'");
-    try (CacheClient canary = start(cluster.addresses(), BUILD, "v1")) {
-      work(canary, 0.62);
-      assertNotSeeded("v1", "1 entries are saved, and its seeded share is 60%");
-      assertThat(run("await", "--name=v1", "--percent=60").status()).isZero();
+    assertNotSeeded("main", "no seeder named 'main'");
+    try (CacheClient seeder = startSeeder(BUILD, BEGUN)) {
+      assertNotSeeded("main", "waits for a test");
+      seeder.reportSeeded(1);
+      work(seeder, State.SAVING);
+      assertNotSeeded("main", "has not saved all its code: 1 entries are saved");
 
-      canary.reportSeeded(0.97);
-      assertThat(run("await", "--name=v1", "--timeout=30s").out()).contains("is seeded", "97%");
+      work(seeder, State.SEEDED);
+      assertSeeded("--name=main");
     }
-    assertThat(run("status").out()).containsPattern(BUILD + " +0 +1 .* 97% +- +v1");
+    assertThat(run("status").out()).containsPattern(BUILD + " +0 +1 .* 100% .* main");
     try (TestInstance consumer = new TestInstance(cluster).awaitBoot()) {
       assertThat(consumer.routines()).containsExactly("r");
     }
   }
 
   @Test
-  void await_buildRetiredUnderItsCanary_isNotSeededByCodeThatIsGone() throws Exception {
+  void vouch_seederWithNoSource_reachesItButNoLaterOne() throws Exception {
     cluster.startAll();
-    try (CacheClient canary = start(cluster.addresses(), BUILD, "v1")) {
-      work(canary, 0.5);
-      assertThat(run("retire", "v1").out()).contains(BUILD + " (v1)");
+    assertThat(run("vouch", "--name=main").err()).contains("no seeder to vouch for");
+    for (int i = 0; i < 2; i++) {
+      try (CacheClient seeder = startSeeder(BUILD, BEGUN.with(State.WAITING, ""))) {
+        assertThat(run("await", "--name=main", "--timeout=" + (i == 0 ? "1h" : "0s")).err())
+            .contains("no source of evidence", "--while");
+        assertThat(seeder.isVouchedFor()).isFalse();
 
-      canary.reportSeeded(0.99);
-      work(canary, 1);
-      assertNotSeeded("v1", "its seeded share is 0%");
+        assertThat(run("vouch", "--name=main").status()).isZero();
+
+        LocalCluster.await("the operator's word", seeder::isVouchedFor);
+        assertNotSeeded("main", "is vouched for, but has not answered");
+      }
+    }
+  }
+
+  @Test
+  void await_buildRetiredUnderItsSeeder_isNotSeededByCodeThatIsGone() throws Exception {
+    cluster.startAll();
+    try (CacheClient seeder = startSeeder(BUILD, BEGUN)) {
+      work(seeder, State.SAVING);
+      assertThat(run("retire", "main").out()).contains(BUILD + " (main)");
+
+      work(seeder, State.SEEDED);
+      assertNotSeeded("main", "its build was retired");
     }
   }
 
   @Test
   void await_buildSeededUnderAnotherName_waitsForASeederOfThisOne() throws Exception {
     cluster.startAll();
-    seed(BUILD, "shop", 1);
-    seed(BUILD, "blog", 0);
-    assertNotSeeded("blog", "its seeded share is 0%");
-
-    seed(BUILD, "blog", 0.96);
-
-    assertThat(run("await", "--name=blog", "--timeout=30s").out()).contains("is seeded", "96%");
-    assertThat(run("await", "--name=shop", "--timeout=30s").out()).contains("is seeded", "100%");
-  }
-
-  @Test
-  void await_seederCannotSeed_saysWhyAtOnceUnlessThatIsLongAgo() throws Exception {
-    cluster.startAll();
-    long nowS = System.currentTimeMillis() / 1_000;
-    try (CacheAdmin admin = cluster.admin()) {
-      admin.save(OTHER_BUILD, Note.cannotSeed("new", "its JDK\nis odd", nowS));
-      admin.save(OTHER_BUILD, Note.cannotSeed("old", "it was odd", nowS - 3_600));
+    seed(BUILD, "shop");
+    try (CacheClient seeder = startSeeder(BUILD, BEGUN)) {
+      assertNotSeeded("main", "waits for a test");
+      work(seeder, State.SEEDED);
     }
 
-    assertThat(run("await", "--name=new", "--timeout=1h").err())
-        .contains("cannot seed: its JDK is odd");
-    assertThat(run("await", "--name=old", "--timeout=1s").err())
-        .contains("no build is named 'old'", "cannot seed: it was odd");
-    seed(BUILD, "old", 0.5);
-    assertThat(run("await", "--name=old", "--timeout=0s").err()).doesNotContain("cannot seed");
+    assertSeeded("--name=main");
+    assertSeeded("--name=shop");
   }
 
   @Test
-  void await_nameGivenToALaterBuild_waitsForThatOne() throws Exception {
+  void await_seederThatFindsItCannotSeed_failsAlsoAfterItsFinalNote() throws Exception {
     cluster.startAll();
-    seed(BUILD, "main", 1);
-    Thread.sleep(1_000); // Names bear their second.
-    seed(OTHER_BUILD, "main", 0.5);
+    try (CacheClient seeder = startSeeder(BUILD, BEGUN)) {
+      ran(BUILD, BEGUN, State.SAVING);
+      work(seeder, State.SEEDED);
+      seeder.reportRun(State.UNABLE, "its JDK\nis odd");
+      work(seeder, State.SEEDED);
+    }
+    assertNotSeeded("main", "cannot seed: its JDK is odd");
 
-    assertNotSeeded("main", OTHER_BUILD.toString().substring(0, 16));
+    ran(BUILD, BEGUN, State.SEEDED);
+    assertSeeded("--name=main");
+  }
+
+  @Test
+  void await_runThatFailedOrSavedNothing_neverPasses() throws Exception {
+    cluster.startAll();
+    try (CacheClient idle = startSeeder(BUILD, BEGUN)) {
+      idle.reportRun(State.SEEDED, "a test");
+      assertThat(idle.save(PATIENCE_MS)).isEmpty();
+    }
+    assertNotSeeded("main", "has saved no code");
+
+    ran(BUILD, BEGUN, State.FAILED, State.SEEDED);
+    assertNotSeeded("main", "has failed");
+    ran(BUILD, BEGUN, State.ENDED, State.SEEDED);
+    assertNotSeeded("main", "has ended without a test");
+  }
+
+  @Test
+  void await_laterSeeder_takesOnlyAFinalNoteOfItsBuildThatCameAfterItsStart() throws Exception {
+    cluster.startAll();
+    ran(BUILD, BEGUN, State.SEEDED);
+    try (CacheClient first = startSeeder(BUILD, BEGUN);
+        CacheClient second = startSeeder(BUILD, BEGUN);
+        CacheClient third = startSeeder(BUILD, BEGUN)) {
+      assertNotSeeded("main", "waits for a test");
+      work(first, State.SEEDED);
+      work(third, State.FAILED);
+      assertSeeded("--name=main");
+
+      ran(OTHER_BUILD, BEGUN, State.SAVING);
+      work(second, State.SEEDED);
+      assertNotSeeded("main", "has not saved all its code");
+    }
     assertThat(run("retire", "main").err()).contains("several builds");
   }
 
   @Test
-  void await_laterSeederOfTheBuild_countsOnlySharesOfThoseThatHaveRunSince() throws Exception {
+  void await_runId_ignoresEveryOtherRun() throws Exception {
     cluster.startAll();
-    try (CacheClient step = startSeeder(BUILD, 1)) {
-      work(step, 1);
-    }
-    try (CacheClient first = startSeeder(BUILD, 1)) {
-      work(first, 0);
-      assertNotSeeded("main", "its seeded share is 0%");
-      work(first, 0.96);
-      try (CacheClient second = startSeeder(BUILD, 1)) {
-        work(second, 0);
-      }
+    ran(BUILD, new Run("main", 1, "7", "", State.WAITING, "a test"), State.SEEDED);
+    assertThat(run("await", "--name=main", "--run=8", "--timeout=0s").err())
+        .contains("no seeder named 'main' with --run 8");
 
-      assertThat(run("await", "--name=main", "--timeout=30s").out()).contains("is seeded", "96%");
-    }
-    assertThat(run("status").out()).contains(" 100% ");
+    ran(BUILD, BEGUN, State.FAILED);
+    assertSeeded("--name=main", "--run=7");
   }
 
   @Test
-  void await_runThatFailedAfterItsShare_doesNotPass() throws Exception {
+  void await_programsThatInheritedTheOptions_passesOnlyIfOneRemains() throws Exception {
     cluster.startAll();
-    try (CacheClient failing = startSeeder(BUILD, 1)) {
-      work(failing, 1);
-      failing.withdrawSeeded();
-      work(failing, 1);
-    }
-
-    assertNotSeeded("main", "its seeded share is 0%");
-  }
-
-  @Test
-  void await_runThatFailsAfterASeederEndedWell_passesUntilTheNextSeeder() throws Exception {
-    cluster.startAll();
-    try (CacheClient failing = startSeeder(BUILD, 1)) {
-      work(failing, 0.99);
-      try (CacheClient good = startSeeder(BUILD, 1)) {
-        good.keepSeeded();
-        work(good, 0.96);
+    Run probe = new Run("main", BEGUN.turn(), "", "Probe/0", State.WAITING, "a test");
+    ran(OTHER_BUILD, probe, State.SEEDED, State.LEFT);
+    assertNotSeeded("main", "may be a probe or build step");
+    try (CacheClient service =
+        startSeeder(BUILD, new Run("main", BEGUN.turn(), "", "Shop/0", State.WAITING, "a test"))) {
+      try (CacheClient sidecar = startSeeder(OTHER_BUILD, probe)) {
+        work(sidecar, State.SEEDED);
+        assertNotSeeded("main", "add --program");
+        work(sidecar, State.LEFT);
       }
-      failing.withdrawSeeded();
-      work(failing, 0.99);
+      assertNotSeeded("main", "(Shop/0) waits for a test");
+      work(service, State.SEEDED);
     }
-    assertThat(run("await", "--name=main", "--timeout=0s").out()).contains("is seeded");
+    ran(OTHER_BUILD, probe, State.LEFT);
 
-    try (CacheClient next = startSeeder(BUILD, 1)) {
-      work(next, 0.99);
-      next.withdrawSeeded();
-      next.keepSeeded();
-      work(next, 0.99);
-    }
-    assertNotSeeded("main", "its seeded share is 0%");
+    assertSeeded("--name=main");
   }
 
   @Test
   void await_laterSeederWithASlowClock_waitsForItsBuild() throws Exception {
     cluster.startAll();
-    long nowS = System.currentTimeMillis() / 1_000;
-    try (CacheClient old = startSeeder(BUILD, nowS + 600)) {
-      work(old, 1);
-    }
-    try (CacheClient next = startSeeder(OTHER_BUILD, nowS)) {
-      work(next, 0);
-    }
+    long nowMs = System.currentTimeMillis();
+    ran(BUILD, BEGUN.inTurn(nowMs + 600_000), State.SEEDED);
+    ran(OTHER_BUILD, BEGUN.inTurn(nowMs));
 
-    assertNotSeeded("main", OTHER_BUILD.toString().substring(0, 16));
+    assertNotSeeded("main", "waits for a test");
   }
 
   @Test
   void await_olderSeederThatReachesTheCacheLate_takesTheNewerBuild() throws Exception {
     cluster.startAll();
-    long nowS = System.currentTimeMillis() / 1_000;
-    try (CacheClient next = startSeeder(OTHER_BUILD, nowS - 30)) {
-      work(next, 0);
-    }
-    try (CacheClient old = startSeeder(BUILD, nowS - 60)) {
-      work(old, 1);
-    }
+    long nowMs = System.currentTimeMillis();
+    ran(OTHER_BUILD, BEGUN.inTurn(nowMs - 30_000));
+    ran(BUILD, BEGUN.inTurn(nowMs - 60_000), State.SEEDED);
 
-    assertNotSeeded("main", OTHER_BUILD.toString().substring(0, 16));
+    assertNotSeeded("main", "waits for a test");
   }
 
   @Test
   void retire_oneOfABuildsNames_asksForTheFingerprint() throws Exception {
     cluster.startAll();
-    seed(BUILD, "v1", 1);
-    seed(BUILD, "v2", 1);
+    seed(BUILD, "v1");
+    seed(BUILD, "v2");
 
     for (String name : List.of("v1", "v2")) {
       assertThat(run("retire", name).err())
@@ -217,7 +230,7 @@ class PipelineTest {
     cluster.startAll();
     cluster.stop(2);
     String name = "pay \"1.4\" \\ é";
-    seed(BUILD, name, 1);
+    seed(BUILD, name);
     assertThat(run("pin", name).status()).isZero();
     cluster.stop(0, 1);
     cluster.startAll();
@@ -239,7 +252,7 @@ class PipelineTest {
   void retire_keepLast_sparesTheLatestAndThePinned() throws Exception {
     cluster.startAll();
     for (int i = 1; i <= 4; i++) {
-      seed(Hash.of(new byte[] {(byte) i}), "v" + i, 1);
+      seed(Hash.of(new byte[] {(byte) i}), "v" + i);
       for (int member = 0; member < 3; member++) {
         metrics(member); // A node dates a build that it has only pulled when it first looks.
       }
@@ -260,7 +273,7 @@ class PipelineTest {
   void retire_keepLastAfterNodesWereReplaced_stillSparesTheLatest() throws Exception {
     cluster.startAll();
     for (int i = 1; i <= 4; i++) {
-      seed(Hash.of(new byte[] {(byte) i}), "v" + i, 1);
+      seed(Hash.of(new byte[] {(byte) i}), "v" + i);
       Thread.sleep(1_000); // Names bear their second.
     }
     for (int member = 0; member < 3; member++) {
@@ -277,7 +290,7 @@ class PipelineTest {
   @Test
   void retire_pinKnownOnlyToAnOldDiskAndAnAbsentNode_dropsNothing() throws Exception {
     cluster.startAll();
-    seed(BUILD, "v1", 1);
+    seed(BUILD, "v1");
     cluster.stop(2);
     cluster.snapshot(0, folder.resolve("backup"));
     assertThat(run("pin", "v1").status()).isZero();
@@ -324,23 +337,42 @@ class PipelineTest {
     return CacheClient.start(config, entries -> {});
   }
 
-  private CacheClient startSeeder(Hash build, long sinceS) {
+  /** Returns once the cache has heard of it. */
+  private CacheClient startSeeder(Hash build, Run run) throws Exception {
     var config =
         new CacheClient.Config(
-            cluster.addresses(), cluster.key, build, "", "main", Traits.NONE, sinceS);
-    return CacheClient.start(config, entries -> {});
+            cluster.addresses(), cluster.key, build, "", "main", Traits.NONE, run);
+    CacheClient seeder = CacheClient.start(config, entries -> {});
+    assertThat(seeder.save(PATIENCE_MS)).isEmpty();
+    return seeder;
   }
 
-  private void seed(Hash build, String name, double share) throws Exception {
-    try (CacheClient canary = start(cluster.addresses(), build, name)) {
-      work(canary, share);
+  private void ran(Hash build, Run run, State... states) throws Exception {
+    try (CacheClient seeder = startSeeder(build, run)) {
+      for (State state : states) {
+        work(seeder, state);
+      }
     }
   }
 
-  private static void work(CacheClient canary, double share) throws Exception {
-    canary.publish("r", 1, new byte[1], List.of());
-    canary.reportSeeded(share);
-    assertThat(canary.save(PATIENCE_MS)).isEmpty();
+  private void seed(Hash build, String name) throws Exception {
+    try (CacheClient canary = start(cluster.addresses(), build, name)) {
+      work(canary, State.SEEDED);
+    }
+  }
+
+  private static void work(CacheClient seeder, State state) throws Exception {
+    seeder.publish("r", 1, new byte[1], List.of());
+    seeder.reportRun(state, "a test");
+    assertThat(seeder.save(PATIENCE_MS)).isEmpty();
+  }
+
+  private void assertSeeded(String... options) {
+    List<String> words = new ArrayList<>(List.of("await", "--timeout=0s"));
+    words.addAll(List.of(options));
+    Result result = run(words.toArray(String[]::new));
+    assertThat(result.out()).as(result.err()).contains("%.16s) is seeded".formatted(BUILD));
+    assertThat(result.status()).isZero();
   }
 
   private void assertNotSeeded(String name, String reason) {

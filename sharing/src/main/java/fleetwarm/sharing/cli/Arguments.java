@@ -27,10 +27,23 @@ public final class Arguments {
     if (atEnd() || !words[next].startsWith("-")) {
       return null;
     }
-    option = words[next++];
-    if (option.equals("--help") || option.equals("-h")) {
+    if (words[next].equals("--help") || words[next].equals("-h")) {
       throw UsageException.HelpWanted.create();
     }
+    return takeOption();
+  }
+
+  /** Passes over values that nobody has taken. Returns null at the end. */
+  @Nullable String skipToOption() {
+    attached = null;
+    while (!atEnd() && !words[next].startsWith("--")) {
+      next++;
+    }
+    return atEnd() ? null : takeOption();
+  }
+
+  private String takeOption() {
+    option = words[next++];
     int equals = option.indexOf('=');
     if (option.startsWith("--") && equals > 0) {
       attached = option.substring(equals + 1);

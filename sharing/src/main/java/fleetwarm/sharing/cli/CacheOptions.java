@@ -9,6 +9,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
+import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Traits;
 import fleetwarm.protocol.Variables;
 import java.io.IOException;
@@ -29,8 +30,8 @@ public final class CacheOptions {
   private List<Address> addresses = List.of();
   private String cohort = "";
   private String name = "";
-  private long seedingSinceS;
   private volatile @Nullable FleetKey lastKey;
+  private @Nullable Run seeding;
 
   public CacheOptions() {
     this(new Variables());
@@ -82,8 +83,12 @@ public final class CacheOptions {
   }
 
   /** For an instance's {@code --seed}: from now on the name means this build. */
-  public void startSeeding() {
-    seedingSinceS = System.currentTimeMillis() / 1_000;
+  public void startSeeding(Evidence evidence, String program) {
+    seeding = evidence.begin(name, program, System.currentTimeMillis());
+  }
+
+  private Run run() {
+    return seeding != null ? seeding : Run.ofInstance(name);
   }
 
   public String name() {
@@ -133,15 +138,14 @@ public final class CacheOptions {
       public CacheClient.Config call() throws IOException {
         FleetKey key = key(); // Before the hash, which may outlast a short run.
         return new CacheClient.Config(
-            addresses, key, fingerprint.get(), cohort, name, Traits.NONE, seedingSinceS);
+            addresses, key, fingerprint.get(), cohort, name, Traits.NONE, run());
       }
     };
   }
 
   /** For an instance that names a cache. It reads the key. */
   public CacheClient.Config config(Hash fingerprint, Traits traits) throws IOException {
-    return new CacheClient.Config(
-        addresses, key(), fingerprint, cohort, name, traits, seedingSinceS);
+    return new CacheClient.Config(addresses, key(), fingerprint, cohort, name, traits, run());
   }
 
   /** For a tool that fetches a pack, and must not count as one of the build's instances. */

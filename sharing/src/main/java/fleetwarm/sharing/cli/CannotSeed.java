@@ -3,12 +3,16 @@ package fleetwarm.sharing.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.Forerunners;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Run;
 import java.io.File;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Tells the cache why a seeder with a name cannot seed, so that {@code await} need not wait. It is
@@ -21,28 +25,45 @@ public final class CannotSeed {
 
   private CannotSeed() {}
 
-  /** Takes the reason, and the options of {@code fleetwarm java} with semicolons between them. */
+  /** Takes the reason, the {@link AgentWords}, and the main class or jar with its arguments. */
   public static void main(String[] words) throws UsageException, IOException, InterruptedException {
+    long startedAtMs = startedAtMs();
     CacheOptions cache = new CacheOptions();
-    Arguments arguments = AgentWords.parse(words[1]);
-    for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
-      if (option.equals("--name")) {
-        cache.setName(arguments.value());
-      } else if (!option.equals("--seed") && !cache.read(option, arguments)) {
-        var unused = arguments.value();
-      }
-    }
+    Evidence evidence = new Evidence();
+    read(AgentWords.parse(words[1]), cache, evidence);
     cache.check();
-    if (!cache.name().isEmpty()) {
-      // Such a JVM may have no fingerprint, so all these notes go to one build with no code.
-      Hash nowhere = Hash.of("cannot seed".getBytes(UTF_8));
-      try (CacheAdmin admin = cache.admin()) {
-        admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], startedAtS()));
-        // The note must not seem older than a name that a faster clock gave.
-        long namedAtS = namedAtS(cache.name(), admin);
-        if (namedAtS > System.currentTimeMillis() / 1_000) {
-          admin.save(nowhere, Note.cannotSeed(cache.name(), words[0], namedAtS + 1));
+    String program = String.join(" ", List.of(words).subList(2, words.length));
+    if (cache.name().isEmpty() || (!program.isEmpty() && evidence.excludes(program))) {
+      return;
+    }
+    // Such a JVM may have no fingerprint, so all these notes go to one build with no code.
+    Hash nowhere = Hash.of("cannot seed".getBytes(UTF_8));
+    try (CacheAdmin admin = cache.admin()) {
+      List<NodeStatus> statuses =
+          admin.status().stream()
+              .map(CacheAdmin.NodeAnswer::status)
+              .filter(Objects::nonNull)
+              .toList();
+      Run run = evidence.begin(cache.name(), program, startedAtMs);
+      run = new Forerunners(statuses).after(run, System.currentTimeMillis());
+      admin.save(nowhere, run.with(Run.State.UNABLE, words[0]).note());
+      admin.save(nowhere, Note.cannotSeed(run.name(), words[0], run.turn() / 1_000));
+    }
+  }
+
+  /** Skips what it does not know, and what is wrong: that may be the very reason. */
+  private static void read(Arguments arguments, CacheOptions cache, Evidence evidence) {
+    for (String option = arguments.skipToOption();
+        option != null;
+        option = arguments.skipToOption()) {
+      try {
+        if (option.equals("--name")) {
+          cache.setName(arguments.value());
+        } else if (!cache.read(option, arguments)) {
+          var unused = evidence.readForJava(option, arguments);
         }
+      } catch (UsageException wrong) {
+        // The seeder's log has it.
       }
     }
   }
@@ -51,28 +72,18 @@ public final class CannotSeed {
    * The next seeder may be up before this JVM is. A process's folder bears the time of its first
    * use, where {@code ProcessHandle} can be a second off.
    */
-  private static long startedAtS() {
+  private static long startedAtMs() {
     long nowMs = System.currentTimeMillis();
     long folderMs = new File("/proc/self").lastModified();
-    return (folderMs == 0 ? nowMs : Math.min(folderMs, nowMs)) / 1_000;
+    return folderMs == 0 ? nowMs : Math.min(folderMs, nowMs);
   }
 
-  private static long namedAtS(String name, CacheAdmin admin) throws InterruptedException {
-    long latestS = 0;
-    for (CacheAdmin.NodeAnswer answer : admin.status()) {
-      NodeStatus status = answer.status();
-      for (NodeStatus.Build build :
-          status == null ? List.<NodeStatus.Build>of() : status.builds()) {
-        latestS = Math.max(latestS, build.notes().namedAtS(name));
-      }
-    }
-    return latestS;
-  }
-
-  /** That process's command, as conf/java.sh has it, from a jar that has this class. */
-  public static List<String> command(String javaHome, File jar, String why, String options) {
-    String main = CannotSeed.class.getName();
-    return List.of(javaHome + "/bin/java", "-Xmx32m", "-cp", jar.getPath(), main, why, options);
+  /** That process's command. {@code java} runs a class of ours, but for its name. */
+  public static List<String> command(
+      List<String> java, String why, String options, String program) {
+    List<String> command = new ArrayList<>(java);
+    command.addAll(List.of(CannotSeed.class.getName(), why, options, program));
+    return command;
   }
 
   /** For a JVM that cannot call C. It starts many classes of the JDK, and some read settings. */

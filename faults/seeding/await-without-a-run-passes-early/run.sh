@@ -1,0 +1,10 @@
+#!/bin/sh
+# Under a name that is used again, await without --run passes for the old build if the new seeder has yet to start.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/seeding.sh"
+compile classes "$here/../../lib/clients/Stepped.java"
+seed_batch -cp classes Stepped build
+gate "control: the next deploy has a --run" 1 'no seeder' --name case --run 2 --timeout 0s
+[ $wrong = 0 ] || broken "the control failed: $(cat report)"
+gate "it has none, and its seeder is late" 1 '' --name case --timeout 15s
+finish

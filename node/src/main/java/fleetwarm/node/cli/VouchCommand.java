@@ -1,0 +1,56 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.node.cli.Seeding.Outcome;
+import fleetwarm.node.cli.Seeding.Report;
+import fleetwarm.protocol.Run;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "vouch",
+    sortOptions = false,
+    description = {
+      "Say that the running seeders of a name have had the traffic that they need.",
+      "They then compile and save the rest of their code, and 'fleetwarm await' passes. It does not "
+          + "count for a seeder that starts later, and needs a key that may publish."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  fleetwarm vouch --cache a:7400,b:7400,c:7400 --name pay-1.4.2")
+final class VouchCommand implements Callable<Integer> {
+  @Mixin CacheOptions cache = new CacheOptions();
+  @Mixin RunOptions run = new RunOptions();
+  @Spec @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    run.check(command);
+    try (CacheAdmin admin = cache.connect()) {
+      Survey survey = new Survey(admin.status());
+      if (!survey.isServing()) {
+        throw new IOException(Survey.NOT_SERVING + " (" + survey.states() + ")");
+      }
+      Seeding seeding = run.in(survey);
+      List<Report> open = seeding.candidates().stream().filter(one -> one.run().isOpen()).toList();
+      if (open.isEmpty() && seeding.verdict().outcome() != Outcome.SEEDED) {
+        throw new IOException("there is no seeder to vouch for: " + seeding.verdict().words());
+      }
+      for (Report report : open) {
+        // A feed brings each text only once, so the text has the turn too.
+        Run word = report.run().with(Run.State.VOUCHED, "" + report.run().turn());
+        admin.save(report.build().fingerprint(), word.note());
+      }
+      command.getOut().println("vouched for the traffic of '" + run.name + "'");
+    }
+    return 0;
+  }
+}
