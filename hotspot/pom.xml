@@ -18,6 +18,9 @@
     <maven.main.skip>${jdk25.missing}</maven.main.skip>
     <maven.test.skip>${jdk25.missing}</maven.test.skip>
     <lib>${project.build.directory}/lib</lib>
+    <!-- The agent's classes before and after PrivateNames. Tests that call them take the first. -->
+    <unmarked>${project.build.directory}/unmarked.jar</unmarked>
+    <marked>${project.build.directory}/marked</marked>
   </properties>
 
   <dependencies>
@@ -30,6 +33,13 @@
       <groupId>org.ow2.asm</groupId>
       <artifactId>asm-analysis</artifactId>
       <version>9.11.1</version>
+    </dependency>
+    <dependency>
+      <!-- Only the build runs it. -->
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-commons</artifactId>
+      <version>9.11.1</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <!-- Only its classes for X25519 are shipped, in hotspot.jar. -->
@@ -103,13 +113,22 @@
             <configuration>
               <target xmlns:if="ant:if" xmlns:unless="ant:unless">
                 <delete dir="${lib}"/>
+                <delete dir="${marked}"/>
+                <delete file="${unmarked}"/>
                 <echo if:true="${jdk25.missing}" level="error" message="The hotspot module was skipped: it needs a JDK 25. Name one in JAVA25_HOME."/>
                 <sequential unless:true="${jdk25.missing}">
+                  <presetdef name="tool">
+                    <java fork="true" jvm="${jdk25.home}/bin/java" classpathref="maven.compile.classpath" failonerror="true"/>
+                  </presetdef>
                   <!-- The agent must load on an older JDK too, if only to say that it is one. -->
+                  <delete dir="${project.build.directory}/agent"/>
                   <mkdir dir="${project.build.directory}/agent"/>
                   <javac srcdir="src/agent/java" destdir="${project.build.directory}/agent" release="11" includeantruntime="false" fork="true">
                     <compilerarg line="-Xlint:all -Werror -XDstringConcat=inline"/>
                   </javac>
+                  <tool classname="fleetwarm.hotspot.packaging.PrivateNames">
+                    <arg file="${project.build.directory}/agent"/>
+                  </tool>
                   <jar destfile="${lib}/agent.jar" compress="false" basedir="${project.build.directory}/agent">
                     <manifest>
                       <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.Agent"/>
@@ -122,8 +141,8 @@
                       <attribute name="Boot-Class-Path" value="../agent.jar"/>
                     </manifest>
                   </jar>
-                  <zip destfile="${lib}/hotspot.jar" compress="false">
-                    <fileset dir="${project.build.outputDirectory}" excludes="**/agent/**"/>
+                  <zip destfile="${unmarked}" compress="false">
+                    <fileset dir="${project.build.outputDirectory}" excludes="**/agent/** **/packaging/**"/>
                     <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}">
                       <include name="org/bouncycastle/math/ec/rfc7748/X25519*.class"/>
                       <include name="org/bouncycastle/math/raw/Mod.class"/>
@@ -149,6 +168,15 @@
                       </not>
                     </restrict>
                   </zip>
+                  <unzip src="${unmarked}" dest="${marked}"/>
+                  <tool classname="fleetwarm.hotspot.packaging.PrivateNames">
+                    <arg file="${marked}"/>
+                  </tool>
+                  <zip destfile="${lib}/hotspot.jar" compress="false" basedir="${marked}"/>
+                  <tool classname="fleetwarm.hotspot.packaging.HeapLibrary">
+                    <jvmarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
+                    <arg file="${lib}/heap.so"/>
+                  </tool>
                 </sequential>
               </target>
             </configuration>

@@ -1,4 +1,4 @@
-# The agent takes the last of the heap (open)
+# The agent takes the last of the heap
 
 **Found by** an earlier review (K12).
 
@@ -18,6 +18,6 @@
 **What failed.** Dropping all that can be dropped is the most that soft references could give, and it leaves four fifths here. A larger heap, as [for metaspace](agent-takes-the-services-metaspace.md), holds the
 program, but `Runtime.maxMemory()` then says 36,503,552 for 32,440,320. So every service that sizes a cache by it would differ, where now only one at its very limit does.
 
-**Why no fix is possible.** In a heap of the same size even an empty agent takes room.
+**Fix.** The heap is made larger after all, and the service is still told the old limits. [The design](../agents-heap-on-top.md) says how. We had wrongly held that no fix is possible.
 
-**Test.** `faults/agent/agent-takes-the-last-of-the-heap`, which is expected to fail.
+**Test.** `faults/agent/agent-takes-the-last-of-the-heap`.

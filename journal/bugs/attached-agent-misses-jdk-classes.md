@@ -1,4 +1,4 @@
-# An attached agent misses classes of the JDK (open)
+# An attached agent misses classes of the JDK
 
 **Found by** a model, in a review of the code.
 
@@ -10,7 +10,7 @@ The same holds for a later agent's `premain` in a JVM that the `java` command di
 **What failed.** [Starting after the other agents](later-agent-misses-jdk-classes.md) mends those on the command line, but nothing tells whether one will be attached.
 Loading the classes only when they are needed was how it used to be: they were still loaded within the first second, and on our threads, which [deadlocked](late-jdk-class-deadlocks-with-a-transformer.md).
 
-**Why no fix is possible.** Showing such a class to the new transformer takes a redefinition, which may add no field or method, so a weaver that does would fail. The rest is to load no class that the
-service has not. But an agent that only has `redefineModule` open the JDK's internals to it, as we must, already loads 30 more than an empty one.
+**Fix, in part.** The agent no longer loads the JDK's tasks, futures, queues, latches or ciphers. It still loads plain classes such as `TreeSet`, for which `faults/agent/jdk-classes-of-the-agent-come-early` is open.
+[The design](../agents-classes-and-names.md) has the options.
 
-**Test.** `faults/agent/attached-agent-misses-jdk-classes`, which is expected to fail.
+**Test.** `faults/agent/attached-agent-misses-jdk-classes`.

@@ -1,4 +1,4 @@
-# Declared methods come in another order (open)
+# Declared methods come in another order
 
 **Found by** a model tester.
 
@@ -6,7 +6,7 @@
 
 **Cause.** HotSpot sorts a class's methods by the addresses of their names, and makes a name when the first class has it. We load `AESCrypt`, which has that name, before `main`.
 
-**Why no fix is possible.** To load that class later would mend this one name, and bring back [a deadlock](agent-start-deadlocks-with-a-transformer.md). Every name in any class that an agent loads does the same.
+**Fix.** [Our own classes bring no such names any more](../agents-classes-and-names.md), and `AESCrypt` is not loaded. About 200 words remain, from the JDK's classes that the agent needs, as any agent needs some.
 We gave three classes a getter that is named as one of `java.instrument`'s, and ran each JVM seven times:
 
 | The getter comes first | `getObjectSize` | `getAllLoadedClasses` | `getSnapshotTransformerList` |
@@ -16,4 +16,4 @@ We gave three classes a getter that is named as one of `java.instrument`'s, and 
 
 So even an empty agent moves the order, and plain `java` does not always repeat its own.
 
-**Test.** `faults/agent/declared-methods-come-in-another-order`, which is expected to fail.
+**Test.** `faults/agent/declared-methods-come-in-another-order`.

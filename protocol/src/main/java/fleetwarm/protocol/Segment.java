@@ -69,18 +69,27 @@ public final class Segment {
     fingerprint.write(out);
     out.unsigned(previous).unsigned(Hash.of(named.toByteArray()).prefix() | 1);
     out.unsigned(claims.length).unsigned(entries.length);
-    Deflater deflater = new Deflater(level, /* nowrap= */ true);
-    try {
-      deflater.setInput(new ByteWriter().raw(claims).raw(entries).toByteArray());
-      deflater.finish();
-      byte[] piece = new byte[16 << 10];
-      while (!deflater.finished()) {
-        out.raw(piece, 0, deflater.deflate(piece));
-      }
-    } finally {
-      deflater.end();
-    }
+    Packing.deflate(new ByteWriter().raw(claims).raw(entries).toByteArray(), level, out);
     return decode(out.toByteArray());
+  }
+
+  /** Apart, since the agent only reads segments, and must bring as few names as it can. */
+  private static final class Packing {
+    private Packing() {}
+
+    static void deflate(byte[] plain, int level, ByteWriter out) {
+      Deflater deflater = new Deflater(level, /* nowrap= */ true);
+      try {
+        deflater.setInput(plain);
+        deflater.finish();
+        byte[] piece = new byte[16 << 10];
+        while (!deflater.finished()) {
+          out.raw(piece, 0, deflater.deflate(piece));
+        }
+      } finally {
+        deflater.end();
+      }
+    }
   }
 
   /** The build of all its entries. */

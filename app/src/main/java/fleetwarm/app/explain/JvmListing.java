@@ -28,7 +28,9 @@ final class JvmListing {
     } else if (!Files.exists(jar)) {
       return "This is code for the stock JVM, and fleetwarm was built without a JDK 25.\n";
     }
-    try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
+    // That jar has its own copies of our classes, whose members have other names.
+    try (var loader =
+        new URLClassLoader(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader())) {
       Object listing =
           loader.loadClass("fleetwarm.hotspot.inspect.Listing").getConstructor().newInstance();
       return ((BiFunction<byte[], List<byte[]>, String>) listing).apply(payload, claims);

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.wire.Environment;
 import java.lang.instrument.Instrumentation;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -51,10 +52,21 @@ final class AddedOptions {
   /** Takes the record from before {@link #hide}, in which one agent is ours. */
   static boolean haveOtherAgent(List<String> options) {
     int agents = 0;
-    for (String option : options) {
+    for (String option : withoutHeapLibrary(options)) {
       agents += option.startsWith("-javaagent:") || option.startsWith("-agent") ? 1 : 0;
     }
     return agents > 1;
+  }
+
+  /** That library only has the form of an agent, and makes no other build. */
+  static List<String> withoutHeapLibrary(List<String> options) {
+    List<String> others = new ArrayList<>();
+    for (String option : options) {
+      if (!option.startsWith("-agentpath:") || !option.endsWith("/hotspot/heap.so")) {
+        others.add(option);
+      }
+    }
+    return others;
   }
 
   /** Makes one word of many, also for a shell. */

@@ -11,10 +11,8 @@ import fleetwarm.sharing.cli.ExplainSocket;
 import java.io.File;
 import java.io.IOException;
 import java.util.Queue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -103,22 +101,38 @@ final class Explainer implements Runnable {
 
   private void answer(Socket client) {
     try {
-      String filter = readFilter(client);
-      FutureTask<String> question =
-          new FutureTask<>(
-              new Callable<>() {
-                @Override
-                public String call() {
-                  return role.explain(filter);
-                }
-              });
+      Question question = new Question(readFilter(client));
       questions.add(question);
       wake.run();
-      client.write(question.get().getBytes(UTF_8));
-    } catch (IOException | InterruptedException | ExecutionException e) {
+      question.done.await();
+      if (question.answer != null) {
+        client.write(question.answer.getBytes(UTF_8));
+      }
+    } catch (IOException | InterruptedException e) {
       // The one who asked sees the connection end.
     } finally {
       client.close();
+    }
+  }
+
+  private final class Question implements Runnable {
+    final CountDownLatch done = new CountDownLatch(1);
+    final String filter;
+    @Nullable String answer;
+
+    Question(String filter) {
+      this.filter = filter;
+    }
+
+    @Override
+    public void run() {
+      try {
+        answer = role.explain(filter);
+      } catch (RuntimeException | Error e) {
+        // A question must not end the gate's work.
+      } finally {
+        done.countDown();
+      }
     }
   }
 

@@ -91,12 +91,14 @@ public final class Instance implements Runnable {
     JdkClasses.loadForHandles();
     ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
-    List<String> arguments = List.of(jdk.internal.misc.VM.getRuntimeArguments());
-    AddedOptions.hide(arguments, instrumentation);
+    List<String> all = List.of(jdk.internal.misc.VM.getRuntimeArguments());
+    AddedOptions.hide(all, instrumentation);
+    List<String> arguments = AddedOptions.withoutHeapLibrary(all);
     Instance instance = new Instance(words, engine, arguments, instrumentation);
     try {
       Room.addMetaspace(arguments);
       hideOwnClasses(); // Before a later agent can see the classes that this takes.
+      Room.hideAddedHeap();
     } catch (RuntimeException | LinkageError e) {
       if (instance.runsPlainFor(e)) {
         return;

@@ -11,11 +11,12 @@ import jdk.internal.misc.VM;
  * <p>Some are needed only after a lost race or an error. {@code
  * faults/agent-threads-start-jdk-classes} and {@code faults/lost-race-starts-a-jdk-class} name
  * those that are missing. None may read a setting: see {@code LateSettingsIT}.
+ *
+ * <p>An agent that is attached later never sees these being loaded, so do without a class rather
+ * than add it. {@code faults/agent/agent-brings-jdk-classes-and-names} keeps the list short.
  */
 final class JdkClasses {
   private static final String[] NAMES = {
-    "com.sun.crypto.provider.AESConstants",
-    "com.sun.crypto.provider.AESCrypt",
     "java.io.ByteArrayInputStream",
     "java.io.DataInputStream",
     "java.io.DataOutputStream",
@@ -49,12 +50,7 @@ final class JdkClasses {
     "java.util.TreeMap",
     "java.util.TreeSet",
     "java.util.concurrent.ConcurrentHashMap$TreeBin",
-    "java.util.concurrent.ConcurrentLinkedQueue",
-    "java.util.concurrent.CountDownLatch",
-    "java.util.concurrent.FutureTask",
-    "java.util.concurrent.LinkedBlockingQueue",
     "java.util.concurrent.TimeUnit",
-    "java.util.concurrent.atomic.AtomicBoolean",
     "java.util.concurrent.locks.AbstractQueuedSynchronizer$Node",
     "java.util.concurrent.locks.LockSupport",
     "java.util.zip.CRC32",
@@ -112,9 +108,6 @@ final class JdkClasses {
       java.nio.charset.CharacterCodingException
       java.nio.file.FileAlreadyExistsException
       java.nio.file.FileSystemException
-      java.security.GeneralSecurityException
-      java.security.InvalidKeyException
-      java.security.KeyException
       java.util.AbstractMap$SimpleImmutableEntry
       java.util.ArrayList$SubList
       java.util.ArrayList$SubList$1
@@ -146,23 +139,13 @@ final class JdkClasses {
       java.util.TreeMap$KeyIterator
       java.util.TreeMap$KeySet
       java.util.TreeMap$PrivateEntryIterator
-      java.util.concurrent.CancellationException
       java.util.concurrent.ConcurrentHashMap$CounterCell
       java.util.concurrent.ConcurrentHashMap$ForwardingNode
       java.util.concurrent.ConcurrentHashMap$KeyIterator
       java.util.concurrent.ConcurrentHashMap$TableStack
       java.util.concurrent.ConcurrentHashMap$TreeNode
-      java.util.concurrent.ConcurrentLinkedQueue$Node
       java.util.concurrent.CopyOnWriteArrayList$COWIterator
-      java.util.concurrent.CountDownLatch$Sync
-      java.util.concurrent.ExecutionException
-      java.util.concurrent.ForkJoinPool$ManagedBlocker
-      java.util.concurrent.LinkedBlockingQueue$Node
-      java.util.concurrent.locks.AbstractQueuedSynchronizer$ConditionNode
-      java.util.concurrent.locks.AbstractQueuedSynchronizer$ConditionObject
       java.util.concurrent.locks.AbstractQueuedSynchronizer$ExclusiveNode
-      java.util.concurrent.locks.AbstractQueuedSynchronizer$SharedNode
-      java.util.concurrent.locks.Condition
       java.util.concurrent.locks.ReentrantLock$FairSync
       java.util.function.LongSupplier
       java.util.zip.DataFormatException

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.machine;
 
 import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HexFormat;
 import jdk.internal.loader.BootLoader;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +73,35 @@ public final class Native {
     return Bound.place(code);
   }
 
+  /** Gives a native method its function, which stands right behind it. */
+  public static void bind(Class<?> holder, String name, long code) {
+    long klassAt = Raw.i4(VmTables.offset("java_lang_Class::_klass_offset"));
+    long klass = Raw.UNSAFE.getLong(holder, klassAt);
+    long methods = Raw.word(klass + VmTables.offset("InstanceKlass::_methods"));
+    long entries =
+        Raw.word(klass + VmTables.offset("InstanceKlass::_constants"))
+            + VmTables.sizeOf("ConstantPool");
+    long bodyAt = VmTables.offset("Method::_constMethod");
+    long nameAt = VmTables.offset("ConstMethod::_name_index");
+    long lengthAt = VmTables.offset("Symbol::_length");
+    long textAt = VmTables.offset("Symbol::_body");
+    String marked = name.concat(Marked.MARK);
+    for (int i = 1; i <= Raw.i4(methods); i++) {
+      long method = Raw.word(methods + (long) i * Long.BYTES);
+      long symbol =
+          Raw.word(entries + (long) Long.BYTES * Raw.u2(Raw.word(method + bodyAt) + nameAt));
+      String found =
+          new String(
+              Raw.bytes(symbol + textAt, Raw.u2(symbol + lengthAt)), StandardCharsets.ISO_8859_1);
+      if (found.equals(name) || found.equals(marked)) {
+        if (!Modifier.isNative(Raw.u2(method + VmTables.offset("Method::_access_flags")))) {
+          throw new UnsupportedJvm("another agent has wrapped a native method that we bind");
+        }
+        Raw.UNSAFE.putLongVolatile(null, method + VmTables.sizeOf("Method"), code);
+      }
+    }
+  }
+
   static long exported(String variable) {
     return Raw.word(function(variable));
   }
@@ -102,11 +130,11 @@ public final class Native {
     static {
       long first = spareCode();
       Raw.put(first, HexFormat.of().parseHex(CALL));
-      bind("call", first);
-      bind("syscall", place(HexFormat.of().parseHex(SYSCALL)));
+      bind(Bound.class, "call", first);
+      bind(Bound.class, "syscall", place(HexFormat.of().parseHex(SYSCALL)));
       long run = place(HexFormat.of().parseHex(RUN));
-      bind("run", run);
-      bind("fetch", run);
+      bind(Bound.class, "run", run);
+      bind(Bound.class, "fetch", run);
     }
 
     private Bound() {}
@@ -166,32 +194,6 @@ public final class Native {
         }
       }
       throw new UnsupportedJvm("its stubs are not in its code cache");
-    }
-
-    /** A native method's function stands right behind the method. */
-    private static void bind(String name, long code) {
-      long klassAt = Raw.i4(VmTables.offset("java_lang_Class::_klass_offset"));
-      long klass = Raw.UNSAFE.getLong(Bound.class, klassAt);
-      long methods = Raw.word(klass + VmTables.offset("InstanceKlass::_methods"));
-      long entries =
-          Raw.word(klass + VmTables.offset("InstanceKlass::_constants"))
-              + VmTables.sizeOf("ConstantPool");
-      long bodyAt = VmTables.offset("Method::_constMethod");
-      long nameAt = VmTables.offset("ConstMethod::_name_index");
-      long lengthAt = VmTables.offset("Symbol::_length");
-      long textAt = VmTables.offset("Symbol::_body");
-      byte[] wanted = name.getBytes(StandardCharsets.ISO_8859_1);
-      for (int i = 1; i <= Raw.i4(methods); i++) {
-        long method = Raw.word(methods + (long) i * Long.BYTES);
-        long symbol =
-            Raw.word(entries + (long) Long.BYTES * Raw.u2(Raw.word(method + bodyAt) + nameAt));
-        if (Arrays.equals(wanted, Raw.bytes(symbol + textAt, Raw.u2(symbol + lengthAt)))) {
-          if (!Modifier.isNative(Raw.u2(method + VmTables.offset("Method::_access_flags")))) {
-            throw new UnsupportedJvm("another agent has wrapped our native methods");
-          }
-          Raw.UNSAFE.putLongVolatile(null, method + VmTables.sizeOf("Method"), code);
-        }
-      }
     }
   }
 }

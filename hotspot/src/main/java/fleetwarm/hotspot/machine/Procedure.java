@@ -177,11 +177,22 @@ public final class Procedure {
     return result(RAX);
   }
 
+  /** The address of this procedure's first instruction. */
+  public Word start() {
+    emit(0x058D48, 3); // lea rax, [rip + ...]
+    emit(-(size + Integer.BYTES), 4);
+    return result(RAX);
+  }
+
   public Word call(long function, Word... values) {
+    return call(Word.of(function), values);
+  }
+
+  public Word call(Word function, Word... values) {
     for (int i = 0; i < values.length; i++) {
       fetch(ARGUMENTS[i], values[i]);
     }
-    fetch(11, Word.of(function));
+    fetch(11, function);
     emit(0xD3FF41C031L, 5); // xor eax, eax; call r11
     return result(RAX);
   }
@@ -231,6 +242,11 @@ public final class Procedure {
 
   /** Returns the address at which it can be called from now on. */
   public long finish() {
+    return Native.place(bytes());
+  }
+
+  /** Its machine code, which runs at any address. */
+  public byte[] bytes() {
     Raw.UNSAFE.putInt(code, Raw.BYTES + frameSizeAt, (frame + 15) & ~15);
     for (Label label : labels) {
       for (int use : label.uses) {
@@ -240,7 +256,7 @@ public final class Procedure {
         Raw.UNSAFE.putInt(code, Raw.BYTES + use, label.at - use - Integer.BYTES);
       }
     }
-    return Native.place(Arrays.copyOf(code, size));
+    return Arrays.copyOf(code, size);
   }
 
   private Word combine(int opcode, Word one, Word other) {

@@ -1,9 +1,10 @@
 package fleetwarm.hotspot.machine;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import jdk.internal.misc.Unsafe;
 
-/** Reads and writes memory by address. Nothing is checked. */
+/** Reads and writes memory by address. No address is checked. */
 public final class Raw {
   public static final Unsafe UNSAFE = Unsafe.getUnsafe();
 
@@ -38,6 +39,17 @@ public final class Raw {
 
   public static void put(long address, byte[] bytes) {
     UNSAFE.copyMemory(bytes, BYTES, null, address, bytes.length);
+  }
+
+  /** Copies from a range of an array, which is checked. */
+  public static void write(long address, byte[] bytes, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    UNSAFE.copyMemory(bytes, BYTES + offset, null, address, length);
+  }
+
+  public static void read(long address, byte[] bytes, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    UNSAFE.copyMemory(null, address, bytes, BYTES + offset, length);
   }
 
   /** Zeroed memory, which the caller frees with {@link Unsafe#freeMemory}. */

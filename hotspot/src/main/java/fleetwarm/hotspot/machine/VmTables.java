@@ -14,13 +14,28 @@ public final class VmTables {
   private static final long IS_STATIC = Native.exported("gHotSpotVMStructEntryIsStaticOffset");
   private static final long OFFSET = Native.exported("gHotSpotVMStructEntryOffsetOffset");
   private static final long ADDRESS = Native.exported("gHotSpotVMStructEntryAddressOffset");
-  private static final Table FIELDS =
-      new Table(Native.exported("gHotSpotVMStructs"), FIELD_ROW, NAME);
-  private static final Table TYPES =
-      new Table(
+  private static final VmTables FIELDS =
+      new VmTables(Native.exported("gHotSpotVMStructs"), FIELD_ROW, NAME);
+  private static final VmTables TYPES =
+      new VmTables(
           Native.exported("gHotSpotVMTypes"), Native.exported("gHotSpotVMTypeEntryArrayStride"), 0);
 
-  private VmTables() {}
+  // An instance is one table.
+  private final long start;
+  private final long stride;
+  private final long nameAt;
+  private int[] heads = new int[1024];
+  private int rows;
+
+  private VmTables(long start, long stride, long nameAt) {
+    this.start = start;
+    this.stride = stride;
+    this.nameAt = nameAt;
+    for (long name; (name = Raw.UNSAFE.getLong(null, start + rows * stride + nameAt)) != 0; ) {
+      heads = rows < heads.length ? heads : Arrays.copyOf(heads, 2 * rows);
+      heads[rows++] = Raw.UNSAFE.getInt(null, name);
+    }
+  }
 
   /** The offset of a field such as {@code Klass::_name}; for a static, its address. */
   public static long offset(String field) {
@@ -54,62 +69,44 @@ public final class VmTables {
   /** Those that are not needed to call C. JVMCI's tables are there even while it is off. */
   private static final class More {
     static final long CONSTANT_ROW = Native.exported("gHotSpotVMIntConstantEntryArrayStride");
-    static final Table CONSTANTS =
-        new Table(Native.exported("gHotSpotVMIntConstants"), CONSTANT_ROW, 0);
-    static final Table LONG_CONSTANTS =
-        new Table(Native.exported("gHotSpotVMLongConstants"), CONSTANT_ROW, 0);
-    static final Table JVMCI_CONSTANTS =
-        new Table(
+    static final VmTables CONSTANTS =
+        new VmTables(Native.exported("gHotSpotVMIntConstants"), CONSTANT_ROW, 0);
+    static final VmTables LONG_CONSTANTS =
+        new VmTables(Native.exported("gHotSpotVMLongConstants"), CONSTANT_ROW, 0);
+    static final VmTables JVMCI_CONSTANTS =
+        new VmTables(
             Libjvm.symbol("_ZN14JVMCIVMStructs26localHotSpotVMIntConstantsE"), CONSTANT_ROW, 0);
-    static final Table FIELDS =
-        new Table(Libjvm.symbol("_ZN14JVMCIVMStructs21localHotSpotVMStructsE"), FIELD_ROW, NAME);
+    static final VmTables FIELDS =
+        new VmTables(Libjvm.symbol("_ZN14JVMCIVMStructs21localHotSpotVMStructsE"), FIELD_ROW, NAME);
 
     private More() {}
   }
 
-  private static final class Table {
-    private final long start;
-    private final long stride;
-    private final long nameAt;
-    private int[] heads = new int[1024];
-    private int rows;
-
-    Table(long start, long stride, long nameAt) {
-      this.start = start;
-      this.stride = stride;
-      this.nameAt = nameAt;
-      for (long name; (name = Raw.UNSAFE.getLong(null, start + rows * stride + nameAt)) != 0; ) {
-        heads = rows < heads.length ? heads : Arrays.copyOf(heads, 2 * rows);
-        heads[rows++] = Raw.UNSAFE.getInt(null, name);
+  /** The row with a name of three letters or more, and with this in its first column; or 0. */
+  private long find(String name, String first) {
+    byte[] wanted = terminated(name);
+    int head = Raw.UNSAFE.getInt(wanted, Raw.BYTES);
+    for (int i = 0; i < rows; i++) {
+      long row = start + i * stride;
+      if (heads[i] == head
+          && stands(wanted, Raw.word(row + nameAt))
+          && stands(terminated(first), Raw.word(row + TYPE))) {
+        return row;
       }
     }
+    return 0;
+  }
 
-    /** The row with a name of three letters or more, and with this in its first column; or 0. */
-    long find(String name, String first) {
-      byte[] wanted = terminated(name);
-      int head = Raw.UNSAFE.getInt(wanted, Raw.BYTES);
-      for (int i = 0; i < rows; i++) {
-        long row = start + i * stride;
-        if (heads[i] == head
-            && stands(wanted, Raw.word(row + nameAt))
-            && stands(terminated(first), Raw.word(row + TYPE))) {
-          return row;
-        }
+  private static byte[] terminated(String name) {
+    return Arrays.copyOf(name.getBytes(StandardCharsets.ISO_8859_1), name.length() + 1);
+  }
+
+  private static boolean stands(byte[] name, long address) {
+    for (int i = 0; i < name.length; i++) {
+      if (Raw.UNSAFE.getByte(null, address + i) != name[i]) {
+        return false;
       }
-      return 0;
     }
-
-    private static byte[] terminated(String name) {
-      return Arrays.copyOf(name.getBytes(StandardCharsets.ISO_8859_1), name.length() + 1);
-    }
-
-    private static boolean stands(byte[] name, long address) {
-      for (int i = 0; i < name.length; i++) {
-        if (Raw.UNSAFE.getByte(null, address + i) != name[i]) {
-          return false;
-        }
-      }
-      return true;
-    }
+    return true;
   }
 }

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.capture.Refusal;
 import fleetwarm.hotspot.claims.ConstantValue;
 import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.Installation;
+import fleetwarm.hotspot.machine.Marked;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Compilation;
@@ -84,7 +85,7 @@ final class Probe {
                 .vm
                 .classOf(Subject.class)
                 .method(
-                    "answer",
+                    "answer" + Marked.MARK,
                     "(L" + Subject.class.getName().replace('.', '/') + ";Ljava/lang/Object;I)I"));
     Discards.discard(method, Integer.MAX_VALUE);
     Compilation compilation = compile(tap, method, session.vm, deadlineNs);
@@ -102,7 +103,7 @@ final class Probe {
       requireHolds(claim, world);
       hasNumber |=
           claim instanceof ConstantValue
-              && claim.describe().endsWith(".NUMBER is " + Subject.NUMBER);
+              && claim.describe().endsWith(".NUMBER" + Marked.MARK + " is " + Subject.NUMBER);
     }
     require(hasNumber, "its compiler's record lacks a value that was folded");
     Installation.Outcome outcome = Installation.install(entry.image(), method, world).outcome();

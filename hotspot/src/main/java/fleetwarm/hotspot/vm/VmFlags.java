@@ -56,6 +56,13 @@ public final class VmFlags {
     }
   }
 
+  /** Whoever asks for a flag of 64 bits by its name gets this value. The VM keeps its own. */
+  public static void showAs(String name, long value) {
+    long copy = Raw.allocate(Long.BYTES);
+    Raw.UNSAFE.putLong(copy, value);
+    Raw.UNSAFE.putLongVolatile(null, rowOf(name) + ADDRESS, copy);
+  }
+
   /**
    * The flags that the user has set, by name. A text may be private, and a digest of one can be
    * guessed. So only those that bear on code count, which list the VM's intrinsics.

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.wire;
 
 import fleetwarm.client.Socket;
+import fleetwarm.hotspot.machine.Raw;
 import java.io.IOException;
 
 /** Takes connections. One thread accepts them, and any may close it. */
@@ -14,7 +15,7 @@ public final class Listener {
     socket = Descriptor.open(SocketAddresses.family(address), SystemSocket.STREAM);
     try {
       socket.setOption(SystemSocket.SOL_SOCKET, SO_REUSEADDR, 1, Integer.BYTES);
-      Memory.write(socket.buffer, address, 0, address.length);
+      Raw.write(socket.buffer, address, 0, address.length);
       Linux.check(Linux.call(Linux.BIND, socket.number, socket.buffer, address.length));
       Linux.check(Linux.call(Linux.LISTEN, socket.number, BACKLOG, 0));
     } catch (IOException e) {

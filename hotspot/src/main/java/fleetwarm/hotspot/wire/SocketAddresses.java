@@ -72,7 +72,7 @@ final class SocketAddresses {
       UNSAFE.setMemory(hints, bytes, (byte) 0);
       UNSAFE.putInt(hints, flags);
       UNSAFE.putInt(hints + TYPE_AT, SystemSocket.STREAM);
-      Memory.write(text, name, 0, name.length);
+      Raw.write(text, name, 0, name.length);
       if (Linux.callAsleep(Native.function("getaddrinfo"), text, 0, hints, result) != 0) {
         throw new UnknownHostException(host);
       }
@@ -87,7 +87,7 @@ final class SocketAddresses {
       List<byte[]> addresses = new ArrayList<>();
       for (long info = first; info != 0; info = Raw.word(info + NEXT_AT)) {
         byte[] address = new byte[Raw.i4(info + LENGTH_AT)];
-        Memory.read(Raw.word(info + ADDRESS_AT), address, 0, address.length);
+        Raw.read(Raw.word(info + ADDRESS_AT), address, 0, address.length);
         addresses.add(address);
       }
       return addresses;
@@ -100,7 +100,7 @@ final class SocketAddresses {
   private static String literal(byte[] address) {
     long text = UNSAFE.allocateMemory(TEXT_BYTES + address.length);
     try {
-      Memory.write(text + TEXT_BYTES, address, 0, address.length);
+      Raw.write(text + TEXT_BYTES, address, 0, address.length);
       long number = text + TEXT_BYTES + (family(address) == AF_INET ? IPV4_AT : IPV6_AT);
       Native.call(Native.function("inet_ntop"), family(address), number, text, TEXT_BYTES, 0, 0);
       return Raw.text(text);

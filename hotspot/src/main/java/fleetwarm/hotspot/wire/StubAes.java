@@ -104,22 +104,22 @@ final class StubAes implements Crypto.Aes {
   }
 
   private static void setCounter(long work, byte[] blocks, int at) {
-    Memory.write(work + COUNTER, blocks, at, BLOCK_BYTES);
+    Raw.write(work + COUNTER, blocks, at, BLOCK_BYTES);
     UNSAFE.putInt(work + PAD + CryptoStubs.USED_BEHIND_PAD, BLOCK_BYTES);
   }
 
   private void crypt(long work, byte[] from, int fromAt, byte[] to, int toAt, int length) {
     for (int done = 0; done < length; done += PIECE_BYTES) {
       int count = Math.min(PIECE_BYTES, length - done);
-      Memory.write(work + DATA, from, fromAt + done, count);
+      Raw.write(work + DATA, from, fromAt + done, count);
       stubs.crypt(work + DATA, count, work + ROUND_KEYS, work + COUNTER, work + PAD);
-      Memory.read(work + DATA, to, toAt + done, count);
+      Raw.read(work + DATA, to, toAt + done, count);
     }
   }
 
   private byte[] tag(long work, byte[] nonce, byte[] context, byte[] frame, int at, int length) {
     byte[] block = new byte[BLOCK_BYTES];
-    Memory.write(work + HASH_TABLE, encryptBlocks(block), 0, BLOCK_BYTES);
+    Raw.write(work + HASH_TABLE, encryptBlocks(block), 0, BLOCK_BYTES);
     reverseHalves(work + HASH_TABLE);
     hash(work, context, 0, context.length);
     hash(work, frame, at, length);
@@ -128,7 +128,7 @@ final class StubAes implements Crypto.Aes {
     reverseHalves(work + DATA);
     stubs.ghash(work + HASH, work + HASH_TABLE, work + DATA, 1);
     reverseHalves(work + HASH);
-    Memory.read(work + HASH, block, 0, BLOCK_BYTES);
+    Raw.read(work + HASH, block, 0, BLOCK_BYTES);
     setCounter(work, counter(nonce, TAG_COUNTER), 0);
     crypt(work, block, 0, block, 0, BLOCK_BYTES);
     return block;
@@ -138,7 +138,7 @@ final class StubAes implements Crypto.Aes {
   private void hash(long work, byte[] bytes, int at, int length) {
     for (int done = 0; done < length; done += PIECE_BYTES) {
       int count = Math.min(PIECE_BYTES, length - done);
-      Memory.write(work + DATA, bytes, at + done, count);
+      Raw.write(work + DATA, bytes, at + done, count);
       UNSAFE.setMemory(work + DATA + count, BLOCK_BYTES, (byte) 0);
       stubs.ghash(work + HASH, work + HASH_TABLE, work + DATA, Math.ceilDiv(count, BLOCK_BYTES));
     }

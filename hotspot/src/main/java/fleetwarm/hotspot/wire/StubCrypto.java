@@ -40,16 +40,16 @@ final class StubCrypto extends Crypto {
     try {
       long data = state + SHA_BYTES;
       start(state);
-      Memory.write(data, prefix, 0, prefix.length);
+      Raw.write(data, prefix, 0, prefix.length);
       int filled = prefix.length;
       int done = 0;
       while (length - done >= PIECE_BYTES - filled) {
-        Memory.write(data + filled, bytes, at + done, PIECE_BYTES - filled);
+        Raw.write(data + filled, bytes, at + done, PIECE_BYTES - filled);
         stubs.sha256(state, data, PIECE_BYTES);
         done += PIECE_BYTES - filled;
         filled = 0;
       }
-      Memory.write(data + filled, bytes, at + done, length - done);
+      Raw.write(data + filled, bytes, at + done, length - done);
       stubs.sha256(state, data, pad(data, filled + length - done, (long) prefix.length + length));
       return digestAt(state);
     } finally {
@@ -73,7 +73,7 @@ final class StubCrypto extends Crypto {
         total += piece.length;
         for (int done = 0; done < piece.length; ) {
           int count = Math.min(piece.length - done, PIECE_BYTES - filled);
-          Memory.write(data + filled, piece, done, count);
+          Raw.write(data + filled, piece, done, count);
           done += count;
           filled += count;
           if (filled == PIECE_BYTES) {
@@ -109,7 +109,7 @@ final class StubCrypto extends Crypto {
       UNSAFE.putInt(word, Integer.reverseBytes(Raw.i4(word)));
     }
     byte[] digest = new byte[SHA_BYTES];
-    Memory.read(state, digest, 0, SHA_BYTES);
+    Raw.read(state, digest, 0, SHA_BYTES);
     return digest;
   }
 
@@ -122,7 +122,7 @@ final class StubCrypto extends Crypto {
         filled += count == -Linux.EINTR ? 0 : Linux.check(count);
       }
       byte[] bytes = new byte[length];
-      Memory.read(buffer, bytes, 0, length);
+      Raw.read(buffer, bytes, 0, length);
       return bytes;
     } catch (IOException e) {
       throw new UncheckedIOException("the kernel gives no random bytes", e);

@@ -45,7 +45,7 @@ final class SystemSocket implements Socket {
         socket.setOption(SOL_TCP, TCP_NODELAY, 1, Integer.BYTES);
         socket.setOption(SOL_SOCKET, SO_LINGER, 1, 2 * Integer.BYTES); // On, for no time.
       }
-      Memory.write(socket.buffer, address, 0, address.length);
+      Raw.write(socket.buffer, address, 0, address.length);
       long result = Linux.call(Linux.CONNECT, socket.number, socket.buffer, address.length);
       Linux.check(result == -Linux.EINPROGRESS ? outcome(socket, startNs, timeoutMs) : result);
     } finally {
@@ -70,7 +70,7 @@ final class SystemSocket implements Socket {
     try {
       for (int done = 0; done < bytes.length; ) {
         int length = Math.min(bytes.length - done, Descriptor.BUFFER_BYTES);
-        Memory.write(socket.buffer, bytes, done, length);
+        Raw.write(socket.buffer, bytes, done, length);
         long count =
             Linux.call(Linux.SENDTO, socket.number, socket.buffer, length, MSG_NOSIGNAL, 0);
         if (count == -Linux.EAGAIN) {
@@ -95,7 +95,7 @@ final class SystemSocket implements Socket {
         socket.await(Descriptor.READABLE, startNs, timeoutMs);
         count = receive(socket, wanted, 0);
       }
-      Memory.read(socket.buffer, bytes, offset, (int) Linux.check(count));
+      Raw.read(socket.buffer, bytes, offset, (int) Linux.check(count));
       return count == 0 && length > 0 ? -1 : (int) count;
     } finally {
       socket.leave();

@@ -116,7 +116,7 @@ class LateSettingsIT {
     logging(plainLog).assertSameAsPlain(ours);
 
     Set<String> beyond = initializedIn(ourLog);
-    assertThat(beyond).contains("java/lang/String", "com/sun/crypto/provider/AESCrypt");
+    assertThat(beyond).contains("java/lang/String", "fleetwarm/hotspot/wire/StubCrypto");
     beyond.removeAll(initializedIn(plainLog));
     Stage.source(REVIEWED).lines().forEach(line -> beyond.remove(line.split(" ")[0]));
     if (option.equals("--seed")) {

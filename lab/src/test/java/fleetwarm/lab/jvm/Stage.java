@@ -79,7 +79,7 @@ final class Stage implements AutoCloseable {
   /** Runs a main class of the hotspot module's package {@code forge}, and returns its output. */
   String forge(String main, List<String> arguments) throws Exception {
     String classPath =
-        Path.of(Sandbox.LAUNCHER).resolveSibling("lib/hotspot/hotspot.jar")
+        Path.of(System.getProperty("fleetwarm.root"), "hotspot/target/unmarked.jar")
             + ":"
             + Path.of(System.getProperty("fleetwarm.root"), "hotspot/target/test-classes");
     List<String> command =

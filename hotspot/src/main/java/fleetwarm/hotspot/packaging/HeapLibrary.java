@@ -1,0 +1,95 @@
+package fleetwarm.hotspot.packaging;
+
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.packaging.JvmSymbols.Needed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Writes {@code heap.so}, which adds room for the agent to the JVM's heap. A heap cannot grow past
+ * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
+ * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
+ * service. In a JVM that it does not know, it does nothing.
+ */
+public final class HeapLibrary {
+  /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
+  private static final long ADDED_BYTES = 8 << 20;
+
+  /** The place of {@code create_heap} among the virtual functions of {@code GCArguments}. */
+  private static final int CREATE_HEAP = 6 * Long.BYTES;
+
+  /** More than that class has. */
+  private static final int VIRTUAL_FUNCTIONS = 16;
+
+  private final SharedObject library = new SharedObject();
+  private final JvmSymbols symbols = new JvmSymbols(library);
+  private final PlainLimits limits = new PlainLimits(library, symbols);
+  private final int createHeap = library.variable(1);
+
+  private HeapLibrary() {}
+
+  /** Takes the file's path. */
+  public static void main(String[] args) throws IOException {
+    HeapLibrary heap = new HeapLibrary();
+    int hook = heap.library.add("fleetwarm_create_heap", heap.createLargerHeap());
+    heap.library.add("Agent_OnLoad", heap.onLoad(hook));
+    heap.limits.export();
+    Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
+  }
+
+  /** Only the old generation grows. Sizes of regions and of the young one stay plain java's. */
+  private Procedure createLargerHeap() {
+    Procedure p = new Procedure();
+    Label grow = p.label();
+    Label create = p.label();
+    Word added =
+        p.add(p.or(Word.of(ADDED_BYTES - 1), p.add(symbols.valueOf(p, Needed.UNIT), -1)), 1);
+    Word limit = symbols.valueOf(p, Needed.LIMIT);
+    Word most = p.call(symbols.addressOf(p, Needed.MOST_COMPRESSED));
+    p.jumpIf(most, Test.BELOW, limit, grow);
+    p.jumpIf(most, Test.NOT_BELOW, p.add(limit, added), grow);
+    p.give(p.call(library.load(p, createHeap), p.argument(0)));
+
+    p.mark(grow);
+    p.store(symbols.addressOf(p, Needed.LIMIT), 0, p.add(limit, added));
+    p.store(
+        symbols.addressOf(p, Needed.OLD_LIMIT),
+        0,
+        p.add(symbols.valueOf(p, Needed.OLD_LIMIT), added));
+    // It grows downwards, as the heap's end decides how references are encoded.
+    Word lowest = symbols.valueOf(p, Needed.LOWEST_ADDRESS);
+    p.jumpIf(added, Test.NOT_BELOW, lowest, create);
+    p.store(symbols.addressOf(p, Needed.LOWEST_ADDRESS), 0, p.subtract(lowest, added));
+
+    p.mark(create);
+    Word heap = p.call(library.load(p, createHeap), p.argument(0));
+    limits.note(p, heap, added);
+    p.give(heap);
+    return p;
+  }
+
+  /** The collector's {@code GCArguments} get a copy of their virtual functions, with the hook. */
+  private Procedure onLoad(int hook) {
+    Procedure p = new Procedure();
+    Label done = p.label();
+    symbols.find(p, done);
+    Word arguments = symbols.valueOf(p, Needed.ARGUMENTS);
+    p.jumpIfZero(arguments, done);
+    Word functions = p.load(arguments, 0);
+    Word original = p.load(functions, CREATE_HEAP);
+    symbols.jumpUnlessOneOf(
+        p, original, done, Needed.CREATE_G1, Needed.CREATE_SERIAL, Needed.CREATE_PARALLEL);
+    Word copy = library.address(p, library.variable(VIRTUAL_FUNCTIONS));
+    library.call(p, "memmove", copy, functions, Word.of((long) VIRTUAL_FUNCTIONS * Long.BYTES));
+    library.store(p, createHeap, original);
+    p.store(copy, CREATE_HEAP, library.address(p, hook));
+    p.store(arguments, 0, copy);
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p;
+  }
+}

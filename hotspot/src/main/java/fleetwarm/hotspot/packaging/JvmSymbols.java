@@ -1,0 +1,132 @@
+package fleetwarm.hotspot.packaging;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** The parts of libjvm.so that {@code heap.so} needs, and its code that finds them. */
+final class JvmSymbols {
+  enum Needed {
+    JAVA_VM("main_vm"),
+    ARGUMENTS("_ZN8GCConfig10_argumentsE"),
+    LIMIT("MaxHeapSize"),
+    OLD_LIMIT("MaxOldSize"),
+    UNIT("HeapAlignment"),
+    LOWEST_ADDRESS("HeapBaseMinAddress"),
+    MOST_COMPRESSED("_ZN9Arguments28max_heap_for_compressed_oopsEv"),
+    CREATE_G1("_ZN11G1Arguments11create_heapEv"),
+    CREATE_SERIAL("_ZN15SerialArguments11create_heapEv"),
+    CREATE_PARALLEL("_ZN17ParallelArguments11create_heapEv"),
+    POOLS("_ZN13MemoryService11_pools_listE"),
+    HEAP_USAGE("_ZN13CollectedHeap12memory_usageEv"),
+    G1_USAGE("_ZN15G1CollectedHeap12memory_usageEv"),
+    G1_OLD("_ZN12G1OldGenPool16get_memory_usageEv"),
+    SERIAL_OLD("_ZN21TenuredGenerationPool16get_memory_usageEv"),
+    PARALLEL_OLD("_ZN16PSGenerationPool16get_memory_usageEv"),
+    MAX_MEMORY("JVM_MaxMemory"),
+    TOTAL_MEMORY("JVM_TotalMemory"),
+    FREE_MEMORY("JVM_FreeMemory");
+
+    final String symbol;
+
+    Needed(String symbol) {
+      this.symbol = symbol;
+    }
+  }
+
+  private final SharedObject library;
+  private final int addresses;
+
+  JvmSymbols(SharedObject library) {
+    this.library = library;
+    addresses = library.variable(Needed.values().length);
+  }
+
+  /** For a procedure whose first argument is the {@code JavaVM}. It jumps unless it finds all. */
+  void find(Procedure p, Label failed) {
+    readTable(p, failed);
+    for (Needed needed : Needed.values()) {
+      p.jumpIfZero(addressOf(p, needed), failed);
+    }
+    // The file may have been replaced since it was loaded.
+    p.jumpIf(addressOf(p, Needed.JAVA_VM), Test.UNEQUAL, p.argument(0), failed);
+  }
+
+  /** Reads the symbol table of the file that has the procedure's first argument: libjvm.so. */
+  private void readTable(Procedure p, Label failed) {
+    Label unmap = p.label();
+    Word info = p.buffer(4 * Long.BYTES);
+    p.jumpIfZero(p.low(library.call(p, "dladdr", p.argument(0), info), 4), failed);
+    Word open = library.call(p, "open", p.load(info, 0), Word.ZERO);
+    Word length = library.call(p, "lseek", open, Word.ZERO, Word.of(2)); // From the end.
+    Word file =
+        library.call(
+            p, "mmap", Word.ZERO, length, Word.of(Native.READ), Word.of(2), open, Word.ZERO);
+    library.call(p, "close", open);
+    p.jumpIf(file, Test.EQUAL, Word.of(-1), failed);
+
+    Word sections = p.add(file, p.load(file, 0x28)); // e_shoff
+    Word section = p.add(sections, p.shift(p.load(file, 0x3C, 2), 6)); // e_shnum, of 64 bytes each
+    Label nextSection = p.here();
+    p.jumpIf(section, Test.EQUAL, sections, unmap);
+    p.set(section, p.add(section, -64));
+    p.jumpIf(p.load(section, 4, 4), Test.UNEQUAL, Word.of(2), nextSection); // SHT_SYMTAB
+
+    Word ofNames = p.add(sections, p.shift(p.load(section, 0x28, 4), 6)); // sh_link
+    Word names = p.add(file, p.load(ofNames, 0x18)); // sh_offset
+    Word row = p.add(file, p.load(section, 0x18));
+    Word end = p.add(row, p.load(section, 0x20)); // sh_size
+    Label nextRow = p.here();
+    p.set(row, p.add(row, 24));
+    p.jumpIf(row, Test.NOT_BELOW, end, unmap);
+    Word name = p.add(names, p.load(row, 0, 4));
+    for (Needed needed : Needed.values()) {
+      Label other = p.label();
+      jumpUnlessNamed(p, name, needed.symbol, other);
+      library.store(p, placeOf(needed), p.add(p.load(info, 8), p.load(row, 8)));
+      p.mark(other);
+    }
+    p.jump(nextRow);
+    p.mark(unmap);
+    library.call(p, "munmap", file, length);
+  }
+
+  /** Compares word by word, up to the closing zero. The last word overlaps the one before it. */
+  private static void jumpUnlessNamed(Procedure p, Word name, String wanted, Label other) {
+    byte[] bytes = Arrays.copyOf(wanted.getBytes(US_ASCII), wanted.length() + 1);
+    ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    for (int next = 0; next < bytes.length; next += Long.BYTES) {
+      int at = Math.min(next, bytes.length - Long.BYTES);
+      p.jumpIf(p.load(name, at), Test.UNEQUAL, Word.of(words.getLong(at)), other);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private int placeOf(Needed needed) {
+    return addresses + Long.BYTES * needed.ordinal();
+  }
+
+  Word addressOf(Procedure p, Needed needed) {
+    return library.load(p, placeOf(needed));
+  }
+
+  Word valueOf(Procedure p, Needed needed) {
+    return p.load(addressOf(p, needed), 0);
+  }
+
+  void jumpUnlessOneOf(Procedure p, Word address, Label other, Needed... wanted) {
+    Label found = p.label();
+    for (Needed needed : wanted) {
+      p.jumpIf(address, Test.EQUAL, addressOf(p, needed), found);
+    }
+    p.jump(other);
+    p.mark(found);
+  }
+}

@@ -1,0 +1,36 @@
+# The agent's heap comes on top of the service's
+
+**Problem.** The agent's objects live in the service's heap. A small warm instance holds 0.5 MB, a large one up to 4.2 MB, and a seeder under a flood of entries 5.9 MB.
+A service that only just fits under plain `java` [got an `OutOfMemoryError`](bugs/agent-takes-the-last-of-the-heap.md).
+
+| Option | Verdict |
+| --- | --- |
+| Drop what can be dropped when the heap is full | Measured earlier: four fifths stay. |
+| Move the client into a second process | A second JVM breaks the 200 ms, and the checks and installs must stay inside anyway. |
+| Grow the heap from the agent | Not tried. By `premain` its addresses are reserved, usually right up to a border of the encoding of references, and its card table is sized. |
+| Have the launcher raise `-Xmx` | Not tried. Without an `-Xmx` it would have to imitate how the JVM reads cgroups. A larger `-Xmx` also changes the young generation, and at 2 GB the size of G1's regions and the encoding of references. |
+| **A native agent that raises the limit once the JVM has worked out all sizes** | Chosen. It guesses nothing. |
+
+**How.** `-agentpath` libraries run after the JVM has read its options and before it makes the heap. Ours gives the collector's `GCArguments` a copy of its virtual functions, with a hook for `create_heap`.
+The hook adds 8 MB, or one region if that is larger, to `MaxHeapSize` and `MaxOldSize`, and lowers `HeapBaseMinAddress` by as much, so that the encoding stays.
+The build writes the library from Java with the agent's own assembler. The library then takes that amount off `Runtime`'s three figures, the memory beans, the flag `MaxHeapSize` and the default limit of direct buffers.
+
+**Wrong guesses.** The hooks that hide the amount were first made by the agent. That read the symbol table and loaded nine more classes before `main`, even with a dead cache, which `PlainStartIT` refused.
+We first subtracted the amount from every limit. The parallel collector never reports a limit below what it has committed, so with `-Xms` near `-Xmx` ours came out 8 MB too low.
+The serial collector's old pool reads its limit from the field that we had already lowered, so it was lowered twice. `faults/agent/added-heap-is-hidden` found both.
+
+**Cost.** On a busy machine, 30 starts of a program that ends at once, with no cache. The noise is larger than the differences.
+
+| JVM | Fastest | Median |
+| --- | --- | --- |
+| Plain | 33 ms | 44 ms |
+| Plain, with the library alone | 33 ms | 47 ms |
+| The agent before this change and [the one to its classes](agents-classes-and-names.md) | 76 ms | 104 ms |
+| With only that one | 71 ms | 102 ms |
+| With both | 73 ms | 110 ms |
+
+**What remains.**
+- The service can use what the agent leaves of the 8 MB, so a program that fills its heap gets a little further than under plain `java`, and the process can be that much larger.
+- Logs, `jcmd GC.heap_info`, Flight Recorder and G1's derived `MaxNewSize` show the real heap. So does `Runtime` in the `premain` of an agent that comes before ours.
+- Nothing is added if that would cost the heap its compressed references, which takes a limit within the added amount of the border near 32 GB. Nothing is added either if the agent is injected without the library.
+- The amount is fixed. Nothing stops the agent from taking more, though we have never measured that.
