@@ -19,6 +19,8 @@
     <module>optimizer</module>
     <module>app</module>
     <module>examples</module>
+    <module>launcher</module>
+    <module>distribution</module>
     <module>lab</module>
   </modules>
 

@@ -13,7 +13,7 @@
     <!-- Only so that it is built first. -->
     <dependency>
       <groupId>fleetwarm</groupId>
-      <artifactId>fleetwarm-hotspot</artifactId>
+      <artifactId>fleetwarm-distribution</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
     </dependency>
@@ -49,7 +49,7 @@
 
   <build>
     <plugins>
-      <!-- The lab is built last, so it lays out the installed form, ahead of its own *IT tests. -->
+      <!-- The lab joins the installed form, ahead of its own *IT tests. -->
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
         <executions>
@@ -61,33 +61,10 @@
             </goals>
             <configuration>
               <target>
-                <!-- Deleted, not overwritten: running processes keep the jars that they opened. -->
-                <delete includeemptydirs="true" quiet="true">
-                  <fileset dir="${fleetwarm.home}" excludes="class-data/**"/>
-                </delete>
-                <copy todir="${fleetwarm.home}">
-                  <fileset dir="${fleetwarm.root}" includes="fleetwarm,bin/**,conf/**,deploy/**,docs/**,licenses/**,*.md"/>
-                </copy>
-                <chmod dir="${fleetwarm.home}" includes="fleetwarm,bin/java" perm="755"/>
-                <copy file="${fleetwarm.root}/app/target/instance.jar" todir="${fleetwarm.home}/lib"/>
-                <copy todir="${fleetwarm.home}/lib/hotspot">
-                  <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
-                </copy>
-                <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">
-                  <fileset dir="${fleetwarm.home}" includes="lib/instance.jar,conf/instance.options"/>
-                </checksum>
-                <echo file="${fleetwarm.home}/lib/instance.id" message="${instance.id}${line.separator}"/>
-                <copy todir="${fleetwarm.home}/lib/tools" flatten="true">
-                  <file file="${project.build.directory}/${project.build.finalName}.jar"/>
-                  <restrict>
-                    <path refid="maven.runtime.classpath"/>
-                    <name name="*.jar"/>
-                  </restrict>
-                </copy>
-                <exec executable="${fleetwarm.home}/fleetwarm" inputstring="">
-                  <arg value="prepare"/>
-                </exec>
-                <touch file="${fleetwarm.home}/lib/built" datetime="${maven.build.timestamp}" pattern="${maven.build.timestamp.format}"/>
+                <ant antfile="${fleetwarm.root}/distribution/build.xml" target="add-last-module" inheritrefs="true">
+                  <property name="module.jar" value="${project.build.directory}/${project.build.finalName}.jar"/>
+                  <property name="began" value="${maven.build.timestamp}"/>
+                </ant>
               </target>
             </configuration>
           </execution>
@@ -99,10 +76,7 @@
             </goals>
             <configuration>
               <target>
-                <tar destfile="${fleetwarm.distribution}" compression="gzip" longfile="posix">
-                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" includes="fleetwarm,bin/java" filemode="755"/>
-                  <tarfileset dir="${fleetwarm.home}" prefix="fleetwarm-${project.version}" excludes="fleetwarm,bin/java,class-data/**,lib/built"/>
-                </tar>
+                <ant antfile="${fleetwarm.root}/distribution/build.xml" target="archive"/>
               </target>
             </configuration>
           </execution>

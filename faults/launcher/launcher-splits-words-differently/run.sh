@@ -16,11 +16,16 @@ public class Words {
     Random random = new Random(1);
     StringBuilder text = new StringBuilder();
     for (int i = 0; i < 20_000; i++) text.append(pieces[random.nextInt(pieces.length)]);
+    pieces[pieces.length - 2] = "#"; // A comment within a word
+    for (int i = 0; i < 20_000; i++) text.append(pieces[random.nextInt(pieces.length)]);
     Files.writeString(Path.of("words"), text + "\nend\nend\n");
   }
 }
 END
 compile classes Words.java
+c=$here/../../../launcher/src/main/c
+cc -D_GNU_SOURCE -fsanitize=undefined -fno-sanitize-recover -I "$c" -o print "$here/print.c" \
+  "$c/words.c" "$c/text.c" "$c/files.c" "$c/messages.c" 2>cc.log || broken "$(cat cc.log)"
 "$bin/java" -cp classes Words write
 # java reads 4 KiB at a time, and loses its place in an escape or a comment that spans two reads.
 split -C 3000 words part.
@@ -28,10 +33,8 @@ for part in part.*; do
   printf 'end\n' >>"$part"
   echo '-cp classes Words print' | cat - "$part" >file
   "$bin/java" @file >expected || broken "java refuses $part"
-  for shell in dash 'bash --posix' 'busybox sh'; do
-    $shell -c '. "$0" && print_words arguments' "$installed/conf/words.sh" <"$part" | tr '\t' ' ' >got
-    diff expected got >>report || wrong=1
-  done
+  ./print "$part" >got
+  diff expected got >>report || wrong=1
   echo "== $part has $(wc -l <expected) words" >>report
 done
 finish

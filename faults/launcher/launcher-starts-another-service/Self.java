@@ -12,9 +12,6 @@ public class Self {
     String environment =
         Files.readString(Path.of("/proc/self/environ"), StandardCharsets.ISO_8859_1);
     List<String> entries = Arrays.asList(environment.split("\0"));
-    if (Boolean.getBoolean("any.order")) {
-      Collections.sort(entries);
-    }
     entries.forEach(entry -> System.out.println(escaped(entry)));
     Arrays.stream(arguments).forEach(word -> System.out.println("argument " + escaped(word)));
     new TreeMap<>(System.getProperties())

@@ -2,6 +2,8 @@
 # Through some way in, or some shell, a service gets another environment, arguments, properties or class path than from java.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/hello.sh"
+checkout=${launcher%/*}
+[ -f "$checkout/pom.xml" ] || broken "this needs a checkout's launcher"
 command -v busybox >/dev/null || broken "it needs busybox"
 compile classes "$here/Self.java"
 "$bin/jar" cfe self.jar Self -C classes .
@@ -11,12 +13,12 @@ ln -s "$installed/bin/java" linked-java
 # given COMMAND...: env itself must start it, as a shell in between would drop variables too.
 given() {
   set -- $more "$@"
-  [ "$odd" = no ] || set -- spring.profiles.active=prod db-password='it'\''s "$HOME" ${x} \ #' 1st=1 'with space=1' "$@"
+  set -- spring.profiles.active=prod db-password='it'\''s "$HOME" ${x} \ #' 1st=1 'with space=1' "$@"
   $through env -i "FLEETWARM_CACHE=$FLEETWARM_CACHE" "FLEETWARM_KEY_FILE=$FLEETWARM_KEY_FILE" "JAVA_HOME=$JAVA_HOME" "PATH=$path" \
     empty= 'quotes=it'\''s "$HOME" ${x} \ #' \
     "lines=$(printf 'a\n\nb\r\t\001\002\003\177\201\377\303')" 'glob=*' \
     version=mine home=mine java=mine self=mine given=mine exported=mine entry=mine count=mine FLEETWARM_1=mine \
-    PWD=/nowhere OLDPWD=/gone IFS=: LC_ALL=C.UTF-8 "$@" -Dany.order=$any_order -jar self.jar '' 'two words' '*' @file -version
+    PWD=/nowhere OLDPWD=/gone IFS=: LC_ALL=C.UTF-8 "$@" -jar self.jar '' 'two words' '*' @file -version
 }
 
 # try TITLE COMMAND...
@@ -31,30 +33,28 @@ try() {
   diff expected got >>report || wrong=1
 }
 
-path=$installed/bin:$bin through='' odd=yes any_order=false more='PPID=7 SHLVL=9 _=mine PS1=mine'
-for shell in /bin/dash '/bin/bash --posix'; do
-  try "fleetwarm java, under $shell" $shell "$installed/fleetwarm" java --
-  try "bin/java, under $shell" $shell "$installed/bin/java"
+path=$installed/bin:$bin through='' more='PPID=7 SHLVL=9 _=mine PS1=mine'
+for home in "$installed" "$checkout"; do
+  try "$home/fleetwarm java" "$home/fleetwarm" java --
+  try "$home/bin/java" "$home/bin/java"
 done
+for shell in /bin/dash '/bin/bash --posix'; do
+  try "fleetwarm java, under $shell" $shell "$launcher" java --
+  try "bin/java, under $shell" $shell "$checkout/bin/java"
+done
+try LD_PRELOAD "LD_PRELOAD=$installed/lib/libfleetwarm.so" "$bin/java"
 try 'java on PATH' java
 try 'a link to bin/java' ./linked-java
 more=$(seq -f 'SERVICE_%g_PORT=tcp://service.example:8080' 3000)
 try '3,000 variables more' java
 
 path=$work/small more=''
-try 'BusyBox and its tools' "$work/small/sh" "$installed/fleetwarm" java --
+try 'BusyBox and its tools' "$work/small/sh" "$launcher" java --
 
-# With no other env than BusyBox's the order is lost, and so are names that its shell drops.
 unshare -rm true || broken "no namespaces"
-any_order=true odd=no more='SHLVL=9 PS1=mine'
+more='SHLVL=9 PS1=mine'
 through="$(command -v unshare) -rm $(command -v sh) $work/hide-env"
 echo 'mount --bind "$1" /usr/bin/env && shift && exec "$@"' >hide-env
 through="$through $(command -v busybox) $(command -v busybox)"
-try "BusyBox alone" "$work/small/sh" "$installed/fleetwarm" java --
-odd=yes
-given "$work/small/sh" "$installed/fleetwarm" java -- $jvm >got 2>got.err
-grep -q '^spring.profiles.active=prod' got || grep -q 'will lack the variable spring.profiles.active' got.err || {
-  echo "a variable is dropped in silence" >>report
-  wrong=1
-}
+try "BusyBox alone" "$work/small/sh" "$launcher" java --
 finish

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Through JDK_JAVA_OPTIONS, as documented, a service that starts under plain java does not.
+# Through the variable that the manual gives for an unchanged command, a service that starts under plain java does not.
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/../jvm-options-that-stop-the-start/Hello.java"
 "$bin/jar" cfe app.jar Hello -C classes .
@@ -8,7 +8,7 @@ home=${launcher%/*}
 
 try() {
   plain "$@" -jar app.jar
-  JDK_JAVA_OPTIONS="@$home/conf/java.options -agentlib:instrument=$home/lib/hotspot/agent.jar=--name=v42" \
+  LD_PRELOAD=$home/lib/libfleetwarm.so FLEETWARM_OPTIONS='--name v42 --stats stats.json' \
     timeout 60 "$bin/java" $jvm "$@" -jar app.jar </dev/null >all 2>got.err
   status=$?
   {
@@ -20,6 +20,7 @@ try() {
 
 try -Dnothing=special
 [ "$wrong" = 0 ] || broken "it differs with no special option"
+[ -s stats.json ] || { echo "the variable started no agent: $(cat got.err)" >>report && wrong=1; }
 try -Xlog:disable -XX:ArchiveClassesAtExit=new.jsa
 try -Xlog:disable '-Djava.system.class.loader=Hello$Loader'
 finish

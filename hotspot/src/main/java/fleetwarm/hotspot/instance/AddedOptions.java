@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.wire.Environment;
 import java.lang.instrument.Instrumentation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +22,11 @@ final class AddedOptions {
 
   private AddedOptions() {}
 
-  /**
-   * Call it before main, with the VM's record of its options. It also unwraps the launcher's
-   * variables.
-   */
+  static boolean areIn(List<String> options) {
+    return options.contains(FIRST);
+  }
+
+  /** Call it before main, with the VM's record of its options. */
   static void hide(List<String> options, Instrumentation instrumentation) {
     int first = options.indexOf(FIRST);
     if (first < 0) {
@@ -43,7 +43,6 @@ final class AddedOptions {
       if (haveOtherAgent(options)) {
         dropCopyOfRecord(instrumentation);
       }
-      Environment.unwrap();
     } catch (RuntimeException | LinkageError e) {
       // Such a JVM takes no shared code either, and the instance says so.
     }

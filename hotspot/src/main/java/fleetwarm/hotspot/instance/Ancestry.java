@@ -42,9 +42,14 @@ final class Ancestry {
     if (marker != 0 && marker != idIn("self", OWN)) {
       return marker;
     }
-    String given = "agent.jar=" + options;
+    // The launcher takes this variable away. Without the launcher, it holds some of the options.
+    String all = read("self", "environ");
+    int at = all.indexOf("FLEETWARM_OPTIONS=");
+    String variable = at < 0 ? "" : all.substring(at, all.indexOf('\0', at) + 1);
+    String given = at < 0 ? "agent.jar=" + asGiven(options) : "/hotspot/agent.jar";
     for (int pid = parentOf("self"); pid > 0; pid = parentOf(Integer.toString(pid))) {
-      if (isJvmWith(Integer.toString(pid), given)) {
+      String id = Integer.toString(pid);
+      if (isJvmWith(id, given) && read(id, "environ").contains(variable)) {
         return pid;
       }
     }
@@ -64,7 +69,12 @@ final class Ancestry {
   }
 
   private static long tagOf(String options) {
-    return 1L << Integer.SIZE | Integer.toUnsignedLong(options.hashCode());
+    return 1L << Integer.SIZE | Integer.toUnsignedLong(asGiven(options).hashCode());
+  }
+
+  /** A child may have on its command line what its parent had from a variable. */
+  private static String asGiven(String options) {
+    return options.replace("--inherited;", "");
   }
 
   private static void setSoftLimit(long soft) {

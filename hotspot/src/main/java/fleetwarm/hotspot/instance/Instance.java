@@ -87,13 +87,14 @@ public final class Instance implements Runnable {
   }
 
   /** Called by the agent, before the service's main method. It returns at once. */
-  public static void start(String words, Instrumentation instrumentation) {
+  public static void start(String own, Instrumentation instrumentation) {
     JdkClasses.loadForHandles();
     ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     List<String> all = List.of(jdk.internal.misc.VM.getRuntimeArguments());
     AddedOptions.hide(all, instrumentation);
     List<String> arguments = AddedOptions.withoutHeapLibrary(all);
+    String words = AddedOptions.areIn(arguments) ? own : InjectedOptions.complete(own);
     Instance instance = new Instance(words, engine, arguments, instrumentation);
     try {
       Room.addMetaspace(arguments);

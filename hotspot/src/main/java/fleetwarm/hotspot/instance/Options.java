@@ -2,7 +2,6 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.Address;
 import fleetwarm.hotspot.wire.Environment;
-import fleetwarm.sharing.cli.AgentWords;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.Evidence;
@@ -25,9 +24,9 @@ final class Options {
   @Nullable File statsFile;
   @Nullable Address metrics;
 
-  /** Takes the text of {@link AgentWords}, and the main class or jar with its arguments. */
+  /** Takes the text of {@link Arguments#ofAgent}, and the main class or jar with its arguments. */
   Options(String words, String program, PrintStream log) throws UsageException {
-    Arguments arguments = AgentWords.parse(words);
+    Arguments arguments = Arguments.ofAgent(words);
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
       switch (option) {
         case "--seed" -> seed = true;

@@ -1,5 +1,6 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.client.GivenWords;
 import fleetwarm.node.disk.DiskException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -33,7 +34,18 @@ public final class Main {
   boolean help;
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine().execute(withNames(args)));
+  }
+
+  /** Paths stay as the locale has them. Three commands take several, and the others one. */
+  private static String[] withNames(String[] args) {
+    String[] words = args.clone();
+    for (int i = 1; i < args.length && !args[0].matches("node|cluster|keygen"); i++) {
+      if (!args[i - 1].equals("--key-file") && !args[i].startsWith("--key-file=")) {
+        words[i] = GivenWords.asName(args, i);
+      }
+    }
+    return words;
   }
 
   static CommandLine commandLine() {

@@ -1,5 +1,8 @@
 package fleetwarm.sharing.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.client.GivenWords;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,40 @@ public final class Arguments {
 
   public Arguments(String[] words) {
     this.words = words;
+  }
+
+  /**
+   * Takes the options of {@code fleetwarm java} as the one text that a JVM hands to an agent.
+   * Semicolons separate the words, and {@code %} with two hexadecimal digits stands for a byte of a
+   * word.
+   */
+  public static Arguments ofAgent(String text) throws UsageException {
+    String[] words = (text.isEmpty() ? "java" : "java;" + text).split(";", -1);
+    for (int i = 0; i < words.length; i++) {
+      words[i] = decode(words[i]);
+    }
+    return new Arguments(words);
+  }
+
+  /** URLDecoder would take a plus for a space, and load classes that the service may yet want. */
+  private static String decode(String word) throws UsageException {
+    byte[] bytes = word.getBytes(UTF_8);
+    int length = 0;
+    for (int i = 0; i < bytes.length; i++) {
+      int next = bytes[i];
+      if (next == '%') {
+        next = digit(bytes, ++i) << 4 | digit(bytes, ++i);
+        if (next < 0) {
+          throw new UsageException("write a percent sign as %25 in '" + word + "'");
+        }
+      }
+      bytes[length++] = (byte) next;
+    }
+    return new String(bytes, 0, length, UTF_8);
+  }
+
+  private static int digit(byte[] bytes, int at) {
+    return at < bytes.length ? Character.digit(bytes[at] & 0xFF, 16) : -1;
   }
 
   /** Returns the next option's name, or null if an operand or nothing comes next. */
@@ -44,6 +81,7 @@ public final class Arguments {
 
   private String takeOption() {
     option = words[next++];
+    option = option.startsWith("--name=") || option.startsWith("--cohort=") ? lastAsName() : option;
     int equals = option.indexOf('=');
     if (option.startsWith("--") && equals > 0) {
       attached = option.substring(equals + 1);
@@ -62,7 +100,15 @@ public final class Arguments {
     if (atEnd() || words[next].startsWith("--")) {
       throw new UsageException(option + " needs a value");
     }
-    return words[next++];
+    value = words[next++];
+    return option.equals("--name") || option.equals("--cohort") ? lastAsName() : value;
+  }
+
+  private String lastAsName() {
+    // The look spares a service's start one class.
+    return System.getProperty(GivenWords.PROPERTY + (next - 1)) == null
+        ? words[next - 1]
+        : GivenWords.asName(words, next - 1);
   }
 
   public UsageException unknownOption() {

@@ -25,12 +25,12 @@ public final class CannotSeed {
 
   private CannotSeed() {}
 
-  /** Takes the reason, the {@link AgentWords}, and the main class or jar with its arguments. */
+  /** Takes the reason, the agent's options, and the main class or jar with its arguments. */
   public static void main(String[] words) throws UsageException, IOException, InterruptedException {
     long startedAtMs = startedAtMs();
     CacheOptions cache = new CacheOptions();
     Evidence evidence = new Evidence();
-    read(AgentWords.parse(words[1]), cache, evidence);
+    read(Arguments.ofAgent(words[1]), cache, evidence);
     cache.check();
     String program = String.join(" ", List.of(words).subList(2, words.length));
     if (cache.name().isEmpty() || (!program.isEmpty() && evidence.excludes(program))) {

@@ -43,7 +43,7 @@ class EvidenceTest {
 
   private static Evidence of(String words) throws UsageException {
     Evidence evidence = new Evidence();
-    Arguments arguments = AgentWords.parse(words);
+    Arguments arguments = Arguments.ofAgent(words);
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
       assertThat(evidence.readForJava(option, arguments)).isTrue();
     }

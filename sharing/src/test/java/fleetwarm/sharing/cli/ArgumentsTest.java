@@ -7,10 +7,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class AgentWordsTest {
+class ArgumentsTest {
   @Test
-  void parse_escapedBytes_areUtf8WithinOneWord() throws UsageException {
-    Arguments arguments = AgentWords.parse("--name=a+b%3B%20%25%0a%F0%9F%98%80ü;--seed");
+  void ofAgent_escapedBytes_areUtf8WithinOneWord() throws UsageException {
+    Arguments arguments = Arguments.ofAgent("--name=a+b%3B%20%25%0a%F0%9F%98%80ü;--seed");
 
     assertThat(arguments.nextOption()).isEqualTo("--name");
     assertThat(arguments.value()).isEqualTo("a+b; %\n😀ü");
@@ -19,13 +19,13 @@ class AgentWordsTest {
   }
 
   @Test
-  void parse_emptyText_hasNoWords() throws UsageException {
-    assertThat(AgentWords.parse("").atEnd()).isTrue();
+  void ofAgent_emptyText_hasNoWords() throws UsageException {
+    assertThat(Arguments.ofAgent("").atEnd()).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"--name=5%", "--name=%4", "--name=%4g", "--name=%g4"})
-  void parse_lonePercentSign_isRefused(String text) {
-    assertThatThrownBy(() -> AgentWords.parse(text)).hasMessageContaining("%25");
+  void ofAgent_lonePercentSign_isRefused(String text) {
+    assertThatThrownBy(() -> Arguments.ofAgent(text)).hasMessageContaining("%25");
   }
 }

@@ -1,0 +1,108 @@
+#include "aot_key.h"
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "checksum.h"
+#include "files.h"
+
+#define FORMAT_NAME "fleetwarm's key 2"
+
+enum { FORMAT, OPTIONS_SUM, CACHE_SUM, SOURCES_SUM, FIRST_SOURCE };
+
+const char *aot_cache_in(const char *folder) { return format("%s/fleetwarm.aot", folder); }
+
+const char *aot_key_in(const char *folder) { return format("%s/fleetwarm.key", folder); }
+
+// A runtime that jlink has made may hold modules of the service's, and the JVM compares only its
+// size.
+const char *sum_options(const Jdk *jdk, const JvmOptions *jvm) {
+  const char *image = jdk->is_linked ? sum_file(format("%s/lib/modules", jdk->folder)) : "";
+  if (!image) return NULL;
+  List lines = {0};
+  add_all(&lines, jvm->class_options.items);
+  ADD(&lines, jvm->jar, *jvm->jar ? jvm->jar : jvm->class_path, jvm->module_path, image);
+  return sum_text(join(lines, "\n"));
+}
+
+static int by_bytes(const void *a, const void *b) {
+  return strcmp(*(const char *const *)a, *(const char *const *)b);
+}
+
+static const char *listing(const char *folder, const char *pattern, bool sorted) {
+  List all = names_in(folder), names = {0};
+  for (size_t i = 0; i < all.count; i++) {
+    if (MATCHES(all.items[i], pattern)) ADD(&names, all.items[i]);
+  }
+  if (sorted && names.count > 0) qsort(names.items, names.count, sizeof *names.items, by_bytes);
+  return join(names, "/");
+}
+
+// What counts of one source, or NULL if it is not as it should be.
+static const char *describe(const char *kind, const char *path) {
+  if (equal(kind, "jar")) return sum_file(path);
+  if (equal(kind, "link")) return realpath(path, NULL);
+  if (equal(kind, "absent")) return exists(path) ? NULL : "";
+  if (MATCHES(kind, "jars", "ordered-jars"))
+    return listing(path, "*.[jJ][aA][rR]", equal(kind, "jars"));
+  bool is_listable = equal(kind, "folder") && euidaccess(format("%s/", path), R_OK) == 0;
+  return is_listable ? listing(path, "*", true) : NULL;
+}
+
+const char *sum_sources(List sources) {
+  List lines = {0};
+  for (size_t i = 0; i < sources.count; i++) {
+    const char *source = sources.items[i];
+    const char *description = describe(before(source, ' '), after(source, ' '));
+    if (!description) return NULL;
+    ADD(&lines, source, description);
+  }
+  return sum_text(join(lines, "\n"));
+}
+
+static unsigned long long stamp_jars(List sources) {
+  unsigned long long stamp = 0;
+  for (size_t i = 0; i < sources.count; i++) {
+    struct stat jar;
+    if (MATCHES(sources.items[i], "jar *") && stat(after(sources.items[i], ' '), &jar) == 0) {
+      stamp += jar.st_ino % 1000000000 + jar.st_ctim.tv_sec + jar.st_ctim.tv_nsec;
+    }
+  }
+  return stamp;
+}
+
+bool write_aot_key(const char *folder, const char *options_sum, const char *sources_sum,
+                   List sources) {
+  const char *cache_sum = sum_file(aot_cache_in(folder)),
+             *draft = format("%s.new", aot_key_in(folder));
+  FILE *key = cache_sum ? fopen(draft, "w") : NULL;
+  if (!key) return false;
+  int written = fprintf(key, FORMAT_NAME "\n%s\n%s\n%s\n%s\n", options_sum, cache_sum, sources_sum,
+                        join(sources, "\n"));
+  return fclose(key) == 0 && written > 0 && rename(draft, aot_key_in(folder)) == 0;
+}
+
+static bool differs(const char *sum, const char *kept) { return !sum || !equal(sum, kept); }
+
+AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm) {
+  List key = split(read_file(aot_key_in(folder), NULL), '\n');
+  if (jvm->unfit_option) {
+    return (AotFit){.misfit =
+                        format("no AOT cache is known to be right with %s", jvm->unfit_option)};
+  } else if (key.count <= FIRST_SOURCE || !equal(key.items[FORMAT], FORMAT_NAME)) {
+    return (AotFit){.misfit = "make it with 'fleetwarm prepare --aot'"};
+  }
+  List sources = {key.items + FIRST_SOURCE, key.count - FIRST_SOURCE};
+  AotFit fit = {.stamp = stamp_jars(sources)};  // Before the sums, so that no change lies between.
+  if (differs(sum_options(jdk, jvm), key.items[OPTIONS_SUM])) {
+    fit.misfit = "it was made for other options, or another runtime image";
+  } else if (differs(sum_sources(sources), key.items[SOURCES_SUM])) {
+    fit.misfit = "it was made for other jars, or in another place";
+  } else if (differs(sum_file(aot_cache_in(folder)), key.items[CACHE_SUM])) {
+    fit.misfit = "it is damaged";
+  }
+  return fit;
+}

@@ -1,0 +1,29 @@
+// The JDK does not notice every change to a service's files, and would then run the old classes of
+// its AOT cache. So the cache's folder has a key, whose lines are:
+//
+//   the name of this format
+//   the checksum of the options that bear on classes, and of a linked runtime
+//   the checksum of the cache
+//   the checksum of the service's files, as they were before the cache was made
+//   the service's files, as AotSources lists them
+#pragma once
+
+#include "jdk.h"
+
+const char *aot_cache_in(const char *folder);
+const char *aot_key_in(const char *folder);
+
+// These two give NULL if a file is not as it should be. "sources" are lines of AotSources.
+const char *sum_options(const Jdk *jdk, const JvmOptions *jvm);
+const char *sum_sources(List sources);
+
+// The key appears whole or not at all. Returns whether it did.
+bool write_aot_key(const char *folder, const char *options_sum, const char *sources_sum,
+                   List sources);
+
+typedef struct {
+  const char *misfit;        // Why the folder does not fit this start, or NULL.
+  unsigned long long stamp;  // Which jars were checked, as CachedJars works it out.
+} AotFit;
+
+AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm);

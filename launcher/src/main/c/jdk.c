@@ -1,0 +1,105 @@
+#include "jdk.h"
+
+#include <string.h>
+#include <sys/utsname.h>
+
+#include "files.h"
+#include "processes.h"
+
+#define LOG_ARGUMENTS "-Xlog:arguments::none"
+
+// What follows the label on its line, or NULL if the text has no such label.
+static const char *line_after(const char *text, const char *label) {
+  const char *at = strstr(text, label);
+  return at ? before(at + strlen(label), '\n') : NULL;
+}
+
+static bool has(const Jdk *jdk, const char *file) {
+  return exists(format("%s/%s", jdk->folder, file));
+}
+
+Jdk jdk_of(const char *java) {
+  const char *real = real_path(java);
+  Jdk jdk = {.java = java, .folder = folder_of(folder_of(real)), .version = ""};
+  if (!MATCHES(real, "*/bin/java") || !has(&jdk, "release")) {
+    // Behind a shim, only the JVM itself can tell.
+    Answer told = ask(ITEMS(java, "-XshowSettings:properties", "-version"), ERRORS_IN_OUTPUT);
+    const char *folder = line_after(told.output, " java.home = ");
+    if (!folder) return jdk;
+    jdk.folder = folder;
+  }
+  const char *release = format("\n%s", read_file(format("%s/release", jdk.folder), NULL));
+  const char *version = line_after(release, "\nJAVA_VERSION=\"");
+  if (version) jdk.version = before(version, '"');
+  jdk.is_linked = !strstr(release, "\nOS_NAME=");
+  return jdk;
+}
+
+const char *agent_in(const char *home) { return format("%s/lib/hotspot/agent.jar", home); }
+
+// jlink can build options into a runtime. Only its JVM can tell them, which here stops at once.
+static void note_built_in_options(const Jdk *jdk, JvmOptions *jvm) {
+  Answer told = ask(ITEMS(jdk->java, LOG_ARGUMENTS, "-agentpath:/dev/null"), ERRORS_IN_OUTPUT);
+  const char *line = line_after(told.output, "jvm_args: ");
+  if (!line) jvm->obstacle = OBSTACLE("the JVM does not tell its built-in options");
+  List options = split(line ? line : "", ' ');
+  for (size_t i = 0; i < options.count && !equal(options.items[i], LOG_ARGUMENTS); i++) {
+    note_option(jvm, options.items[i]);
+  }
+}
+
+static Obstacle obstacle_in_jdk(const Jdk *jdk) {
+  struct utsname system;
+  uname(&system);
+  if (!MATCHES(jdk->version, "25", "25.*")) {
+    return OBSTACLE(format("shared code needs JDK 25, and this is %s",
+                           *jdk->version ? jdk->version : "one with no release file"));
+  } else if (!equal(system.machine, "x86_64")) {
+    return OBSTACLE(format("shared code needs Linux x86_64, and this is Linux %s", system.machine));
+  } else if (!has(jdk, "lib/server/libjvm.so") || has(jdk, "lib/j9vm")) {
+    return OBSTACLE("shared code needs HotSpot's server VM");
+  } else if (!has(jdk, "lib/libinstrument.so")) {
+    return OBSTACLE("this JDK lacks the module java.instrument");
+  }
+  return NO_OBSTACLE;
+}
+
+static bool locale_is_utf8(void) {
+  return equal(ask(ITEMS("/usr/bin/locale", "charmap"), ERRORS_IN_OUTPUT).output, "UTF-8\n");
+}
+
+static Obstacle obstacle_in_path(const char *agent) {
+  if (!is_readable_file(agent)) {
+    return OBSTACLE("fleetwarm was not built, or was built without a JDK 25");
+  } else if (strchr(agent, '=')) {
+    return OBSTACLE("the JVM takes no agent from a path with '='", agent);
+  } else if (!is_utf8(agent, 3)) {  // The JVM reads it as modified UTF-8.
+    return OBSTACLE("the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path",
+                    agent);
+  } else if (!is_utf8(agent, 1) && !locale_is_utf8()) {
+    return OBSTACLE("the JVM needs a UTF-8 locale to read the agent's path", agent);
+  }
+  return NO_OBSTACLE;
+}
+
+Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm) {
+  Obstacle obstacle = obstacle_in_jdk(jdk);
+  if (!obstacle.why) obstacle = obstacle_in_path(agent_in(home));
+  if (obstacle.why) return obstacle;
+  if (jdk->is_linked) note_built_in_options(jdk, jvm);
+  return obstacle_in(jvm);
+}
+
+bool may_limit_avx(const Jdk *jdk, const JvmOptions *jvm) {
+  if (jvm->may_vectorize || jvm->sets_avx) return false;
+  // A module of the service's may require that API.
+  Answer modules = {true, ""};
+  if (jdk->is_linked) {
+    modules = ask(ITEMS(jdk->java, "--list-modules"), ERRORS_IN_OUTPUT);
+  } else if (*jvm->module_path) {
+    modules = ask(ITEMS(jdk->java, "-p", jvm->module_path, "--add-modules", "ALL-MODULE-PATH",
+                        "--show-module-resolution", "-version"),
+                  ERRORS_IN_OUTPUT);
+  }
+  return modules.succeeded && !strstr(modules.output, "jdk.incubator.vector");
+}

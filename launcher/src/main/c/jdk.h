@@ -1,0 +1,21 @@
+// Finds out whether a JDK would start with the agent. Only a shim or a linked runtime is asked.
+#pragma once
+
+#include "jvm_options.h"
+
+typedef struct {
+  const char *java, *folder;
+  const char *version;  // Empty if there is no release file.
+  bool is_linked;       // Whether jlink has made it.
+} Jdk;
+
+Jdk jdk_of(const char *java);
+
+const char *agent_in(const char *home);
+
+// It adds the options that are built into the runtime to "jvm".
+Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm);
+
+// Whether a seeder may be held to AVX2. That would halve the lanes of the Vector API, and so change
+// its results.
+bool may_limit_avx(const Jdk *jdk, const JvmOptions *jvm);

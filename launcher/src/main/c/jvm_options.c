@@ -1,0 +1,168 @@
+#include "jvm_options.h"
+
+#include <ctype.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "environment.h"
+#include "files.h"
+#include "words.h"
+
+enum { MOST_OPEN_FILES = 4, LEAST_CODE_CACHE = 16 << 20 };
+
+typedef void Note(JvmOptions *jvm, const char *word);
+
+static void note_each(JvmOptions *jvm, List words, Note *note) {
+  for (size_t i = 0; i < words.count; i++) note(jvm, words.items[i]);
+}
+
+// A pipe can be read only once, and that is for the JVM to do.
+static void note_file(JvmOptions *jvm, const char *path, Syntax syntax, Note *note) {
+  if (is_readable_file(path) && jvm->open_files < MOST_OPEN_FILES) {
+    jvm->open_files++;
+    note_each(jvm, split_words(read_file(path, NULL), syntax), note);
+    jvm->open_files--;
+  } else if (!equal(path, "/dev/null")) {
+    jvm->obstacle = OBSTACLE("the launcher cannot read the options in a file", path);
+  }
+}
+
+static void note_flag(JvmOptions *jvm, const char *flag) {
+  note_option(jvm, format("-XX:%s", flag));
+}
+
+static double bytes_in(const char *size) {
+  static const char units[] = "kmgt";
+  char *rest;
+  double bytes = strtod(size, &rest);
+  const char *unit = *rest ? strchr(units, tolower((unsigned char)*rest)) : NULL;
+  return unit ? bytes * (double)(1024ull << 10 * (unit - units)) : bytes;
+}
+
+static void note_for_agent(JvmOptions *jvm, const char *option, const char *value) {
+  const char *modules = format(",%s,", value);
+  if (MATCHES(option, "-m", "--module", "--module=*")) {
+    jvm->is_modular = true;
+  } else if (MATCHES(option, "--limit-modules=*")) {
+    jvm->is_modular = true;
+    jvm->limit_bars_agent = !MATCHES(modules, "*,java.instrument,*", "*,java.se,*");
+  } else if (MATCHES(option, "--add-modules=*")) {
+    jvm->has_agents_module |= MATCHES(modules, "*,java.instrument,*");
+    jvm->may_vectorize |= MATCHES(modules, "*,jdk.incubator.vector,*", "*,ALL-SYSTEM,*");
+  } else if (MATCHES(option, "-javaagent:*")) {
+    jvm->has_agent = jvm->has_agents_module = true;
+  } else if (MATCHES(option, "-agentlib:instrument=*", "-agentpath:*libinstrument.so=*")) {
+    jvm->has_agent = true;
+  } else if (MATCHES(option, "-Djava.system.class.loader=*")) {
+    jvm->has_loader = true;
+  } else if (MATCHES(option, "-XX:SharedArchiveFile=*", "-XX:AOTCache=*", "-Xshare:on")) {
+    jvm->has_archive = true;
+  } else if (MATCHES(option, "-XX:UseAVX=*")) {
+    jvm->sets_avx = true;
+  } else if (MATCHES(option, "-XX:ReservedCodeCacheSize=*")) {
+    jvm->code_cache_is_small = bytes_in(value) < LEAST_CODE_CACHE;
+  } else if (MATCHES(option, "-minimal", "-zero", "-XXaltjvm=*", "--disable-@files")) {
+    jvm->obstacle = OBSTACLE(format("the agent cannot start with %s", before(option, '=')));
+  } else if (MATCHES(option, "-XX:ArchiveClassesAtExit=*", "-XX:+AutoCreateSharedArchive",
+                     "-XX:+RecordDynamicDumpInfo", "-Xshare:dump", "-XX:DumpLoadedClassList=*",
+                     "-XX:AOTCacheOutput=*", "-XX:AOTMode=record", "-XX:AOTMode=create")) {
+    jvm->obstacle = OBSTACLE(
+        format("with %s the JVM may write an archive of classes, which it cannot beside an agent",
+               before(option, '=')));
+  }
+}
+
+static void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
+  if (MATCHES(option, "-javaagent:*", "-agentlib:*", "-agentpath:*", "-Xrun*", "-Xshare:*",
+              "-Xbootclasspath*", "--patch-module=*", "--upgrade-module-path=*", "--source=*",
+              "-Djava.system.class.loader=*", "-XX:Shared*File=*", "-XX:*AOT*=*", "-XX:[+-]AOT*") ||
+      (MATCHES(option, "-Duser.dir=*") && !is_same_file(value, "."))) {
+    jvm->unfit_option = before(before(option, '='), '/');
+    return;
+  }
+  bool is_harmless = MATCHES(option, "-Djava.*", "-Djdk.*", "-Dsun.*", "-Djarmode*")
+                         ? MATCHES(option, "-Djava.awt.*", "-Djava.io.*", "-Djava.library.*",
+                                   "-Djava.net.*", "-Djava.security.egd=*", "-Djava.util.logging.*")
+                         : MATCHES(option, "-D*", "-XX:*", "-Xm[nsx]*", "-Xss*", "-Xlog*",
+                                   "-verbose*", "-server", "--class-path=*", "--module-path=*");
+  if (!is_harmless) ADD(&jvm->class_options, option);
+}
+
+void note_option(JvmOptions *jvm, const char *option) {
+  const char *value = after(option, '=');
+  if (MATCHES(option, "-XX:VMOptionsFile=*")) note_file(jvm, value, VARIABLE, note_option);
+  if (MATCHES(option, "-XX:Flags=*")) note_file(jvm, value, ARGUMENTS, note_flag);
+  if (MATCHES(option, "--class-path=*", "-Djava.class.path=*")) jvm->class_path = value;
+  if (MATCHES(option, "--module-path=*")) jvm->module_path = value;
+  note_for_agent(jvm, option, value);
+  note_for_aot(jvm, option, value);
+}
+
+// Takes the java command's next word.
+static void note_word(JvmOptions *jvm, const char *word) {
+  const char *awaited = jvm->awaited;
+  jvm->awaited = NULL;
+  if (jvm->program.count > 0) {
+    ADD(&jvm->program, word);
+  } else if (*word != '-' && awaited) {
+    note_option(jvm, format("%s=%s", awaited, word));
+  } else if (*word != '-') {
+    ADD(&jvm->program, word);
+    if (jvm->runs_jar) jvm->jar = word;
+    if (jvm->is_modular) ADD(&jvm->class_options, word);
+  } else if (MATCHES(word, "-cp", "-classpath", "--class-path")) {
+    jvm->awaited = "--class-path";
+  } else if (MATCHES(word, "-p", "--module-path")) {
+    jvm->awaited = "--module-path";
+  } else if (MATCHES(word, "--add-opens", "--add-exports", "--add-reads", "--add-modules",
+                     "--limit-modules", "--patch-module", "--upgrade-module-path",
+                     "--enable-native-access", "--source")) {
+    jvm->awaited = word;
+  } else if (equal(word, "-jar")) {
+    jvm->runs_jar = true;
+  } else if (MATCHES(word, "-version", "--version", "-fullversion", "--full-version", "-h", "-help",
+                     "--help", "--list-modules", "-d", "--describe-module*")) {
+    jvm->runs_nothing = true;
+  } else {
+    note_option(jvm, word);
+    if (MATCHES(word, "--module=*")) ADD(&jvm->program, after(word, '='));
+  }
+}
+
+// Takes a word of the command line or of JDK_JAVA_OPTIONS, where it may name a file of words.
+static void note_argument(JvmOptions *jvm, const char *word) {
+  if (jvm->program.count > 0 || !MATCHES(word, "@?*")) {
+    note_word(jvm, word);
+  } else if (word[1] == '@') {
+    note_word(jvm, word + 1);
+  } else {
+    note_file(jvm, word + 1, ARGUMENTS, note_word);
+  }
+}
+
+JvmOptions read_jvm_options(const char *const *arguments) {
+  JvmOptions jvm = {.jar = "", .class_path = variable("CLASSPATH"), .module_path = ""};
+  note_each(&jvm, split_words(variable("JAVA_TOOL_OPTIONS"), VARIABLE), note_option);
+  note_each(&jvm, split_words(variable("JDK_JAVA_OPTIONS"), VARIABLE), note_argument);
+  for (; *arguments; arguments++) note_argument(&jvm, *arguments);
+  note_each(&jvm, split_words(variable("_JAVA_OPTIONS"), VARIABLE), note_option);
+  return jvm;
+}
+
+bool lacks_agents_module(const JvmOptions *jvm) {
+  return jvm->is_modular && !jvm->has_agents_module;
+}
+
+Obstacle obstacle_in(const JvmOptions *jvm) {
+  if (lacks_agents_module(jvm) && jvm->limit_bars_agent) {
+    return OBSTACLE("the agent needs java.instrument, which --limit-modules does not name");
+  } else if (lacks_agents_module(jvm) && jvm->has_archive) {
+    return OBSTACLE("the agent needs " ADD_AGENTS_MODULE
+                    ", and its archive of classes was made without");
+  } else if (jvm->has_loader && !jvm->has_agent) {
+    return OBSTACLE("the JVM would stop if its own system class loader cannot take an agent");
+  } else if (jvm->code_cache_is_small) {
+    return OBSTACLE("a code cache of under 16 MB has no room for the agent");
+  }
+  return jvm->obstacle;
+}

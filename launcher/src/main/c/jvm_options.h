@@ -1,0 +1,38 @@
+// What the service's options mean for an agent.
+#pragma once
+
+#include "obstacle.h"
+
+typedef struct {
+  // Where the code is: the values of -jar, -cp and -p, or empty texts.
+  const char *jar, *class_path, *module_path;
+
+  // The main class, jar or module, and its arguments.
+  List program;
+
+  // For an AOT cache: the options that bear on which classes are loaded and how, and the name of
+  // one that no cache is known to be right with, or NULL.
+  List class_options;
+  const char *unfit_option;
+
+  bool runs_nothing, is_modular, limit_bars_agent, has_agents_module, has_agent, has_archive;
+  bool has_loader, code_cache_is_small, may_vectorize, sets_avx;
+  Obstacle obstacle;
+
+  // How far they have been read. "awaited" is an option whose value comes next, or NULL.
+  const char *awaited;
+  bool runs_jar;
+  int open_files;
+} JvmOptions;
+
+// Reads them in the JVM's order: from variables, these arguments, and the files that they name.
+JvmOptions read_jvm_options(const char *const *arguments);
+
+// Takes one more, with its value behind "=".
+void note_option(JvmOptions *jvm, const char *option);
+
+#define ADD_AGENTS_MODULE "--add-modules=java.instrument"
+bool lacks_agents_module(const JvmOptions *jvm);
+
+// Why they would stop a JVM that has an agent. Whatever the JVM survives is for the agent to find.
+Obstacle obstacle_in(const JvmOptions *jvm);

@@ -1,0 +1,82 @@
+// The launcher, which is installed as "fleetwarm" and as "bin/java". It starts a service's JVM
+// itself, with no shell, and leaves the commands that start a JVM of ours to conf/tools.sh.
+#include <stdlib.h>
+#include <sys/auxv.h>
+
+#include "environment.h"
+#include "files.h"
+#include "messages.h"
+#include "preload/preload.h"
+#include "prepare.h"
+#include "processes.h"
+#include "search.h"
+#include "service.h"
+
+#define SHELL "/bin/sh"
+
+// Adds the words before "--" to "options", and those behind it to "arguments".
+static void divide(const char *const *words, List *options, List *arguments) {
+  for (; *words && !equal(*words, "--"); words++) ADD(options, *words);
+  if (*words) add_all(arguments, words + 1);
+}
+
+_Noreturn static void run_tool(const char *home, const char *const *words) {
+  if (!exists(SHELL)) {
+    fail("without " SHELL " there are only the commands java and prepare --aot.");
+  }
+  List command = {0};
+  ADD(&command, SHELL, format("%s/conf/tools.sh", home), format("compiled:%s", home));
+  add_all(&command, words);
+  become(SHELL, command.items);
+}
+
+_Noreturn static void run_java(const char *home, const char *const *words) {
+  List options = {0}, command = {0};
+  const char *java = find_java(NULL);
+  ADD(&command, java);
+  divide(words, &options, &command);
+  OwnOptions own = take_own_options(home, options);
+  if (own.wants_help) run_tool(home, ITEMS("java", "--help"));
+  if (own.wrong || command.count == 1) {
+    say(format("%s\nTry 'fleetwarm java --help'.",
+               own.wrong ? own.wrong : "give the JVM's arguments after --"));
+    exit(2);
+  }
+  start_service(home, java, command, &own);
+}
+
+// The command line is one of java's, and stays as it is down to its first word.
+_Noreturn static void stand_in(const char *home, const char *java, const char *const *words) {
+  List command = {0};
+  add_all(&command, words);
+  OwnOptions own = take_own_options(home, (List){0});
+  start_service(home, java, command, &own);
+}
+
+int main(int count, char **given) {
+  if (count == 0) fail("the launcher was started without a name.");
+  const char *path = (const char *)getauxval(AT_EXECFN), *self = real_path(path);
+  const char *home = folder_of(self), *const *words = (const char *const *)given + 1;
+  bool is_stand_in = MATCHES(self, "*/bin/java");
+
+  // conf/tools.sh comes back with this, a child and our path. Then comes a command, or one of the
+  // next two options.
+  if (!is_stand_in && count > 3 && equal(words[0], "--environment-of")) {
+    take_environment_from(words[1]);
+    words += 3;
+    count -= 3;
+  }
+  drop_preload();
+  if (is_stand_in) stand_in(folder_of(home), find_java(path), words - 1);
+  if (count > 2 && equal(words[0], "--become")) become(words[1], words + 1);
+  if (count > 2 && equal(words[0], "--stand-in")) stand_in(home, find_java(words[1]), words + 1);
+
+  if (count > 3 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 2);
+  if (count > 1 && equal(words[0], "java")) run_java(home, words + 1);
+  const char *prepared = count > 2 && equal(words[0], "prepare") ? words[1] : "";
+  if (!MATCHES(prepared, "--aot*", "--while*")) run_tool(home, words);
+  List options = {0}, arguments = {0};
+  divide(words + 1, &options, &arguments);
+  prepare_aot(home, find_java(NULL), options, arguments);
+  return 0;
+}

@@ -1,0 +1,18 @@
+// The options of "fleetwarm java". conf/commands lists those that go to the agent.
+#pragma once
+
+#include "text.h"
+
+typedef struct {
+  List for_agent;     // Each with its value behind "=".
+  const char *aot;    // The folder, or the empty text.
+  const char *wrong;  // What is wrong with them, or NULL.
+  bool seeds, wants_help;
+} OwnOptions;
+
+// Reads those in FLEETWARM_OPTIONS, and then these. That variable is for one JVM and not for those
+// that it starts, so this removes it.
+OwnOptions take_own_options(const char *home, List words);
+
+// The text that Arguments.ofAgent reads.
+const char *agent_words(const OwnOptions *own);

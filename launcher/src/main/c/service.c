@@ -1,0 +1,87 @@
+#include "service.h"
+
+#include <string.h>
+
+#include "aot_key.h"
+#include "files.h"
+#include "messages.h"
+#include "processes.h"
+
+// ProcessHandle reads so much of a command line.
+enum { VISIBLE_BYTES = 4096 };
+
+static void add_aot_cache(List *command, const char *folder, const Jdk *jdk, JvmOptions *jvm) {
+  AotFit fit = check_aot_key(folder, jdk, jvm);
+  if (fit.misfit) {
+    say(format("starting without the AOT cache in %s: %s", folder, fit.misfit));
+    return;
+  }
+  jvm->has_archive = true;
+  ADD(command, format("-XX:AOTCache=%s", aot_cache_in(folder)),
+      format("-Dfleetwarm.jars=%llu", fit.stamp));
+  // If the JVM finds that the cache is not for it, it says so and does without.
+  ADD(command, "-Xlog:aot*=off,cds*=off", "-Xlog:aot=error:stderr");
+}
+
+static void add_agent(List *command, const char *agent, const JvmOptions *jvm,
+                      const OwnOptions *own) {
+  // A search of the class path for the agent starts the JDK's classes for jars, whose settings main
+  // may yet make. With -jar or another agent they start anyway, and an archive fits only its own
+  // boot path.
+  if (!*jvm->jar && !jvm->has_agent && !jvm->has_archive) {
+    ADD(command, format("-Dfleetwarm.agent=%s", agent));
+    agent = format("%s/boot/agent.jar", folder_of(agent));
+  }
+  // Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
+  // saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
+  ADD(command, format("-agentlib:instrument=%s=%s", agent, agent_words(own)));
+}
+
+// From the first to the agent, AddedOptions hides these from a child JVM that copies the options.
+static void add_our_options(List *command, const char *home, const Jdk *jdk, JvmOptions *jvm,
+                            const OwnOptions *own) {
+  ADD(command, "-Dfleetwarm.added=", format("@%s/conf/java.options", home));
+  if (lacks_agents_module(jvm)) ADD(command, ADD_AGENTS_MODULE);
+  if (own->seeds && may_limit_avx(jdk, jvm)) ADD(command, format("@%s/conf/seeder.options", home));
+  if (*own->aot) add_aot_cache(command, own->aot, jdk, jvm);
+  add_agent(command, agent_in(home), jvm, own);
+}
+
+// Returns only if the agent must stay out.
+static Obstacle start_with_agent(const char *home, const char *java, List given, JvmOptions *jvm,
+                                 const OwnOptions *own) {
+  if (own->wrong) return OBSTACLE("FLEETWARM_OPTIONS is wrong", own->wrong);
+  const char *options = join(own->for_agent, " ");
+  if (!is_utf8(options, 4)) return OBSTACLE("fleetwarm's options are not UTF-8", options);
+  Jdk jdk = jdk_of(java);
+  Obstacle obstacle = obstacle_to_agent(home, &jdk, jvm);
+  if (obstacle.why) return obstacle;
+
+  List command = {0};
+  ADD(&command, given.items[0]);
+  add_our_options(&command, home, &jdk, jvm, own);
+  add_all(&command, given.items + 1);
+  if (strlen(join(given, " ")) < VISIBLE_BYTES && strlen(join(command, " ")) + 1 >= VISIBLE_BYTES) {
+    return OBSTACLE(
+        "our options would take the command line past the 4 KiB that ProcessHandle reads; put some "
+        "of yours in an @file");
+  }
+  return OBSTACLE("the system does not start java with our options",
+                  try_to_become(java, command.items));
+}
+
+void start_service(const char *home, const char *java, List command, const OwnOptions *own) {
+  JvmOptions jvm = read_jvm_options(command.items + 1);
+  if (!jvm.runs_nothing) {
+    Obstacle obstacle = start_with_agent(home, java, command, &jvm, own);
+    say(format("running as plain java: %s", in_words(obstacle)));
+    if (own->seeds) {
+      List teller = {0};
+      ADD(&teller, java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home));
+      ADD(&teller, "fleetwarm.sharing.cli.CannotSeed", obstacle.why, agent_words(own));
+      add_all(&teller, jvm.program.items);
+      start_detached(teller.items);
+    }
+  }
+  become(java, command.items);
+}
