@@ -10,7 +10,10 @@ grep -q signed expected || broken "the interpreter overflows too"
 instance - -cp classes Relay 3 4000
 control "with an empty cache"
 seed -cp classes Relay 3000000 10
+# If the recursion's code was refused, its callee's still comes.
+shared=Relay.walk
+if grep -q not_shared_recursion seeder.json; then shared=Chain.sign; fi
 
-warm Relay.walk -cp classes Relay 3 4000
+warm $shared -cp classes Relay 3 4000
 compare "the fourth request has a chain of 4,000"
 finish

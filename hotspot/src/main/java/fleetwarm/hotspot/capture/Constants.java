@@ -72,6 +72,7 @@ final class Constants {
   private final ArrayDeque<Node> unread = new ArrayDeque<>();
   private final LongMap<Level> hiddenLevels = new LongMap<>();
   private final List<String> hidden = new ArrayList<>();
+  private final List<Name> foldedFrom = new ArrayList<>();
   private boolean isBeyondMending;
 
   Constants(Compilation compilation, Naming naming, Privacy privacy) {
@@ -170,6 +171,11 @@ final class Constants {
       }
     }
     return classes;
+  }
+
+  /** The class of each static that has been claimed. */
+  List<Name> foldedFrom() {
+    return foldedFrom;
   }
 
   /** The named objects that C2 may have compared. Classes with names of their own always differ. */
@@ -346,6 +352,9 @@ final class Constants {
     }
     Class<?> type = field.holder.mirror();
     Name name = new FieldOf(naming.of(type), field.name(), field.isStatic() ? null : holder.name);
+    if (field.isStatic()) {
+      foldedFrom.add(naming.of(type));
+    }
     Level level = privacy.of(field, holder.level, read);
     // Hiding a field of the JDK's would cost every other object of its class too.
     VmField culprit =

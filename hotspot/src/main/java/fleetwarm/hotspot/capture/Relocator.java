@@ -9,6 +9,7 @@ import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.EntryPoint;
 import fleetwarm.hotspot.names.InLibrary;
+import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.VmValue;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Exclusions;
@@ -85,7 +86,7 @@ final class Relocator {
         ByteBuffer.allocate(relocationBytes + Long.BYTES * (metadata.size() + 1))
             .order(ByteOrder.LITTLE_ENDIAN);
     follow(tables.position(0).limit(relocationBytes), kept);
-    Recursions.requireSmallFrame(compilation, blob, returns);
+    Frames.requireSmall(compilation, blob, returns);
     kept.position((kept.position() + 7) & ~7);
     blob.put4(Header.RELOCATIONS_SIZE, kept.position());
     for (long address : metadata) {
@@ -110,6 +111,9 @@ final class Relocator {
       objectSymbol(object);
     }
     constants.requirePublic();
+    for (Name holder : constants.foldedFrom()) {
+      holes.symbol(holder, Image.FOLDED);
+    }
     AddressCheck.requireNone(blob);
     byte[][] parts = compilation.parts();
     clearAfterHandlers(parts[Image.SCOPES]);
@@ -313,9 +317,8 @@ final class Relocator {
     throw new Refusal(Reason.ADDRESS, "it decodes classes in an unknown way");
   }
 
-  /** The installer gives the rest: the tables, the epoch and the number. */
+  /** The installer gives the rest: the name, the tables, the epoch and the number. */
   private void cutHeader() throws Refusal {
-    Place name = placeOf(blob.word(Header.NAME));
     long loopEntry = blob.word(Header.LOOP_ENTRY) - compilation.address();
     Arrays.fill(blob.bytes, 0, Header.SIZE, (byte) 0);
     Arrays.fill(blob.bytes, Unpublished.CODE_PROCESS_FIELDS, Header.ENTRY_OFFSET, (byte) 0);
@@ -328,7 +331,6 @@ final class Relocator {
     blob.putWord(Header.LOOP_ENTRY, loopEntry);
     holes.patch(Header.LOOP_ENTRY, 0, Patch.SELF);
     holes.patch(Header.METHOD, 0, Patch.WORD);
-    holes.patch(Header.NAME, holes.symbol(naming.present(name.name()), Image.ADDRESS), Patch.WORD);
   }
 
   private int wideOperand(int at) throws Refusal {

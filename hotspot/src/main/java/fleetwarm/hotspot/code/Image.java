@@ -41,6 +41,9 @@ public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, b
   /** The address of a method that is inlined in the code. */
   public static final byte INLINED = 3;
 
+  /** A class with a static that the code has folded. It fills no hole. */
+  public static final byte FOLDED = 4;
+
   /** Where a part starts in the body. */
   public int start(int part) {
     int start = 0;

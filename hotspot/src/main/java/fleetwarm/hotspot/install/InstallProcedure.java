@@ -33,8 +33,7 @@ final class InstallProcedure {
       Math.max(1 << 20, VmFlags.get("ReservedCodeCacheSize") / 8);
 
   static final long LOCK = Libjvm.symbol("_ZN5Mutex4lockEv");
-  private static final long LOCK_AT_ONCE =
-      Libjvm.symbol("_ZN5Mutex28lock_without_safepoint_checkEv");
+  static final long LOCK_AT_ONCE = Libjvm.symbol("_ZN5Mutex28lock_without_safepoint_checkEv");
   static final long UNLOCK = Libjvm.symbol("_ZN5Mutex6unlockEv");
   private static final long ALLOCATE =
       Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
@@ -159,7 +158,10 @@ final class InstallProcedure {
     p.store(draft, Header.SCOPES, scopes);
     p.store(draft, Header.TABLES, copyOf(Image.TABLES));
     p.store(draft, Header.MAPS, copyOf(Image.MAPS));
-    Word recent = allocate(Word.of(Long.BYTES * Unpublished.CODE_PC_CACHE_ROWS));
+    p.store(draft, Header.NAME, Word.of(Reliances.NAME));
+    Word listBytes = p.load(plan, Plan.RELIANCES_BYTES);
+    Word recent = allocate(p.add(listBytes, Reliances.START));
+    p.call(COPY, p.add(recent, Reliances.START), p.load(plan, Plan.RELIANCES), listBytes);
     for (int row = 0; row < Unpublished.CODE_PC_CACHE_ROWS; row++) {
       p.store(recent, (long) Long.BYTES * row, p.add(scopes, p.load(draft, Header.PCS_OFFSET, 4)));
     }

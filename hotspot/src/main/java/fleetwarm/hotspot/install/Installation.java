@@ -66,12 +66,9 @@ public final class Installation {
     if (owner.address != method.address || image.sizes()[Image.BLOB] <= Header.BYTES) {
       throw new MalformedException("the code is another method's");
     }
-    int count = image.symbols().length;
-    long plan =
-        Raw.UNSAFE.allocateMemory(
-            Plan.VALUES + (long) Long.BYTES * count + image.patches().length + image.body().length);
+    long plan = Raw.UNSAFE.allocateMemory(Plan.sizeFor(image));
     try {
-      Object[] found = new Object[count];
+      Object[] found = new Object[image.symbols().length];
       Outcome outcome = resolve(image, world, found, plan + Plan.VALUES);
       if (outcome != null) {
         return new Result(outcome, 0);
@@ -80,7 +77,7 @@ public final class Installation {
         return new Result(Outcome.FORBIDDEN, 0);
       }
       keepLiterals(image, world, found);
-      Plan.write(plan, image, world.vm.redefinitions(), yields);
+      Plan.write(plan, image, found, world.vm.redefinitions(), yields);
       outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];
       if (outcome == Outcome.INSTALLED) {
         InstallLog.write(method, Raw.word(plan + Plan.ENTRY));

@@ -17,13 +17,29 @@ final class Plan {
   static final int COMPILE_ID = PARTS + Long.BYTES * (Image.PARTS + 1);
   static final int ENTRY = COMPILE_ID + 8;
 
-  /** One for each symbol. The patches and the body follow. */
-  static final int VALUES = ENTRY + 8;
+  /** Where the list of {@link Reliances} starts, and its size. */
+  static final int RELIANCES = ENTRY + 8;
+
+  static final int RELIANCES_BYTES = RELIANCES + 8;
+
+  /** One for each symbol. The reliances, the patches and the body follow. */
+  static final int VALUES = RELIANCES_BYTES + 8;
 
   private Plan() {}
 
-  static void write(long plan, Image image, long redefinitions, boolean yields) {
-    long patches = plan + VALUES + (long) Long.BYTES * image.symbols().length;
+  static long sizeFor(Image image) {
+    return patchesAt(image) + image.patches().length + image.body().length;
+  }
+
+  private static long patchesAt(Image image) {
+    return VALUES + Long.BYTES * (2L * image.symbols().length + 1);
+  }
+
+  static void write(long plan, Image image, Object[] symbols, long redefinitions, boolean yields) {
+    long reliances = plan + VALUES + (long) Long.BYTES * symbols.length;
+    Raw.UNSAFE.putLong(null, plan + RELIANCES, reliances);
+    Raw.UNSAFE.putLong(null, plan + RELIANCES_BYTES, Reliances.write(reliances, image, symbols));
+    long patches = plan + patchesAt(image);
     long body = patches + image.patches().length;
     Raw.put(patches, image.patches());
     Raw.put(body, image.body());

@@ -27,12 +27,9 @@ import java.lang.reflect.Modifier;
  * Hooks for two rare events that break a claim, and that HotSpot does not watch for its own code:
  * the service finds a static final in order to overwrite it, or an instruction fails for good to
  * resolve a class that is loaded and accessible. Each runs on the service's thread, in the VM, and
- * takes all compiled code out of use before that thread goes on.
+ * takes the shared code that relies on that class out of use before that thread goes on.
  */
 public final class Tripwires {
-  /** More than a {@code DeoptimizationScope} takes. */
-  private static final int SCOPE_BYTES = 64;
-
   private static final String MEMBER = "_ZN27java_lang_invoke_MemberName";
 
   private static final String FIELD_INFO = "_ZNK13InstanceKlass5fieldEi";
@@ -49,10 +46,13 @@ public final class Tripwires {
   /** The word that describes a class's layout is negative for an array. */
   private static final long ARRAY_LAYOUT = 1L << 31;
 
+  /** It then has this bit too if the elements are primitive. */
+  private static final long OF_PRIMITIVES = 1L << 30;
+
   private static boolean areLaid;
 
   private final Detours detours = new Detours();
-  private final long discardAll = discardAll();
+  private final long discard = Reliances.discarder();
   private final long locate = locate();
 
   private Tripwires() {}
@@ -231,7 +231,7 @@ public final class Tripwires {
             p.load(data, VmTables.offset("ClassLoaderData::_class_loader")));
     p.jumpIfZero(loaded, done);
     jumpIfInaccessible(p, user, loaded, done);
-    p.call(discardAll);
+    p.call(discard, p.add(user, Reliances.RESOLUTIONS));
     p.mark(done);
     p.give(Word.ZERO);
     detours.redirectIn(original, p.finish(), "_ZN12ConstantPool13klass_at_impl");
@@ -239,15 +239,23 @@ public final class Tripwires {
 
   /**
    * Access is never taken away, so no claim can have held for a class that is still out of reach.
-   * An install whose claims hold later finds the failure, which is on record by now.
+   * An install whose claims hold later finds the failure, which is on record by now. An array is as
+   * accessible as its elements.
    */
   private static void jumpIfInaccessible(Procedure p, Word user, Word klass, Label target) {
-    Label array = p.label();
-    Word layout = p.load(klass, VmTables.offset("Klass::_layout_helper"), 4);
-    p.jumpUnlessZero(p.and(layout, ARRAY_LAYOUT), array);
+    Label accessible = p.label();
+    Label noArray = p.label();
+    Word checked = p.variable(klass);
+    Label next = p.here();
+    Word layout = p.load(checked, VmTables.offset("Klass::_layout_helper"), 4);
+    p.jumpIfZero(p.and(layout, ARRAY_LAYOUT), noArray);
+    p.jumpUnlessZero(p.and(layout, OF_PRIMITIVES), accessible);
+    p.set(checked, p.load(checked, VmTables.offset("ObjArrayKlass::_element_klass")));
+    p.jump(next);
+    p.mark(noArray);
     long check = Libjvm.symbol("_ZN10Reflection19verify_class_accessEPK5KlassPK13InstanceKlassb");
-    p.jumpUnlessZero(p.low(p.call(check, user, klass, Word.ONE), 4), target);
-    p.mark(array);
+    p.jumpUnlessZero(p.low(p.call(check, user, checked, Word.ONE), 4), target);
+    p.mark(accessible);
   }
 
   /**
@@ -259,30 +267,9 @@ public final class Tripwires {
     Word statuses = p.load(p.argument(0), Unpublished.CLASS_FIELD_STATUS);
     p.setBits(statuses, VmStatics.MARKS, VmStatics.LOCATED, true);
     p.jumpIfZero(p.and(p.load(statuses, VmStatics.MARKS, 1), VmStatics.TRUSTED), done);
-    p.call(discardAll);
+    p.call(discard, p.add(p.argument(0), Reliances.STATICS));
     p.setBits(statuses, VmStatics.MARKS, VmStatics.TRUSTED, false);
     p.mark(done);
-    p.give(Word.ZERO);
-    return p.finish();
-  }
-
-  /**
-   * It counts as a redefinition, so that all verdicts are dropped. An install reads that count
-   * under the same lock, and so either fails or has its code in place by then.
-   */
-  private static long discardAll() {
-    Procedure p = new Procedure();
-    Word lock = p.load(Word.of(Libjvm.symbol("Compile_lock")), 0);
-    Word count = Word.of(Vm.REDEFINITIONS);
-    p.call(InstallProcedure.LOCK, lock);
-    p.store(count, 0, p.add(p.load(count, 0), 1));
-    p.call(InstallProcedure.UNLOCK, lock);
-    Word scope = p.buffer(SCOPE_BYTES);
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScopeC1Ev"), scope);
-    p.call(
-        Libjvm.symbol("_ZN9CodeCache36mark_all_nmethods_for_deoptimizationEP19DeoptimizationScope"),
-        scope);
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScope17deoptimize_markedEv"), scope);
     p.give(Word.ZERO);
     return p.finish();
   }

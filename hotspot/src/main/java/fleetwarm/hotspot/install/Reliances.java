@@ -1,0 +1,122 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmMethod;
+
+/**
+ * What each piece of shared code relies on that the {@link Tripwires} watch, so that they discard
+ * no other code. A reliance is the address of a class plus a kind.
+ *
+ * <p>The list ends with a zero. It stands behind the code's cache of positions, in a block that the
+ * VM frees with the code.
+ */
+final class Reliances {
+  /** The code has folded one of the class's statics. */
+  static final int STATICS = 0;
+
+  /** It has instructions of the class's, and takes what they name for resolved. */
+  static final int RESOLUTIONS = 1;
+
+  /** Where the list starts in its block. */
+  static final int START = Long.BYTES * Unpublished.CODE_PC_CACHE_ROWS;
+
+  /** What the VM calls compiled methods. Only shared code has this copy of the word. */
+  static final long NAME = Raw.allocate("nmethod");
+
+  /** More than a {@code DeoptimizationScope} takes. */
+  private static final int SCOPE_BYTES = 64;
+
+  /** Our {@code NMethodClosure} has these behind the address of its one function. */
+  private static final int VISITOR_RELIANCE = 8;
+
+  private static final int VISITOR_SCOPE = 16;
+
+  private Reliances() {}
+
+  /** Returns the list's size, which is at most a word for each symbol and one more. */
+  static long write(long list, Image image, Object[] symbols) {
+    long bytes = 0;
+    long last = 0;
+    for (int i = 0; i < symbols.length; i++) {
+      byte form = image.forms()[i];
+      long reliance = last;
+      if (form == Image.FOLDED && symbols[i] instanceof Class<?> holder) {
+        reliance = VmClass.addressOf(holder) + STATICS;
+      } else if ((i == 0 || form == Image.INLINED) && symbols[i] instanceof VmMethod method) {
+        reliance = VmClass.addressOf(method.holder.mirror()) + RESOLUTIONS;
+      }
+      if (reliance != last) {
+        Raw.UNSAFE.putLong(null, list + bytes, reliance);
+        bytes += Long.BYTES;
+        last = reliance;
+      }
+    }
+    Raw.UNSAFE.putLong(null, list + bytes, 0);
+    return bytes + Long.BYTES;
+  }
+
+  /**
+   * Assembles a function for a thread in the VM. It takes a reliance, and returns once no frame
+   * runs code that has it.
+   *
+   * <p>It counts as a redefinition, so that all verdicts are dropped. An install reads that count
+   * under the same lock, and so either fails or has its code in place by then.
+   */
+  static long discarder() {
+    long functions = Raw.allocate(Long.BYTES);
+    Raw.UNSAFE.putLong(null, functions, marker());
+    Procedure p = new Procedure();
+    Word hierarchy = p.load(Word.of(Libjvm.symbol("Compile_lock")), 0);
+    Word count = Word.of(Vm.REDEFINITIONS);
+    p.call(InstallProcedure.LOCK, hierarchy);
+    p.store(count, 0, p.add(p.load(count, 0), 1));
+    p.call(InstallProcedure.UNLOCK, hierarchy);
+
+    Word visitor = p.buffer(VISITOR_SCOPE + SCOPE_BYTES);
+    Word scope = p.add(visitor, VISITOR_SCOPE);
+    p.store(visitor, 0, Word.of(functions));
+    p.store(visitor, VISITOR_RELIANCE, p.argument(0));
+    p.call(Libjvm.symbol("_ZN19DeoptimizationScopeC1Ev"), scope);
+    Word cache = p.load(Word.of(Libjvm.symbol("CodeCache_lock")), 0);
+    p.call(InstallProcedure.LOCK_AT_ONCE, cache);
+    p.call(Libjvm.symbol("_ZN9CodeCache11nmethods_doEP14NMethodClosure"), visitor);
+    p.call(InstallProcedure.UNLOCK, cache);
+    p.call(Libjvm.symbol("_ZN19DeoptimizationScope17deoptimize_markedEv"), scope);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** It also meets code that takes no more calls, whose frames may still be running. */
+  private static long marker() {
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Word visitor = p.argument(0);
+    Word code = p.argument(1);
+    p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(NAME), done);
+    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol("_ZN7nmethod12is_unloadingEv"), code), 1), done);
+    Word at = p.add(p.load(code, Unpublished.CODE_PC_CACHE), START);
+    Label next = p.here();
+    Word reliance = p.load(at, 0);
+    p.jumpIfZero(reliance, done);
+    p.set(at, p.add(at, Long.BYTES));
+    p.jumpIf(reliance, Test.UNEQUAL, p.load(visitor, VISITOR_RELIANCE), next);
+    p.call(
+        Libjvm.symbol("_ZN19DeoptimizationScope4markEP7nmethodb"),
+        p.add(visitor, VISITOR_SCOPE),
+        code,
+        Word.ZERO);
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+}
