@@ -8,4 +8,6 @@
 
 **What failed.** Sparing final classes. [A method reference does lead back](final-step-overflows-a-recursion.md), so that was taken back.
 
+**Since then** [every large frame is refused](../stack-depth.md), whatever it calls. The script's control is now the same method with a small frame.
+
 **Test.** `faults/stack/final-wrapper-stays-cold`, which is expected to fail.

@@ -1,4 +1,4 @@
-# A refused array type discards all code (open)
+# A refused array type discards all code
 
 **Found by** a model tester, as a gap in the fix for [a refused class](probe-overflows-a-recursion.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Tripwires.jumpIfInaccessible` does not check arrays, so it discards all code, and the next descent runs in the interpreter.
 
-**Left to try.** Check the class of the array's elements, as the VM does. No fix was attempted.
+**Fix.** The hook checks the class of the array's elements, as the VM does.
 
-**Test.** `faults/stack/refused-array-discards-all-code`, which is expected to fail.
+**Test.** `faults/stack/refused-array-discards-all-code`.

@@ -1,4 +1,4 @@
-# A secret that is written into the JDK's internals is published (open)
+# A secret that is written into the JDK's internals is published
 
 **Found by** a model reviewer, with [the finals that keep their old values](final-of-a-public-object-is-trusted.md).
 
@@ -16,6 +16,6 @@
 
 With the last, which there refused any folded number, payments had 3,811 entries in place of 4,266, and an instance's own C2 compiled 464 methods in place of about 250. That is one run.
 
-**What is left to try.** The last, with the offsets and sizes let through that the seeder can work out for itself from the VM's layouts.
+**Fix.** A seeder [checks each value against a clean JVM's](../clean-values.md). `faults/secrets/secret-in-a-handle-or-a-table-is-published` tries six more places.
 
-**Test.** `faults/secrets/secret-in-a-jdk-internal-is-published`, which is expected to fail.
+**Test.** `faults/secrets/secret-in-a-jdk-internal-is-published`.

@@ -1,4 +1,4 @@
-# Large frames overflow a recursion that no one compile shows (open)
+# Large frames overflow a recursion that no one compile shows
 
 **Found by** a model developer, while fixing [the recursion that one does show](inlined-frames-overflow-a-recursion.md).
 
@@ -6,7 +6,6 @@
 
 **Cause.** The frame has the spills of all inlined callees, and the seeder cannot see where that call leads.
 
-**What is left to try.** To refuse all code whose frame is larger than the interpreter's at any call. In one run of `WarmStartIT` that would have been 19 to 32 of each sample's 1,500 compiles.
-Its cost in speed is not measured, nor which tests need such code. Even then a frame may be larger than C1's, so a depth that plain `java` serves only in C1's code could overflow.
+**Fix.** A seeder [refuses every frame that is larger than the interpreter's](../stack-depth.md) at a call. The script now waits for the callee's code if the recursion's was refused.
 
-**Test.** `faults/stack/unseen-cycle-overflows-a-recursion`, which is expected to fail.
+**Test.** `faults/stack/unseen-cycle-overflows-a-recursion`.

@@ -197,10 +197,15 @@ class Secrets {
   /** Its address is of this process alone. */
   static class OffHeap {
     static final MemorySegment KEY = Arena.global().allocateFrom(ValueLayout.JAVA_LONG, number());
+    static final ValueLayout.OfLong LAYOUT = ValueLayout.JAVA_LONG.withName(text());
+  }
+
+  public static long inSegment(int i) {
+    return i ^ OffHeap.KEY.get(ValueLayout.JAVA_LONG, 0);
   }
 
   static long offHeap(int i) {
-    return i ^ OffHeap.KEY.get(ValueLayout.JAVA_LONG, 0);
+    return i ^ OffHeap.KEY.get(OffHeap.LAYOUT, 0);
   }
 
   /**

@@ -18,7 +18,6 @@ import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Compilation.Constant;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Steering;
-import fleetwarm.hotspot.secrets.Publicity.Level;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
@@ -64,6 +63,7 @@ final class Constants {
     }
   }
 
+  final Recipes recipes = new Recipes();
   private final Naming naming;
   private final Privacy privacy;
   private final LongMap<Object> metadata;
@@ -260,7 +260,7 @@ final class Constants {
       throw new Refusal(Reason.OBJECT, "the path to an object is too long");
     }
     Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
-    boolean isPrivate = !Privacy.mayBeConstant(object, path.level);
+    boolean isPrivate = !Privacy.mayBeConstant(object, path.level, recipes);
     if (isPrivate && path.culprit != null && Privacy.leadsToHandle(node.constant)) {
       // A handle that is no constant is many times slower, so each JVM's C2 is left to fold it.
       throw new Refusal(Reason.PRIVATE, "it calls a private handle from " + describe(path.culprit));
@@ -335,7 +335,7 @@ final class Constants {
       claim(
           new Path(
               new ElementOf(array.name, read.offset()),
-              Privacy.ofElement(array.level),
+              Privacy.ofElement(array.level, read),
               array.culprit),
           read);
     }
@@ -355,7 +355,7 @@ final class Constants {
     if (field.isStatic()) {
       foldedFrom.add(naming.of(type));
     }
-    Level level = privacy.of(field, holder.level, read);
+    Level level = privacy.of(field, object, holder.level, read);
     // Hiding a field of the JDK's would cost every other object of its class too.
     VmField culprit =
         field.isStatic()
@@ -378,7 +378,7 @@ final class Constants {
   private void claim(Path path, Read read) throws Refusal {
     if (read.value() != null) {
       reach(path, Objects.requireNonNull(byConstant.get(read.value())));
-    } else if (!Privacy.isShown(path.level)) {
+    } else if (!path.level.isShown()) {
       hide(path.culprit);
     } else if (read.isReference()) {
       naming.claim(new IsNull(path.name));

@@ -6,7 +6,6 @@ import fleetwarm.hotspot.names.Literal;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Compilation.Parsed;
-import fleetwarm.hotspot.secrets.Publicity.Level;
 import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -177,7 +176,7 @@ final class Instructions {
       Level level =
           method.holder.mirror().getName().contains("$$TypeSwitch")
                   && method.holder.mirror().isHidden()
-              ? Level.DEEP
+              ? Level.LINKED
               : Level.PRIVATE;
       constants.reach(
           naming.present(new AtSite(AtSite.Linkage.CONSTANT, name, site.bci)), object, level);
@@ -195,7 +194,7 @@ final class Instructions {
               ? new Literal((String) object)
               : new AtSite(AtSite.Linkage.CONSTANT, name, site.bci),
           object,
-          Level.DEEP);
+          site.loadsLiteral() ? Level.DEEP : Level.LINKED);
     }
   }
 
@@ -209,13 +208,16 @@ final class Instructions {
     }
     boolean open =
         site.opcode != Bytecode.INVOKEDYNAMIC || OPEN_BOOTSTRAPS.contains(site.bootstrapClass());
-    constants.reach(new AtSite(AtSite.Linkage.CALLEE, name, site.bci), callee, Level.DEEP);
+    if (open && site.opcode == Bytecode.INVOKEDYNAMIC) {
+      constants.recipes.addAll(site.bootstrapTexts());
+    }
+    constants.reach(new AtSite(AtSite.Linkage.CALLEE, name, site.bci), callee, Level.LINKED);
     Object appendix = site.appendix();
     if (appendix != null) {
       constants.reach(
           new AtSite(AtSite.Linkage.APPENDIX, name, site.bci),
           appendix,
-          open ? Level.DEEP : Level.PRIVATE);
+          open ? Level.LINKED : Level.PRIVATE);
     }
   }
 }

@@ -3,14 +3,17 @@ package fleetwarm.hotspot.capture;
 import fleetwarm.hotspot.record.Compilation.Constant;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Steering;
+import fleetwarm.hotspot.secrets.CleanValues;
 import fleetwarm.hotspot.secrets.Publicity;
-import fleetwarm.hotspot.secrets.Publicity.Level;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmStatics;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +21,10 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Says how much of what a field holds may be published, given how much of its object may. */
+/**
+ * Says how much of what a field holds may be published, given how much of its object may. It judges
+ * the value that C2 has read, and never how that came about: a service can overwrite any final.
+ */
 final class Privacy {
   /** As class and field. */
   private static final String[][] NEVER_FOLDED = {
@@ -37,12 +43,17 @@ final class Privacy {
     {"java.lang.String", "hash"}
   };
 
+  /** The arrays of handles and call sites have an element for each parameter, mode or label. */
+  private static final int MOST_ELEMENTS = 256;
+
   private final Vm vm;
   private final Publicity publicity;
+  private final Layouts layouts;
 
   Privacy(Vm vm, Publicity publicity) {
     this.vm = vm;
     this.publicity = publicity;
+    layouts = new Layouts(vm, publicity.provenance());
   }
 
   void hideAhead() {
@@ -60,28 +71,110 @@ final class Privacy {
     return false;
   }
 
-  /** How much may be published of a value that C2 has read from a field. */
-  Level of(VmField field, Level ofHolder, Read read) {
+  /** How much may be published of a value that C2 has read from a field of an object or class. */
+  Level of(VmField field, Object holder, Level ofHolder, Read read) {
     Class<?> type = field.holder.mirror();
-    Object value = read.value() == null ? null : read.value().object;
     if (field.isStatic()) {
-      // A lambda form may hold its handle, so it is as public as the path that led to it.
-      return Origins.isLambdaForm(type) && ofHolder == Level.DEEP
+      return ofStatic(field, ofHolder, read);
+    }
+    if (ofHolder == Level.DEEP && type != Class.class) {
+      // Frameworks fill the finals of ordinary classes and enums through reflection.
+      boolean isAsConstructed = type.isRecord() || type.isHidden() || Origins.isOfTheJdk(type);
+      return isAsConstructed || publicity.isDeclared(type, field.name())
           ? Level.DEEP
-          : publicity.of(type, field.name(), value);
+          : Level.PRIVATE;
     }
+    if (!Origins.isOfTheJdk(type)) {
+      return Level.PRIVATE;
+    }
+    String clean = CleanValues.of(field.toString());
+    if (clean != null) {
+      return shownIf(isAmong(clean, read));
+    }
+    if (!read.isReference()) {
+      return shownIf(
+          layouts.agreesWith(holder, field, read.bits())
+              || (ofHolder == Level.LINKED && isOfItsSite(type, read.bits())));
+    }
+    Object value = objectOf(read);
     if (type == Class.class) {
-      return read.isReference() ? Level.VALUE : Level.DEEP;
+      return shownIf(value == null || !value.getClass().isArray());
     }
-    if (ofHolder == Level.DEEP) {
-      return publicity.isAsConstructed(type, field.name()) ? Level.DEEP : Level.PRIVATE;
+    return ofHolder == Level.LINKED ? Level.LINKED : shownIf(saysWhatIsCalled(type, value));
+  }
+
+  private Level ofStatic(VmField field, Level ofHolder, Read read) {
+    Class<?> type = field.holder.mirror();
+    Object value = objectOf(read);
+    if (publicity.isDeclared(type, field.name())) {
+      return Level.DEEP;
     }
-    return saysWhatIsCalled(type, value) ? Level.VALUE : Level.PRIVATE;
+    if (Origins.isLambdaForm(type) && value != null) {
+      // A form may hold its handle, so it is as public as the path that led to it.
+      return ofHolder == Level.LINKED || ofHolder == Level.DEEP
+          ? ofHolder
+          : shownIf(value instanceof Class || isHandle(value));
+    }
+    // An instance takes no code that folds a static of a located class, as sun.misc.Unsafe is.
+    return shownIf(
+        publicity.isEnumConstant(type, field.name(), value)
+            || (Origins.isOfTheJdk(type) && !VmStatics.isLocated(type) && isClean(field, read)));
+  }
+
+  /** Tells whether a static of the JDK's is known to hold the same before any service has run. */
+  private boolean isClean(VmField field, Read read) {
+    String clean = CleanValues.of(field.toString());
+    if (clean != null) {
+      return isAmong(clean, read);
+    }
+    if (!read.isReference()) {
+      return layouts.agreesWithStatic(field, read.bits());
+    }
+    Object value = objectOf(read);
+    return value != null && Origins.isOfTheJdk(value.getClass()) && isMeans(field, value);
+  }
+
+  /** The objects through which the JDK reaches members, memory and its own other packages. */
+  private static boolean isMeans(VmField field, Object value) {
+    String kind = value.getClass().getName();
+    return value instanceof MethodHandle
+        || value instanceof VarHandle
+        || value instanceof MethodType
+        || kind.endsWith("FieldUpdaterImpl")
+        || kind.endsWith("FieldUpdater$CASUpdater")
+        || kind.endsWith(".misc.Unsafe")
+        || kind.equals("jdk.internal.misc.ScopedMemoryAccess")
+        || (field.descriptor().startsWith("Ljdk/internal/access/") && !value.getClass().isArray())
+        || (value instanceof Class<?> type && type.isPrimitive() && field.name().equals("TYPE"));
   }
 
   /**
-   * A handle's fields tell which member it reaches and how, and no more than a profile would. Any
-   * other object or text that one holds is the service's.
+   * A concatenation keeps the length of its texts in an object that nothing hands out. A record's
+   * methods are bound to zero, true and false.
+   */
+  private static boolean isOfItsSite(Class<?> holder, long number) {
+    return holder.getName().equals("java.lang.StringConcatHelper$StringConcatBase")
+        || (holdsArguments(holder) && (number == 0 || number == 1));
+  }
+
+  private static boolean isAmong(String cleanValues, Read read) {
+    Object value = objectOf(read);
+    return read.isReference()
+        ? value != null && CleanValues.hasObject(cleanValues, value)
+        : CleanValues.hasNumber(cleanValues, read.bits());
+  }
+
+  private static @Nullable Object objectOf(Read read) {
+    return read.value() == null ? null : read.value().object;
+  }
+
+  private static Level shownIf(boolean isKnown) {
+    return isKnown ? Level.VALUE : Level.PRIVATE;
+  }
+
+  /**
+   * A handle's references tell which member it reaches and how, and no more than a profile would.
+   * Any other object or text that one holds is the service's.
    */
   private static boolean saysWhatIsCalled(Class<?> holder, @Nullable Object value) {
     if (value == null) {
@@ -95,18 +188,29 @@ final class Privacy {
             || (isMachinery(holder) && type == Class[].class));
   }
 
-  static Level ofElement(Level ofArray) {
-    return isShown(ofArray) ? ofArray : Level.PRIVATE;
+  static Level ofElement(Level ofArray, Read read) {
+    Object value = objectOf(read);
+    if (ofArray == Level.DEEP || (ofArray == Level.LINKED && value != null)) {
+      return ofArray;
+    }
+    return shownIf(
+        ofArray == Level.VALUE && value != null && (value instanceof Class || isHandle(value)));
   }
 
-  /** Tells whether a number, a text or which constant it is may be published. */
-  static boolean isShown(Level level) {
-    return level == Level.VALUE || level == Level.DEEP;
-  }
-
-  /** Tells whether an object may be a constant. Its class then shows, and an array's length. */
-  static boolean mayBeConstant(Object object, Level level) {
-    return isShown(level) || (level == Level.LENGTH && object.getClass().isArray());
+  /**
+   * Tells whether an object may be a constant. Its class then shows, and an array's length, a
+   * string's text and a box's number.
+   */
+  static boolean mayBeConstant(Object object, Level level, Recipes recipes) {
+    if (level == Level.DEEP || level == Level.PRIVATE) {
+      return level == Level.DEEP;
+    }
+    if (object instanceof String text) {
+      return level == Level.LINKED && recipes.spell(text);
+    }
+    return object.getClass().isArray()
+        ? Array.getLength(object) <= MOST_ELEMENTS
+        : level.isShown() && !isBox(object);
   }
 
   /** Tells whether an object is a handle on a member, or a part of one. */

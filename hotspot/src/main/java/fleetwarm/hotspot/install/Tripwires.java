@@ -70,7 +70,7 @@ public final class Tripwires {
     }
   }
 
-  /** For a seeder, which must know whose statics the service may have overwritten. */
+  /** For a seeder, which must know whose statics its instances will not trust. */
   public static synchronized void layForStatics(Instrumentation instrumentation) {
     if (!areLaid) {
       Tripwires wires = new Tripwires();

@@ -54,7 +54,7 @@ public record Compilation(
     public final Object object;
     public final List<Read> reads = new ArrayList<>(0);
 
-    Constant(Object object) {
+    public Constant(Object object) {
       this.object = object;
     }
   }

@@ -14,14 +14,18 @@ import java.lang.reflect.Modifier;
 /**
  * The hook that keeps the compilers from folding the JDK's statics. Nothing sees a store by {@code
  * Unsafe} into a final, so shared code loads them. It folds only the means by which the JDK reaches
- * members and memory, as an access through an unknown handle or offset is many times slower.
+ * members and memory, as an access through an unknown handle or offset is many times slower. Of
+ * these, a seeder later hides each whose value it does not know to be that of a clean JVM.
  */
 final class Folding {
   private static final String[] INTERNAL_PACKAGES = {
     "java/lang/invoke/",
     "java/lang/foreign/",
-    "sun/invoke/",
-    "jdk/internal/",
+    "jdk/internal/foreign/",
+    "jdk/internal/misc/",
+    "jdk/internal/reflect/",
+    "jdk/internal/util/",
+    "jdk/internal/vm/",
     "jdk/incubator/vector/"
   };
 
@@ -32,7 +36,9 @@ final class Folding {
     "Ljava/util/concurrent/atomic/AtomicIntegerFieldUpdater;",
     "Ljava/util/concurrent/atomic/AtomicLongFieldUpdater;",
     "Ljava/util/concurrent/atomic/AtomicReferenceFieldUpdater;",
-    "Ljdk/internal/",
+    "Ljdk/internal/access/",
+    "Ljdk/internal/misc/ScopedMemoryAccess;",
+    "Ljdk/internal/misc/Unsafe;",
     "Lsun/misc/Unsafe;",
     "J"
   };

@@ -7,10 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All that this package needs of the VM. */
 public interface ClassFiles {
-  /**
-   * The class file of a class as it is loaded, after agents, and of a hidden class too. It must
-   * keep the visible annotations of fields, since they tell which are {@code @Stable}.
-   */
+  /** The class file of a class as it is loaded, after agents, and of a hidden class too. */
   byte[] bytesOf(Class<?> type);
 
   /** Tells whether {@link #bytesOf} can give a class yet. If not, none of its code has run. */
@@ -22,17 +19,6 @@ public interface ClassFiles {
   default boolean isArchived(Class<?> type) {
     return false;
   }
-
-  /** Only such a class's initializer is analysed. */
-  default boolean isJdk(Class<?> type) {
-    return JdkStatics.isJdk(type);
-  }
-
-  /** Tells whether other code of a class than what it has now may have run. */
-  boolean wasRedefined(Class<?> type);
-
-  /** Tells whether native code or {@code Unsafe} may have written a static final of the JDK's. */
-  boolean mayBeOverwritten(Class<?> holder);
 
   /** What a name in the code of a class stands for, if that is loaded already. Never loads. */
   @Nullable Class<?> resolve(Class<?> from, String internalName);

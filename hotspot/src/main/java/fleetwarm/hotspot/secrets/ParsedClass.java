@@ -23,8 +23,6 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
 /** A class file with an index of its members. It decodes only what is asked for. */
 final class ParsedClass {
   private static final int UTF8 = 1;
-  private static final int CLASS = 7;
-  private static final int FIELD_REF = 9;
 
   private final byte[] bytes;
   private final ClassReader reader;
@@ -32,9 +30,6 @@ final class ParsedClass {
   private final Member[] fields;
   private final Member[] methods;
   private int position;
-
-  /** What {@link Body} has made of the methods, or null where it could not. */
-  final Map<Member, @Nullable Body> bodies = new HashMap<>();
 
   ParsedClass(byte[] bytes) {
     this.bytes = bytes;
@@ -77,24 +72,6 @@ final class ParsedClass {
 
     String descriptor() {
       return reader.readUTF8(start + 4, buffer);
-    }
-
-    /** The literal that the VM gives a static before its initializer runs. */
-    @Nullable Object constantValue() {
-      int at = attribute(start + 6, "ConstantValue");
-      return at < 0 ? null : reader.readConst(u2(at), buffer);
-    }
-
-    /** The JDK gives a field few annotations, and none with values, so any two bytes will do. */
-    boolean isStable() {
-      int at = attribute(start + 6, "RuntimeVisibleAnnotations");
-      int stable = at < 0 ? 0 : indexOf("Ljdk/internal/vm/annotation/Stable;");
-      for (int i = stable == 0 ? 0 : reader.readInt(at - 4) - 2; i >= 2; i--) {
-        if (u2(at + i) == stable) {
-          return true;
-        }
-      }
-      return false;
     }
 
     /** How many bytes of instructions a method has. */
@@ -192,36 +169,6 @@ final class ParsedClass {
       }
     }
     return texts;
-  }
-
-  /** The classes that the constant pool refers to. */
-  List<String> classNames() {
-    List<String> names = new ArrayList<>();
-    for (int i = 1; i < reader.getItemCount(); i++) {
-      if (tag(i) == CLASS) {
-        names.add(reader.readUTF8(reader.getItem(i), buffer));
-      }
-    }
-    return names;
-  }
-
-  /**
-   * The names of the static finals that a method other than the initializer may assign, as class
-   * files before Java 9 are allowed to. Operands that look like such an instruction count too.
-   */
-  List<String> reassignedStatics() {
-    List<String> names = new ArrayList<>();
-    for (int m = 0; u2(6) < Opcodes.V9 && m < methods.length; m++) {
-      int start = methods[m].codeStart();
-      int end = spells(methods[m].start + 2, "<clinit>") ? 0 : start + methods[m].codeLength() - 2;
-      for (int at = start; at < end; at++) {
-        if (bytes[at] == (byte) Opcodes.PUTSTATIC && tag(u2(at + 1)) == FIELD_REF) {
-          int nameAndType = reader.getItem(u2(reader.getItem(u2(at + 1)) + 2));
-          names.add(reader.readUTF8(nameAndType, buffer));
-        }
-      }
-    }
-    return names;
   }
 
   /**

@@ -21,11 +21,15 @@ final class Patterns {
 
   private boolean cover(String name) {
     for (String pattern : patterns) {
-      if (matches(pattern, 0, name, 0)) {
+      if (matches(pattern, name)) {
         return true;
       }
     }
     return false;
+  }
+
+  static boolean matches(String pattern, String name) {
+    return matches(pattern, 0, name, 0);
   }
 
   private static boolean matches(String pattern, int from, String name, int at) {

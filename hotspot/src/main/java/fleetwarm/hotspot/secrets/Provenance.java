@@ -100,21 +100,6 @@ public final class Provenance {
     beforeWeaving.clear();
   }
 
-  /** Tells whether a method is the JDK's, and was the same whenever an initializer ran it. */
-  boolean mayBeAnalysed(Declared method) {
-    return files.isJdk(method.holder)
-        && mayTravel(method.holder, method.member.name(), method.member.descriptor())
-        && !files.wasRedefined(method.holder);
-  }
-
-  /** Tells whether the literal that a static starts with comes from the build. */
-  boolean mayTravel(Class<?> type, Member field, Object constant) {
-    Origin origin = originOf(type);
-    return origin == Origin.FILE
-        || (origin == Origin.DERIVED
-            && new Wording(this, type).strangerIn(constant, field) == null);
-  }
-
   /** Looks at no member of a generated class, so two of them may name each other. */
   boolean mayBeNamed(Class<?> type) {
     Origin origin = origins.get(type);

@@ -1,63 +1,54 @@
 package fleetwarm.hotspot.secrets;
 
+import static org.objectweb.asm.Opcodes.ACC_ENUM;
+
+import fleetwarm.hotspot.secrets.ParsedClass.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Tells how much of a static's value follows from the build alone, and so may be published. */
+/** Tells which values of any class are public: by the operator's word, or by its class file. */
 public final class Publicity {
-  /** Each level includes those before it. */
-  public enum Level {
-    /** The value may come from outside the build, or differ between processes. */
-    PRIVATE,
-    /** An array whose length follows from the build, though its elements may not. */
-    LENGTH,
-    /**
-     * Which object it is follows from the build: its class, and an enum constant's name and
-     * ordinal. So does each element of an array. Other fields may not.
-     */
-    VALUE,
-    /**
-     * So does all that C2 can fold from it, through final and stable fields and the elements of
-     * stable arrays. Public primitives, strings and boxes have this level. It never covers what the
-     * caller must hide wherever it is met: identity hashes that the JDK keeps in fields, the order
-     * of a salted table, and the fields of a {@code Class}.
-     */
-    DEEP
-  }
-
   private final Patterns patterns;
   private final Provenance provenance;
-  private final Statics statics;
 
-  /** The operator's patterns name classes, or statics as {@code CLASS.FIELD}; * is a wildcard. */
+  /** The operator's patterns name classes, or fields as {@code CLASS.FIELD}; * is a wildcard. */
   public Publicity(ClassFiles files, List<String> operatorPatterns) {
     patterns = new Patterns(operatorPatterns);
     provenance = new Provenance(files, patterns);
-    statics = new Statics(provenance, patterns);
   }
 
-  /** The holder must declare the field, and its initializer must have ended normally. */
-  public Level of(Class<?> holder, String staticField) {
-    return statics.kindOf(holder, staticField).level;
-  }
-
-  /** The same for a static that was found to hold an object, which may be its enum's constant. */
-  public Level of(Class<?> holder, String staticField, @Nullable Object value) {
-    Level level = of(holder, staticField);
-    return level == Level.PRIVATE && statics.isEnumConstant(holder, staticField, value)
-        ? Level.VALUE
-        : level;
+  /** Tells whether the operator has named a field. An obfuscator may give its name to a second. */
+  public boolean isDeclared(Class<?> holder, String field) {
+    if (!patterns.cover(holder, field)) {
+      return false;
+    }
+    int namesakes = 0;
+    for (Member member : provenance.loaded(holder).fields()) {
+      namesakes += member.name().equals(field) ? 1 : 0;
+    }
+    return namesakes == 1;
   }
 
   /**
-   * Tells whether a final field of a public object is public too. Frameworks fill those of ordinary
-   * classes and enums through reflection.
+   * Tells whether a static holds the enum's constant that has its name and place. It goes by the
+   * value itself, so it holds whoever has written the field or made the object.
    */
-  public boolean isAsConstructed(Class<?> holder, String field) {
-    return holder.isRecord()
-        || holder.isHidden()
-        || JdkStatics.isJdk(holder)
-        || patterns.cover(holder, field);
+  public boolean isEnumConstant(Class<?> holder, String field, @Nullable Object value) {
+    if (!(value instanceof Enum<?> constant)
+        || constant.getDeclaringClass() != holder
+        || !field.equals(constant.name())) {
+      return false;
+    }
+    int ordinal = 0;
+    for (Member member : provenance.loaded(holder).fields()) {
+      if (member.is(ACC_ENUM)) {
+        if (member.name().equals(field)) {
+          return ordinal == constant.ordinal();
+        }
+        ordinal++;
+      }
+    }
+    return false;
   }
 
   /** Shares this one's class files, and lets the classes travel that the operator has named. */

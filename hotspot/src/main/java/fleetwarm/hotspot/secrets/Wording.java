@@ -106,12 +106,6 @@ final class Wording {
     return strangerIn(literals);
   }
 
-  /** Checks the literal that a static starts with. */
-  @Nullable String strangerIn(Object constant, Member field) {
-    Member before = original == null ? null : original.field(field.name(), field.descriptor());
-    return before != null && constant.equals(before.constantValue()) ? null : constant.toString();
-  }
-
   private @Nullable String strangerIn(Literals literals) {
     for (String name : literals.classNames) {
       if (!isKnownClass(name)) {

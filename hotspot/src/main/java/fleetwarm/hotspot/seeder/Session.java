@@ -13,7 +13,6 @@ import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
-import fleetwarm.hotspot.vm.VmStatics;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -103,16 +102,6 @@ final class Session implements ClassFiles {
   @Override
   public boolean isArchived(Class<?> type) {
     return VmClass.isArchived(type) && !type.isHidden() && !VmClass.hasBeenRedefined(type);
-  }
-
-  @Override
-  public boolean wasRedefined(Class<?> type) {
-    return VmClass.hasBeenRedefined(type);
-  }
-
-  @Override
-  public boolean mayBeOverwritten(Class<?> holder) {
-    return VmStatics.isLocated(holder);
   }
 
   @Override

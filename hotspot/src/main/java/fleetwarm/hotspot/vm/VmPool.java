@@ -3,6 +3,8 @@ package fleetwarm.hotspot.vm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A class's constant pool, and the tables of what its entries have been resolved to. */
@@ -112,14 +114,31 @@ public final class VmPool {
 
   /** The class of a dynamic entry's bootstrap method, or "" if one of its arguments is computed. */
   String bootstrapClassAt(int index) {
-    long table = Raw.word(address + OPERANDS) + SHORTS;
-    long start = table + 2L * Raw.i4(table + 4L * low(index));
+    long start = bootstrapAt(index);
     for (int argument = 0; argument < Raw.u2(start + 2); argument++) {
       if (tagAt(Raw.u2(start + 4 + 2L * argument)) == DYNAMIC) {
         return "";
       }
     }
     return classNameAt(classOfMember(high(Raw.u2(start))));
+  }
+
+  List<String> bootstrapTextsAt(int index) {
+    List<String> texts = new ArrayList<>();
+    long start = bootstrapAt(index);
+    for (int argument = 0; argument < Raw.u2(start + 2); argument++) {
+      int at = Raw.u2(start + 4 + 2L * argument);
+      if (tagAt(at) == STRING || tagAt(at) == CLASS) {
+        texts.add(tagAt(at) == CLASS ? classNameAt(at) : VmSymbol.text(symbolAt(at)));
+      }
+    }
+    return texts;
+  }
+
+  /** Where the entries of the method, the number of arguments and the arguments stand. */
+  private long bootstrapAt(int index) {
+    long table = Raw.word(address + OPERANDS) + SHORTS;
+    return table + 2L * Raw.i4(table + 4L * low(index));
   }
 
   int indexOfField(int row) {

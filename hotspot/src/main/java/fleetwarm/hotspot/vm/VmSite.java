@@ -72,6 +72,11 @@ public final class VmSite {
     return pool.bootstrapClassAt(index);
   }
 
+  /** For a dynamic call: the texts and the names of classes among its bootstrap's arguments. */
+  public List<String> bootstrapTexts() {
+    return pool.bootstrapTextsAt(index);
+  }
+
   /** Tells whether the VM has resolved this field access or call. */
   public boolean isResolved() {
     if (!isCall() && !isFieldAccess() && opcode != Bytecode.INVOKEDYNAMIC) {

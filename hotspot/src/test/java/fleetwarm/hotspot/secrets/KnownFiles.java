@@ -21,21 +21,12 @@ import java.util.Set;
 import java.util.WeakHashMap;
 
 /** Stands in for the VM: it knows the classes that were defined through it, and resources. */
-final class KnownFiles implements ClassFiles {
+public final class KnownFiles implements ClassFiles {
   final List<File> agents = new ArrayList<>();
   final Set<File> lacked = new HashSet<>();
-  final List<Class<?>> redefined = new ArrayList<>();
-  final List<Class<?>> overwritten = new ArrayList<>();
   private final Map<Class<?>, byte[]> defined = new WeakHashMap<>();
   private final List<File> named = new ArrayList<>();
   private Coverage coverage;
-  private boolean takesAllForTheJdk;
-
-  /** Has the tests' own initializers analysed, as only the JDK's are otherwise. */
-  KnownFiles takingAllForTheJdk() {
-    takesAllForTheJdk = true;
-    return this;
-  }
 
   /** Makes a jar or a folder part of the build, beside the class path, as {@code --code} does. */
   KnownFiles cover(Path root) {
@@ -88,21 +79,6 @@ final class KnownFiles implements ClassFiles {
     } catch (ClassNotFoundException e) {
       return null;
     }
-  }
-
-  @Override
-  public boolean isJdk(Class<?> type) {
-    return takesAllForTheJdk || ClassFiles.super.isJdk(type);
-  }
-
-  @Override
-  public boolean wasRedefined(Class<?> type) {
-    return redefined.contains(type);
-  }
-
-  @Override
-  public boolean mayBeOverwritten(Class<?> holder) {
-    return overwritten.contains(holder);
   }
 
   @Override

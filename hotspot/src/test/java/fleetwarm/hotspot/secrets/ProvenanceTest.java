@@ -2,7 +2,6 @@ package fleetwarm.hotspot.secrets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.hotspot.secrets.Publicity.Level;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.StackWalker.Option;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.Label;
@@ -55,7 +53,7 @@ class ProvenanceTest {
   private static final byte[] PLUGIN = new Rule("plug/In").loading("run", "the plugin's").bytes();
 
   @TempDir Path folder;
-  private final KnownFiles files = new KnownFiles().takingAllForTheJdk();
+  private final KnownFiles files = new KnownFiles();
   private final Publicity publicity = new Publicity(files, List.of());
   private final Provenance provenance = publicity.provenance();
 
@@ -328,35 +326,6 @@ class ProvenanceTest {
         .isTrue();
   }
 
-  private static Consumer<MethodVisitor> assigning(String owner, String field, int value) {
-    return code -> {
-      code.visitLdcInsn(value);
-      code.visitFieldInsn(Opcodes.PUTSTATIC, owner, field, "I");
-    };
-  }
-
-  @Test
-  void publicity_ofAGeneratedClass_isPrivate() {
-    Rule rule = new Rule(PROXY).constant("DATA", 4711).constant("BOUND", null);
-    Class<?> type =
-        files.define(rule.method("<clinit>", assigning(PROXY, "BOUND", 4711)).bytes(), null);
-
-    assertThat(provenance.mayTravel(type)).isTrue();
-    assertThat(publicity.of(type, "DATA")).isEqualTo(Level.PRIVATE);
-    assertThat(publicity.of(type, "BOUND")).isEqualTo(Level.PRIVATE);
-  }
-
-  @Test
-  void publicity_ofAFinalThatAnOldClassAssignsAgain_isPrivate() throws IOException {
-    Rule old =
-        new Rule("plug/In", "java/lang/Object", Opcodes.V1_8).constant("A", 1).constant("B", 2);
-    byte[] bytes = old.method("run", assigning("plug/In", "A", 3)).bytes();
-    Class<?> type = files.define(bytes, jar(Map.of("plug/In.class", bytes)));
-
-    assertThat(publicity.of(type, "A")).isEqualTo(Level.PRIVATE);
-    assertThat(publicity.of(type, "B")).isEqualTo(Level.DEEP);
-  }
-
   private static Class<?> callingLambdaForm() {
     return StackWalker.getInstance(Set.of(Option.SHOW_HIDDEN_FRAMES, Option.RETAIN_CLASS_REFERENCE))
         .walk(
@@ -368,21 +337,9 @@ class ProvenanceTest {
         .orElseThrow();
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, VALUE", "false, DEEP"})
-  void publicity_ofAHandleInALambdaForm_isDeepUnlessCustomized(boolean isCustomized, Level level) {
-    Class<?> form = callingLambdaForm();
-    Consumer<MethodVisitor> invoke =
-        code -> {
-          code.visitFieldInsn(Opcodes.GETSTATIC, "Form", "_D_0", "Ljava/lang/invoke/MethodHandle;");
-          if (isCustomized) {
-            code.visitVarInsn(Opcodes.ASTORE, 0);
-          }
-        };
-    files.redefine(form, new Rule("Form").handle("_D_0").method("run", invoke).bytes());
-
-    assertThat(runTravels(form)).isTrue();
-    assertThat(publicity.of(form, "_D_0")).isEqualTo(level);
+  @Test
+  void mayTravel_aLambdaForm_does() {
+    assertThat(runTravels(callingLambdaForm())).isTrue();
   }
 
   @Test
@@ -397,10 +354,9 @@ class ProvenanceTest {
   }
 
   private WeakReference<Class<?>> judgedPlugin() throws IOException {
-    Rule rule = new Rule("plug/In").constant("A", null).loading("run", 1);
-    byte[] bytes = rule.method("<clinit>", assigning("plug/In", "A", 3)).bytes();
+    byte[] bytes = new Rule("plug/In").loading("run", 1).bytes();
     Class<?> type = files.define(bytes, jar(Map.of("plug/In.class", bytes)));
-    assertThat(publicity.of(type, "A")).isEqualTo(Level.DEEP);
+    assertThat(runTravels(type)).isTrue();
     return new WeakReference<>(type);
   }
 }

@@ -39,11 +39,6 @@ final class Rule {
     return this;
   }
 
-  Rule handle(String name) {
-    writer.visitField(ACC_STATIC | ACC_FINAL, name, "Ljava/lang/invoke/MethodHandle;", null, null);
-    return this;
-  }
-
   byte[] bytes() {
     return writer.toByteArray();
   }

@@ -1,5 +1,6 @@
 package fleetwarm.lab.jvm;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -8,6 +9,7 @@ import fleetwarm.lab.instance.Sandbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.parallel.Execution;
@@ -40,10 +42,17 @@ class OrdinaryJavaIT {
     stage = new Stage();
     List<String> sources = new ArrayList<>();
     for (String file : List.of("Language.java.txt", "Intrinsics.java")) {
-      sources.add(Stage.source(file));
+      sources.add(withSpareLocals(Stage.source(file)));
       methods.addAll(List.of(Stage.methodsIn(file)));
     }
     guest = stage.compile("classes", sources.toArray(String[]::new)).withFlags("-Xmx800m");
+  }
+
+  /** They enlarge only the interpreter's frames, so that no method is refused for that of C2. */
+  private static String withSpareLocals(String source) {
+    String locals =
+        IntStream.range(0, 16).mapToObj(i -> " long spare" + i + ";").collect(joining());
+    return source.replaceAll("public static \\w+ \\w+\\(int i\\)[^{]*\\{", "$0" + locals);
   }
 
   @ParameterizedTest

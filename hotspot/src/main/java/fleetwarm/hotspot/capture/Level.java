@@ -1,0 +1,23 @@
+package fleetwarm.hotspot.capture;
+
+/** How much of a value may be published. Each level includes those before it. */
+enum Level {
+  /** Nothing: it may come from outside the build. */
+  PRIVATE,
+  /** An array's length, but none of its elements. */
+  LENGTH,
+  /** A number, or which object it is: its class, and an array's length. Never a text or a box. */
+  VALUE,
+  /**
+   * Also the objects that it leads to, since the JDK has made it for one instruction from constants
+   * of the class. The service may hold some of them too, so their numbers and texts are checked.
+   */
+  LINKED,
+  /** All that C2 can fold from it, since it is a literal or the operator has called it public. */
+  DEEP;
+
+  /** Tells whether a number, a null or which constant it is may be published. */
+  boolean isShown() {
+    return this != PRIVATE && this != LENGTH;
+  }
+}

@@ -1,0 +1,41 @@
+package fleetwarm.hotspot.capture;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The texts from which the JDK has built the call sites of one compile, as their classes have them.
+ * A site keeps pieces of these as strings, whose bytes the service can reach through its results.
+ */
+final class Recipes {
+  /** What marks an operand in a concatenation, and what a record's {@code toString} adds. */
+  private static final String SEPARATORS = "\u0001\u0002[]=, ";
+
+  private final List<String> texts = new ArrayList<>();
+
+  void addAll(List<String> ofASite) {
+    texts.addAll(ofASite);
+  }
+
+  /** Tells whether a string consists of nothing but pieces of them. */
+  boolean spell(String text) {
+    for (int start = 0, end = 0; end <= text.length(); end++) {
+      if (end == text.length() || SEPARATORS.indexOf(text.charAt(end)) >= 0) {
+        if (start < end && !contain(text.substring(start, end))) {
+          return false;
+        }
+        start = end + 1;
+      }
+    }
+    return true;
+  }
+
+  private boolean contain(String piece) {
+    for (String text : texts) {
+      if (text.contains(piece)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,45 @@
+# Keeping recursions within the stack
+
+**Problem.** Three open cases showed a warm instance that overflowed its stack where plain `java` did not. There were two causes. A frame of C2's has room for all that it has inlined, and
+so can be larger than the interpreter's. And the two tripwires discarded all compiled code, which sent the next descent into the interpreter.
+
+## Large frames
+
+| Option | Result |
+| --- | --- |
+| Look for a cycle within one compile | The design so far. It was mended twice, and cannot see a cycle through a call that is not inlined. |
+| Give threads 8 MB | A model reviewer tried it. One method reached 59,026 levels compiled in 1 MB, and 23,012 interpreted in 8 MB. Threads with their own size ignore it. |
+| Compile again with less inlining | Not built. The method would be slower for good, where a refused one is only late. |
+| **Refuse every frame that is larger at any call** | Chosen. Code that calls nothing is on a stack only once, so it may be as large as it likes. |
+
+A seeder of each sample got 60,000, 16,000 or 12,000 requests, and then an instance got the same. Each figure is one run with the serial collector, on three busy cores. The second
+run also had the [check of the JDK's values](clean-values.md).
+
+| | payments | documents | shop |
+| --- | --- | --- | --- |
+| Compiles refused as `recursion`, before; after | 1; 45 | 2; 69 | 8; 54 |
+| `published_saved` | 4,065; 4,066 | 3,664; 3,562 | 3,027; 3,070 |
+| `installed_from_cache` | 4,119; 4,006 | 3,597; 3,560 | 3,144; 3,128 |
+
+**Wrong guess.** One or two compiles in a hundred sounded like nothing. But they are large methods, and many are hot: Jackson's `ReaderBasedJsonParser.nextToken`, H2's `Comparison.getValue`,
+`Cursor.hasNext` and `IndexCursor.find`, `Formatter.parse`, Gson's `JsonWriter.value`, jsoup's `Tokeniser.emit`, CommonMark's `DocumentParser.parse` and the samples' own `Main.answer`
+and `Main.handle`. Each instance's C2 compiles them, so the cost should fall on the start and not on steady speed. Neither was timed.
+
+In payments and documents the worst call was always one of the compiled method's own, and the frame was 1 to 15 words too large. In 30 of 101 methods it was one word.
+
+**What the rule does not cover.** An interpreted caller keeps its arguments on the stack while a compiled callee runs, where an interpreted callee would take them for its locals. So a
+recursion that alternates between the two can need more than the interpreter alone. With eight parameters, `-Xint` served 2,140 levels and not 2,200. A warm instance served 2,080 and not
+2,140. Plain `java` overflowed in two of six runs at those two depths, so this is a matter of when methods are compiled. The rule leaves out the interpreter's operands and monitors, which
+makes up for a part of it.
+
+## What a tripwire discards
+
+| Option | Result |
+| --- | --- |
+| All compiled code | The design so far |
+| All code whose table of classes has the class | Not built. Code that has folded a static need not have its class there, and the local compilers' code would go too. |
+| A table of ours, from class to code | Not built. The VM frees code without telling us. |
+| **A list in each piece of shared code** | Chosen. It lies in a block that the VM frees with the code. A hook walks the code cache, which also finds code that only old frames still run. |
+
+An entry names each class from which it folded a static, and an install adds the classes whose instructions the code has. `faults/claims/tripwire-misses-inlined-code` breaks both kinds
+through an inlined method of another class. A recursion within the discarded code still goes on in the interpreter, as [after a first trap](bugs/first-trap-overflows-a-recursion.md).
