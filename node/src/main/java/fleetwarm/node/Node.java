@@ -7,6 +7,7 @@ import fleetwarm.node.disk.Waits;
 import fleetwarm.node.http.PeerNetwork;
 import fleetwarm.node.http.Server;
 import fleetwarm.node.replica.Host;
+import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.serve.Budgets;
@@ -65,6 +66,7 @@ public final class Node implements AutoCloseable {
 
   private void open(Settings settings) throws IOException {
     Descriptors descriptors = Descriptors.ofThisProcess();
+    Quotas quotas = within(descriptors, settings.quotas());
     Sealer sealer = new Sealer(settings.key().answeringReaders());
     Waits waits = new Waits();
     threads.watchEvery(1_000, waits::watch);
@@ -81,19 +83,18 @@ public final class Node implements AutoCloseable {
     Host host =
         new Host(
             Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log::warn);
-    Replica replica =
-        new Replica(settings.members(), store, host, settings.acceptLoss(), settings.quotas());
+    Replica replica = new Replica(settings.members(), store, host, settings.acceptLoss(), quotas);
     standing = replica.standing();
     ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
     spool =
         new Spool(
             settings.data(),
-            settings.quotas(),
+            quotas,
             descriptors.packs(),
             disk::freeBytes,
             Node::nowMs,
             disk.waits());
-    Storeroom room = new Storeroom(settings.quotas(), Budgets.STANDARD, spool);
+    Storeroom room = new Storeroom(quotas, Budgets.STANDARD, spool);
     Workshop shop =
         new Workshop(
             store.shelf(),
@@ -111,6 +112,17 @@ public final class Node implements AutoCloseable {
             .listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
     threads.every(Service.BEAT_MS, service::beat);
+  }
+
+  private Quotas within(Descriptors descriptors, Quotas wanted) {
+    if (wanted.diskBytes() <= descriptors.storeBytes()) {
+      return wanted;
+    }
+    log.warn(
+        "ulimit -n lowers the disk quota to {} bytes; raise it to {} for all of --disk-quota",
+        descriptors.storeBytes(),
+        Descriptors.limitFor(wanted.diskBytes()));
+    return new Quotas(wanted.buildBytes(), descriptors.storeBytes());
   }
 
   private void tick(Replica replica) {

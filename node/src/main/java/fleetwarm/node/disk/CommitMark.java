@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,12 +38,25 @@ final class CommitMark implements AutoCloseable {
   private static final byte PREFIX = (byte) 0xFF;
 
   private final FileChannel file;
+  private final Path path;
+  private final Object fileKey;
   private long number;
 
   /** Reports missing commits as corruption. */
   CommitMark(RocksDB db, Path store) throws RocksDBException, IOException {
     number = check(db, store);
-    file = FileChannel.open(store.resolve(FILE), CREATE, WRITE);
+    path = store.resolve(FILE);
+    file = FileChannel.open(path, CREATE, WRITE);
+    fileKey = Files.getAttribute(path, "fileKey");
+  }
+
+  /** Whether the store still has the file. It is open, so no other file can get its inode. */
+  boolean isInPlace() throws IOException {
+    try {
+      return fileKey.equals(Files.getAttribute(path, "fileKey"));
+    } catch (NoSuchFileException deleted) {
+      return false;
+    }
   }
 
   /** Returns the number of the last commit, or reports missing commits as corruption. */

@@ -22,7 +22,8 @@ public interface Disk {
 
   /**
    * Writes all of the batch or none, and later runs {@code whenDurable} on the replica thread. The
-   * caller must wait for that before its next commit. A write that fails stops the node instead.
+   * caller must wait for that before its next commit. A write that fails stops the node instead. By
+   * then {@link #lacksFiles} is up to date, which is all that an empty batch does.
    */
   void commit(Batch batch, Runnable whenDurable);
 

@@ -74,6 +74,11 @@ final class Headroom {
     }
   }
 
+  void lendForFlushing() throws RocksDBException, IOException {
+    ballast.lend(MARGIN_BYTES + unflushedBytes());
+    spares.lend();
+  }
+
   /** Without them the disk is as good as full. Any thread may call this. */
   boolean hasInodes() {
     return !spares.isShort();

@@ -4,15 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,101 +15,100 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Knows whether a table, the manifest or {@code CURRENT} has been deleted, cut, or replaced by a
- * copy that will not do. RocksDB works on with the files that it has open, but the next start would
- * set the store aside. Any thread may call it.
+ * Looks at the store as the next start would: by the names of its files. RocksDB works on with
+ * those that it has open, and their syncs succeed, whatever has deleted, cut or replaced them. It
+ * belongs to the one thread that writes to the logs.
  */
 final class Inventory {
-  /** A folder's time may be too coarse to show a change. */
-  private static final long INTERVAL_NS = 1_000_000_000;
+  private static final Pattern CURRENT = Pattern.compile("MANIFEST-([0-9]{1,18})\n");
+  private static final long PAUSE_NS = 500_000;
 
-  private static final Pattern MANIFEST = Pattern.compile("/?MANIFEST-([0-9]{1,18})\n?");
+  /**
+   * Why the next start would lack something.
+   *
+   * @param isMendable whether a flush ends it, as that replaces every file but the tables
+   */
+  record Flaw(String words, boolean isMendable) {}
+
+  /** The list of the tables. By {@link Tuning} it never changes: each change makes a new one. */
+  private record Manifest(String name, long bytes) {}
 
   private final RocksDB db;
   private final Path store;
-  private @Nullable FileTime changeSeen;
-  private long takenNs;
-  private volatile boolean lacksFiles;
-
-  /** The latest manifest that has been seen. RocksDB has it open, so no copy can get its inode. */
-  private String manifestSeen = "";
-
-  private @Nullable Object manifestKey;
-
-  /** RocksDB's next write brings a manifest that was cut back to its size, but with a hole. */
-  private boolean wasManifestCut;
+  private final Logs logs;
+  private final Map<Path, Long> tableBytes = new HashMap<>();
+  private Manifest listed = new Manifest("", 0);
 
   Inventory(RocksDB db, Path store) {
     this.db = db;
     this.store = store;
+    logs = new Logs(db, store);
   }
 
-  synchronized void refresh() throws RocksDBException, IOException {
-    FileTime change = Files.getLastModifiedTime(store);
-    if (change.equals(changeSeen) && System.nanoTime() - takenNs < INTERVAL_NS) {
-      return;
-    }
-    RocksDB.LiveFiles live = liveFiles();
-    Map<String, Long> tableBytes = new HashMap<>();
-    db.getLiveFilesMetaData().forEach(table -> tableBytes.put(table.fileName(), table.size()));
-    List<String> lost =
-        live.files.stream()
-            .filter(name -> !name.contains("OPTIONS") && isLost(name, live, tableBytes))
-            .toList();
-    // RocksDB deletes a file only once it is not needed, and never needs it again.
-    lacksFiles = !lost.isEmpty() && !Collections.disjoint(lost, liveFiles().files);
-    changeSeen = change;
-    takenNs = System.nanoTime();
-  }
-
-  /** As of the last {@link #refresh}. It does not wait. */
-  boolean lacksFiles() {
-    return lacksFiles;
-  }
-
-  /** A table never changes, so a whole copy is as good. */
-  private boolean isLost(String name, RocksDB.LiveFiles live, Map<String, Long> tableBytes) {
-    Path file = Path.of(store.toString(), name);
+  /** {@code hasWritten} says that there has been one write since the last call. */
+  @Nullable Flaw findFlaw(boolean hasWritten) throws RocksDBException {
+    // Logs come first, since commits move from them into tables meanwhile.
     try {
-      if (name.endsWith("CURRENT")) {
-        // It names a new manifest before RocksDB lists that.
-        String line = Files.readString(file, ISO_8859_1);
-        long named = line.endsWith("\n") ? manifestNumber(line) : -1;
-        long listed = live.files.stream().mapToLong(Inventory::manifestNumber).max().orElse(-1);
-        return named < listed || (named > listed && Files.notExists(store.resolve(line.strip())));
+      if (!logs.check() && hasWritten) {
+        return new Flaw("no log has the last commit", true);
       }
-      BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
-      return MANIFEST.matcher(name).matches()
-          ? isManifestLost(name, now, live.manifestFileSize)
-          : now.size() != tableBytes.getOrDefault(name, now.size());
-    } catch (NoSuchFileException deleted) {
-      return true;
-    } catch (IOException saysNothing) {
-      return false;
+    } catch (IOException e) {
+      return new Flaw("a log is not whole: " + e, true);
+    }
+    while (true) {
+      Manifest manifest = manifest();
+      Flaw flaw;
+      try {
+        String current = Files.readString(store.resolve("CURRENT"), ISO_8859_1);
+        if (isBeingReplaced(manifest, current)) {
+          LockSupport.parkNanos(PAUSE_NS);
+          continue;
+        }
+        flaw = findFlaw(manifest, current);
+      } catch (IOException e) {
+        flaw = new Flaw("the manifest is not whole: " + e, true);
+      }
+      // RocksDB itself deletes the files of an earlier manifest.
+      if (flaw == null || manifest.equals(manifest())) {
+        return flaw;
+      }
     }
   }
 
-  /** RocksDB goes on appending to the file that it opened, so no copy will do. */
-  private boolean isManifestLost(String name, BasicFileAttributes now, long writtenBytes) {
-    if (!name.equals(manifestSeen)) {
-      manifestSeen = name;
-      manifestKey = now.fileKey();
-      wasManifestCut = false;
+  private @Nullable Flaw findFlaw(Manifest manifest, String current) throws IOException {
+    if (!current.equals(manifest.name() + "\n")) {
+      return new Flaw("CURRENT does not name " + manifest.name(), true);
     }
-    if (!Objects.equals(now.fileKey(), manifestKey)) {
-      return true;
+    Records.check(store.resolve(manifest.name()), 0, manifest.bytes());
+    if (!manifest.equals(listed)) {
+      listed = manifest;
+      tableBytes.clear();
+      db.getLiveFilesMetaData()
+          .forEach(table -> tableBytes.put(Path.of(table.path(), table.fileName()), table.size()));
     }
-    wasManifestCut |= now.size() < writtenBytes;
-    return wasManifestCut;
+    for (Map.Entry<Path, Long> table : tableBytes.entrySet()) {
+      if (table.getKey().toFile().length() != table.getValue()) {
+        return new Flaw(table.getKey() + " has been deleted or cut", false);
+      }
+    }
+    return null;
   }
 
-  /** Returns -1 for what names no manifest. */
-  private static long manifestNumber(String name) {
-    Matcher manifest = MANIFEST.matcher(name);
-    return manifest.matches() ? Long.parseLong(manifest.group(1)) : -1;
+  /** RocksDB names a new manifest in {@code CURRENT}, and syncs that, before it tells of it. */
+  private boolean isBeingReplaced(Manifest manifest, String current) {
+    return numberIn(current) > numberIn(manifest.name() + "\n")
+        && Files.exists(store.resolve(current.strip()));
   }
 
-  private RocksDB.LiveFiles liveFiles() throws RocksDBException {
-    return db.getLiveFiles(/* flushMemtable= */ false);
+  private static long numberIn(String current) {
+    Matcher line = CURRENT.matcher(current);
+    return line.matches() ? Long.parseLong(line.group(1)) : -1;
+  }
+
+  private Manifest manifest() throws RocksDBException {
+    RocksDB.LiveFiles live = db.getLiveFiles(/* flushMemtable= */ false);
+    String path =
+        live.files.stream().filter(file -> file.startsWith("/MANIFEST")).findAny().orElseThrow();
+    return new Manifest(path.substring(1), live.manifestFileSize);
   }
 }

@@ -10,6 +10,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /**
  * Gives the room of deleted ranges back to the file system. RocksDB would do so only when later
@@ -27,6 +28,9 @@ final class Reclaimer implements AutoCloseable {
           .setAllowWriteStall(true)
           .setBottommostLevelCompaction(
               CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+
+  /** A log that grows shows that a commit is in it. After a crash the reminder repeats these. */
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
   Reclaimer(RocksDB db) {
     this.db = db;
@@ -49,7 +53,7 @@ final class Reclaimer implements AutoCloseable {
   /** Deletes the tables that hold nothing else, which takes no room. */
   void dropTables(Batch.DeleteRange range) throws RocksDBException {
     // One of them may hold the deletion itself, which the other tables still need.
-    db.deleteRange(range.from(), range.to());
+    db.deleteRange(unlogged, range.from(), range.to());
     db.deleteFilesInRanges(
         db.getDefaultColumnFamily(), List.of(range.from(), range.to()), /* includeEnd= */ false);
   }
@@ -70,7 +74,7 @@ final class Reclaimer implements AutoCloseable {
   /** Rewrites the other tables without the range, which takes room first. */
   void reclaim(Batch.DeleteRange range) throws RocksDBException {
     db.compactRange(db.getDefaultColumnFamily(), range.from(), range.to(), options);
-    db.delete(key(range));
+    db.delete(unlogged, key(range));
   }
 
   /** Any thread may call this. The work in hand then ends with an exception. */
@@ -81,5 +85,6 @@ final class Reclaimer implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    unlogged.close();
   }
 }

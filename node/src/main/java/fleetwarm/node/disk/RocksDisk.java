@@ -6,31 +6,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
  * A disk on RocksDB. Every commit is one synced write on a thread of its own. RocksDB syncs its log
- * before it shows a write to readers, so they see only what is durable.
+ * before it shows a write to readers, so they see only what is durable. A commit ends only once the
+ * {@link Inventory} has looked whether the next start will find it, and all before it.
  */
 public final class RocksDisk implements Disk, AutoCloseable {
   /** How long a start reads the store to look for damage. The rest is read while it serves. */
@@ -51,15 +47,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Reclaimer reclaimer;
   private final Headroom headroom;
   private final CommitMark mark;
-  private final Presence presence;
   private final Inventory inventory;
   private final Waits waits;
   private final long placeId;
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(task -> new Thread(task, "disk"));
-  private final ScheduledThreadPoolExecutor upkeep =
-      new ScheduledThreadPoolExecutor(
-          1, task -> new Thread(task, "upkeep"), new ThreadPoolExecutor.DiscardPolicy());
+  private final ScheduledThreadPoolExecutor writer = thread("disk");
+  private final ScheduledThreadPoolExecutor upkeep = thread("upkeep");
+  private volatile boolean lacksFiles;
 
   /** The upkeep thread's: whether it will try again to compact deleted ranges. */
   private boolean isRetryDue;
@@ -106,6 +99,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       ballast.lend(NativeLibrary.BYTES); // The temp folder may be on the same disk.
       SpareFiles spares = new SpareFiles(folder.store().resolveSibling("spare"));
       spares.lend();
+      Descriptors.ofThisProcess().checkFor(folder.store());
       NativeLibrary.load();
       tuning = new Tuning();
       synced = new WriteOptions().setSync(true);
@@ -115,9 +109,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
       scrubber = opened.scrubber();
       headroom = new Headroom(db, tuning.options, ballast, spares);
       mark = new CommitMark(db, folder.store());
-      presence = new Presence(db, folder.store(), folder.store().resolve(CommitMark.FILE));
       inventory = new Inventory(db, folder.store());
-      inventory.refresh();
+      takeStock(/* hasWritten= */ false);
       placeId = folder.placeId();
       folder.noteStore();
     } catch (RocksDBException | IOException e) {
@@ -127,40 +120,18 @@ public final class RocksDisk implements Disk, AutoCloseable {
       waits.end();
     }
     reclaimer = new Reclaimer(db);
-    upkeep.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    takeStockWhileIdle();
     keepUp(0, this::tend);
     keepUp(0, this::reclaim);
     keepUp(0, this::scrub);
-    keepUp(0, this::openTables);
   }
 
-  /**
-   * RocksDB opens only 16 tables at a start, and peers can recover from a deleted one only if it is
-   * open. Each is a chore of its own, so a slow disk delays neither the start nor all upkeep.
-   */
-  private void openTables() {
-    openNext(
-        db.getLiveFilesMetaData().stream()
-            .limit(tuning.options.maxOpenFiles())
-            .map(LiveFileMetaData::smallestKey)
-            .iterator());
-  }
-
-  private void openNext(Iterator<byte[]> firstKeys) {
-    if (!firstKeys.hasNext()) {
-      return;
-    }
-    byte[] key = firstKeys.next();
-    waits.begin();
-    try (Slice end = new Slice(Arrays.copyOf(key, key.length + 1));
-        ReadOptions oneKey = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
-        RocksIterator pairs = db.newIterator(oneKey)) {
-      // Unlike a get, a seek enters every level. Damage is left to the scrubber and to real reads.
-      pairs.seek(key);
-    } finally {
-      waits.end();
-    }
-    keepUp(0, () -> openNext(firstKeys));
+  private static ScheduledThreadPoolExecutor thread(String name) {
+    ScheduledThreadPoolExecutor thread =
+        new ScheduledThreadPoolExecutor(
+            1, task -> new Thread(task, name), new ThreadPoolExecutor.DiscardPolicy());
+    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return thread;
   }
 
   private Opened openOrReplace(Options options, long scrubMs) throws RocksDBException, IOException {
@@ -226,8 +197,6 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   private void tend() throws RocksDBException, IOException {
-    presence.ensure();
-    inventory.refresh();
     if (hasPulled && folder.shrinkAside(Quotas.RESERVE_BYTES + Headroom.MAX_BALLAST_BYTES)) {
       log.accept("deleted tables from " + folder.aside() + " to make room");
     }
@@ -357,17 +326,68 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public void commit(Batch batch, Runnable whenDurable) {
     writer.execute(
         () -> {
-          try {
-            waits.begin();
-            write(batch);
-            waits.end();
+          if (tryToCommit(batch)) {
             replicaThread.execute(whenDurable);
-          } catch (RocksDBException | IOException e) {
-            stop(failure("a write failed", e));
-          } catch (DiskException e) {
-            stop(e);
           }
         });
+  }
+
+  /** No acknowledgement depends on this. It mends early, and keeps {@code /ready} true. */
+  private void takeStockWhileIdle() {
+    Runnable task =
+        () -> {
+          if (tryToCommit(new Batch())) {
+            takeStockWhileIdle();
+          }
+        };
+    var unused = writer.schedule(task, TENDING_INTERVAL_NS, TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns false if it has had to stop the node. */
+  private boolean tryToCommit(Batch batch) {
+    waits.begin();
+    try {
+      boolean writes = !batch.changes().isEmpty();
+      if (writes) {
+        write(batch);
+      }
+      takeStock(writes);
+      return true;
+    } catch (RocksDBException | IOException e) {
+      stop(failure("a write failed", e));
+    } catch (DiskException e) {
+      stop(e);
+    } finally {
+      waits.end();
+    }
+    return false;
+  }
+
+  private void takeStock(boolean hasWritten) throws RocksDBException, IOException {
+    waits.begin();
+    if (!mark.isInPlace()) {
+      throw new DiskException("the store has been deleted or replaced in " + folder.store());
+    }
+    Inventory.Flaw flaw = inventory.findFlaw(hasWritten);
+    if (flaw != null && flaw.isMendable()) {
+      log.accept("mending the store: " + flaw.words());
+      flush();
+      flaw = inventory.findFlaw(/* hasWritten= */ false);
+    }
+    if (flaw != null && !lacksFiles) {
+      log.accept("the next start would set the store aside: " + flaw.words());
+    }
+    lacksFiles = flaw != null;
+  }
+
+  /** Makes a table of what the logs should hold, and a new log, manifest and {@code CURRENT}. */
+  private void flush() throws RocksDBException, IOException {
+    write(new Batch()); // RocksDB keeps them all if it has nothing to flush.
+    headroom.lendForFlushing();
+    waits.begin();
+    try (FlushOptions options = new FlushOptions()) {
+      db.flush(options.setWaitForFlush(true).setAllowWriteStall(true));
+    }
   }
 
   /** For the others who use this disk, so that their waits are watched too. */
@@ -382,7 +402,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   @Override
   public boolean lacksFiles() {
-    return inventory.lacksFiles();
+    return lacksFiles;
   }
 
   private void write(Batch batch) throws RocksDBException, IOException {
@@ -399,11 +419,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
         }
       }
       mark.advance(rocks);
-      Presence.LogEnd before = presence.ensureBeforeWrite();
       db.write(synced, rocks);
-      presence.ensureWrittenAfter(before);
       mark.note();
-      inventory.refresh();
     }
     if (batch.changes().stream().anyMatch(Batch.DeleteRange.class::isInstance)) {
       keepUp(0, this::reclaim);

@@ -76,8 +76,8 @@ final class Scrubber {
       reader.open(table.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
-      // Otherwise a compaction has read and replaced it meanwhile.
-      if (tables().contains(table)) {
+      // A compaction may have replaced it. One that others have deleted is open, and serves peers.
+      if (!Files.notExists(table) && tables().contains(table)) {
         throw new RocksDBException(table + ": " + e.getMessage(), e.getStatus());
       }
     } finally {

@@ -1,8 +1,11 @@
 package fleetwarm.node.disk;
 
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -17,7 +20,7 @@ final class Tuning implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
 
   final Options options =
-      withSmallCompactions(new Options())
+      withSmallCompactions(withUnchangingManifests())
           .setCreateIfMissing(true)
           // A torn last write is normal after a power loss, so recovery stops at the first bad
           // record. The commit mark shows if that lost anything that had been synced.
@@ -28,7 +31,11 @@ final class Tuning implements AutoCloseable {
           .setMemtablePrefixBloomSizeRatio(0.05)
           .setMemtableWholeKeyFiltering(true)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setMaxOpenFiles(Descriptors.ofThisProcess().tables())
+          // All tables stay open, so peers can recover from them after they have been deleted.
+          .setMaxOpenFiles(-1)
+          // Waits sees the progress of the calling thread alone.
+          .setMaxFileOpeningThreads(1)
+          .setAvoidFlushDuringShutdown(true)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           .setKeepLogFileNum(2)
           .setTableFormatConfig(
@@ -39,6 +46,17 @@ final class Tuning implements AutoCloseable {
                   .setPinL0FilterAndIndexBlocksInCache(true)
                   .setBlockSize(16 << 10)
                   .setFilterPolicy(filter));
+
+  /** Each change makes a new manifest, since a write at the end of an old one would hide a cut. */
+  private static Options withUnchangingManifests() {
+    Properties settings = new Properties(); // The second has no setter.
+    settings.setProperty("max_manifest_file_size", "1");
+    settings.setProperty("max_manifest_space_amp_pct", "0");
+    try (DBOptions db = DBOptions.getDBOptionsFromProps(settings);
+        ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+      return new Options(db, family);
+    }
+  }
 
   /**
    * A compaction keeps its inputs until it ends, so its size is room that must stay free. Keys are

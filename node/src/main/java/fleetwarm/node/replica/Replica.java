@@ -128,6 +128,7 @@ public final class Replica {
     } else if (retirements.holds(publish.fingerprint())) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
+      store.recheck(); // It may have all the entries already.
       intake.publish(publish, this::receipt, whileServing(reply));
     }
   }

@@ -30,11 +30,14 @@ final class Commit {
   /** The names of the notes that it writes for each build. */
   final Map<BuildId, Set<String>> notes = new HashMap<>();
 
+  /** Whether it must take place even if it changes nothing. */
+  boolean isWanted;
+
   List<Hash> namesOf(BuildId build) {
     return names.computeIfAbsent(build, changed -> new ArrayList<>());
   }
 
   boolean isEmpty() {
-    return batch.changes().isEmpty();
+    return batch.changes().isEmpty() && !isWanted;
   }
 }

@@ -104,6 +104,11 @@ public final class Store {
     return disk.lacksFiles();
   }
 
+  /** Has the next {@link #whenDurable} wait for a new look at the files, changes or not. */
+  public void recheck() {
+    open.isWanted = true;
+  }
+
   public long freeBytes() {
     return disk.freeBytes();
   }

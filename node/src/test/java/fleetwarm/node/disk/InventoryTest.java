@@ -3,142 +3,102 @@ package fleetwarm.node.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.Options;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
 
 class InventoryTest {
-  private long changes;
+  @TempDir Path store;
+  private Tuning tuning;
+  private RocksDB db;
+  private Inventory inventory;
+
+  @BeforeEach
+  void open() throws Exception {
+    NativeLibrary.load();
+    tuning = new Tuning();
+    db = RocksDB.open(tuning.options, store.toString());
+    inventory = new Inventory(db, store);
+  }
+
+  @AfterEach
+  void close() {
+    db.close();
+    tuning.close();
+  }
 
   @Test
-  void refresh_whileTablesAndManifestsAreReplaced_lacksNothing(@TempDir Path store)
-      throws Exception {
-    NativeLibrary.load();
-    try (Options options = new Options().setCreateIfMissing(true).setMaxManifestFileSize(1);
-        RocksDB db = RocksDB.open(options, store.toString())) {
-      FutureTask<Boolean> compacting = new FutureTask<>(() -> compact(db), true);
-      new Thread(compacting).start();
-      boolean hasLacked = false;
-      try {
-        while (!compacting.isDone()) {
-          hasLacked |= lacksFiles(db, store);
-        }
-      } finally {
-        compacting.get();
+  void findFlaw_whileTablesAndManifestsAreReplaced_findsNone() throws Exception {
+    FutureTask<Void> compacting = new FutureTask<>(this::compactOften);
+    new Thread(compacting).start();
+    try {
+      while (!compacting.isDone()) {
+        db.put(new byte[] {2}, new byte[10]);
+        assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNull();
       }
-      assertThat(hasLacked).isFalse();
+    } finally {
+      compacting.get();
     }
   }
 
   @Test
-  void refresh_oneInventoryWhileManifestsAreReplaced_lacksNothing(@TempDir Path store)
-      throws Exception {
-    NativeLibrary.load();
-    try (Options options = new Options().setCreateIfMissing(true).setMaxManifestFileSize(1);
-        RocksDB db = RocksDB.open(options, store.toString())) {
-      Inventory inventory = new Inventory(db, store);
-      FutureTask<Boolean> compacting = new FutureTask<>(() -> compact(db), true);
-      new Thread(compacting).start();
-      boolean hasLacked = false;
-      try {
-        while (!compacting.isDone()) {
-          hasLacked |= lacksFilesNow(inventory, store);
-        }
-      } finally {
-        compacting.get();
-      }
-      assertThat(hasLacked).isFalse();
+  void findFlaw_zeroValuesThatEndAnywhereInABlock_findsNone() throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 20_000; i++) {
+      db.put(new byte[] {1}, new byte[random.nextInt(i % 1_000 == 0 ? 100_000 : 50)]);
+      assertThat(inventory.findFlaw(/* hasWritten= */ true)).isNull();
     }
+  }
+
+  @Test
+  void findFlaw_anotherProgramsLogInTheFolder_findsNone() throws Exception {
+    Files.writeString(store.resolve("20270108.log"), "the backup has run\n");
+    db.put(new byte[] {1}, new byte[1]);
+    assertThat(inventory.findFlaw(/* hasWritten= */ true)).isNull();
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "MANIFEST, copy, true",
-    "MANIFEST, cut, true",
-    "MANIFEST, move, false",
-    ".sst, copy, false",
-    ".sst, cut, true",
-    "CURRENT, copy, false",
-    "CURRENT, cut, true",
-    "CURRENT, older, true"
-  })
-  void refresh_fileWasTouched_lacksItIfAStartWould(
-      String kind, String how, boolean lacks, @TempDir Path store) throws Exception {
-    NativeLibrary.load();
-    try (Options options = new Options().setCreateIfMissing(true);
-        RocksDB db = RocksDB.open(options, store.toString())) {
-      writeTable(db);
-      Inventory inventory = new Inventory(db, store);
-      assertThat(lacksFilesNow(inventory, store)).isFalse();
-      Path file = newest(store, kind);
-      Path spare = store.resolve("spare");
-      byte[] bytes = Files.readAllBytes(file);
-      switch (how) {
-        case "copy" ->
-            Files.move(Files.write(spare, bytes), file, StandardCopyOption.REPLACE_EXISTING);
-        case "cut" -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
-        case "older" -> Files.writeString(file, "MANIFEST-000001\n");
-        default -> {
-          Files.move(file, spare);
-          assertThat(lacksFilesNow(inventory, store)).isTrue();
-          Files.move(spare, file);
-        }
-      }
-      assertThat(lacksFilesNow(inventory, store)).isEqualTo(lacks);
-      writeTable(db);
-      assertThat(lacksFilesNow(inventory, store)).isEqualTo(lacks);
+  @ValueSource(ints = {0, 50, 120, 200})
+  void findFlaw_logCutJustBeforeTheWrite_findsIt(int keptBytes) throws Exception {
+    byte[] value = new byte[100];
+    Arrays.fill(value, (byte) 7);
+    for (byte key = 0; key < 2; key++) {
+      db.put(new byte[] {key}, value);
+      assertThat(inventory.findFlaw(/* hasWritten= */ true)).isNull();
     }
-  }
-
-  private boolean lacksFilesNow(Inventory inventory, Path store)
-      throws RocksDBException, IOException {
-    Files.setLastModifiedTime(store, FileTime.fromMillis(1_000 * ++changes));
-    inventory.refresh();
-    return inventory.lacksFiles();
-  }
-
-  private static void writeTable(RocksDB db) throws RocksDBException {
-    db.put(new byte[] {1}, new byte[] {1});
-    try (FlushOptions options = new FlushOptions()) {
-      db.flush(options.setWaitForFlush(true));
+    try (RandomAccessFile log = new RandomAccessFile(log().toFile(), "rw")) {
+      log.setLength(keptBytes);
     }
+    db.put(new byte[] {2}, value);
+    assertThat(inventory.findFlaw(/* hasWritten= */ true).isMendable()).isTrue();
   }
 
-  private static Path newest(Path store, String kind) throws IOException {
+  private Path log() throws IOException {
     try (Stream<Path> files = Files.list(store)) {
-      return files
-          .filter(file -> file.getFileName().toString().contains(kind))
-          .max(Path::compareTo)
-          .orElseThrow();
+      return files.filter(file -> file.toString().endsWith(".log")).findAny().orElseThrow();
     }
   }
 
-  private static boolean lacksFiles(RocksDB db, Path store) throws RocksDBException, IOException {
-    Inventory inventory = new Inventory(db, store);
-    inventory.refresh();
-    return inventory.lacksFiles();
-  }
-
-  private static void compact(RocksDB db) {
-    try {
+  private Void compactOften() throws RocksDBException {
+    try (WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
       for (int i = 0; i < 100; i++) {
-        db.put(new byte[] {1}, new byte[] {(byte) i});
+        db.put(unlogged, new byte[] {1}, new byte[] {(byte) i});
         db.compactRange();
       }
-    } catch (RocksDBException e) {
-      throw new IllegalStateException(e);
     }
+    return null;
   }
 }

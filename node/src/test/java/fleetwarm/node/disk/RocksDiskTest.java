@@ -1,5 +1,6 @@
 package fleetwarm.node.disk;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import fleetwarm.node.LocalCluster;
 import fleetwarm.node.replica.Quotas;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,8 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDiskTest {
@@ -234,21 +238,73 @@ class RocksDiskTest {
     try (RocksDisk disk = open()) {
       assertThat(disk.contains(new byte[] {1})).isTrue();
     }
-    assertThat(log).isEmpty();
+    assertThat(log).singleElement().asString().startsWith("mending the store");
+  }
+
+  static Stream<Arguments> faults() {
+    return Stream.of("MANIFEST", ".log", ".sst", "CURRENT")
+        .flatMap(
+            kind ->
+                Stream.of("deleted", "emptied", "cut", "rotated", "copied")
+                    .flatMap(
+                        how ->
+                            Stream.of(
+                                Arguments.of(kind, how, true), Arguments.of(kind, how, false))));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"MANIFEST", ".sst", "CURRENT"})
-  void lacksFiles_oneWasDeleted_saysSoAndStillReads(String kind) throws Exception {
+  @MethodSource("faults")
+  void commit_afterAFaultInAFile_lacksFilesJustIfTheNextStartDoes(
+      String kind, String how, boolean writes) throws IOException {
+    boolean isLost = kind.equals(".sst") && !how.equals("copied");
     try (RocksDisk disk = open()) {
       put(disk, 1);
     }
-    try (RocksDisk disk = open()) {
+    try (RocksDisk disk = new RocksDisk(folder, Runnable::run, log::add, 60_000)) {
       put(disk, 2);
-      assertThat(disk.lacksFiles()).isFalse();
-      Files.delete(newest(folder, kind));
-      LocalCluster.await("the lack", disk::lacksFiles);
-      assertThat(disk.contains(new byte[] {1})).isTrue();
+      spoil(newest(folder, kind), how);
+      if (writes) {
+        put(disk, 3);
+      } else {
+        commit(disk, new Batch());
+      }
+      assertThat(disk.lacksFiles()).isEqualTo(isLost);
+    }
+    try (RocksDisk disk = open()) {
+      assertThat(IntStream.of(1, 2, 3).filter(key -> disk.contains(new byte[] {(byte) key})))
+          .hasSize(isLost ? 0 : writes ? 3 : 2);
+    }
+  }
+
+  @Test
+  void get_allTablesDeletedRightAfterAStart_readsOn() throws IOException {
+    try (RocksDisk disk = open()) {
+      fill(disk, 1, 200);
+    }
+    try (RocksDisk disk = new RocksDisk(folder, Runnable::run, log::add, 0)) {
+      for (File table : folder.resolve("store").toFile().listFiles()) {
+        if (table.getName().endsWith(".sst")) {
+          Files.deleteIfExists(table.toPath());
+        }
+      }
+      List<byte[]> kept = new ArrayList<>();
+      disk.scan(new byte[] {1}, new byte[] {1}, (key, value) -> kept.add(key));
+      assertThat(kept).hasSize(200 * 256);
+    }
+  }
+
+  private void spoil(Path file, String how) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Path spare = folder.resolve("copy");
+    switch (how) {
+      case "deleted" -> Files.delete(file);
+      case "rotated" -> Files.move(Files.createFile(spare), file, ATOMIC_MOVE);
+      case "copied" -> Files.move(Files.write(spare, bytes), file, ATOMIC_MOVE);
+      default -> {
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+          open.setLength(how.equals("cut") ? bytes.length - 1 : 0);
+        }
+      }
     }
   }
 

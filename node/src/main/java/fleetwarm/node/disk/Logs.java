@@ -1,0 +1,70 @@
+package fleetwarm.node.disk;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Reads back by name what RocksDB appends to its logs, which hold the commits that are in no table
+ * yet. RocksDB goes on at its old offset, so a log that was cut grows again with zeros in the gap.
+ * That spoils the last record that was read, so each check begins with that one.
+ */
+final class Logs {
+  private static final Pattern NAME = Pattern.compile("([0-9]{1,18})[.]log");
+
+  /** How far one log has been read. */
+  private record Reading(long number, long lastRecord, long end) {}
+
+  private final RocksDB db;
+  private final Path store;
+  private final Map<Path, Reading> readings = new HashMap<>();
+
+  Logs(RocksDB db, Path store) {
+    this.db = db;
+    this.store = store;
+  }
+
+  /** Returns whether any has grown since the last call. Throws if one has lost something. */
+  boolean check() throws RocksDBException, IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(store)) {
+      for (Path file : files) {
+        Matcher name = NAME.matcher(file.getFileName().toString());
+        if (name.matches()) {
+          readings.putIfAbsent(file, new Reading(Long.parseLong(name.group(1)), 0, 0));
+        }
+      }
+    }
+    long firstNeeded = firstNeeded();
+    readings.values().removeIf(reading -> reading.number() < firstNeeded);
+    boolean hasGrown = false;
+    for (Map.Entry<Path, Reading> log : readings.entrySet()) {
+      Reading before = log.getValue();
+      try {
+        log.setValue(readOn(log.getKey(), before));
+        hasGrown |= log.getValue().end() > before.end();
+      } catch (IOException e) {
+        // Otherwise it held no commit, or has just become a table.
+        if (before.end() > 0 && before.number() >= firstNeeded()) {
+          throw e;
+        }
+      }
+    }
+    return hasGrown;
+  }
+
+  private static Reading readOn(Path file, Reading before) throws IOException {
+    long end = Math.max(Files.size(file), before.end());
+    return new Reading(before.number(), Records.check(file, before.lastRecord(), end), end);
+  }
+
+  private long firstNeeded() throws RocksDBException {
+    return db.getLongProperty("rocksdb.min-log-number-to-keep");
+  }
+}
