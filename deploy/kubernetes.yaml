@@ -21,6 +21,8 @@ metadata:
   name: fleetwarm
 spec:
   maxUnavailable: 1
+  # Do not add "unhealthyPodEvictionPolicy: AlwaysAllow". Nodes that lack files are not ready, but
+  # may hold the last copies of entries, and it would let a drain evict them together.
   selector:
     matchLabels:
       app.kubernetes.io/name: fleetwarm
@@ -88,10 +90,12 @@ spec:
           ports:
             - name: cache
               containerPort: 7400
+          # A node listens once its store is open, which takes minutes on a slow disk. It exits by
+          # itself if that makes no headway for a minute, so this allows an hour.
           startupProbe:
             httpGet: {path: /live, port: cache}
             periodSeconds: 2
-            failureThreshold: 30
+            failureThreshold: 1800
           livenessProbe:
             httpGet: {path: /live, port: cache}
             timeoutSeconds: 5

@@ -86,3 +86,12 @@ finish() {
   cat report
   exit "$wrong"
 }
+
+# Waits until two nodes of three give packs and save nothing, as after one of them has restarted.
+await_unconfirmed_pair() {
+  tries=0
+  until [ "$("$launcher" status 2>&1 | grep -c 'serving, .*unconfirmed')" = 2 ]; do
+    [ $((tries += 1)) -lt 120 ] || broken "the two nodes do not serve"
+    sleep 0.5
+  done
+}

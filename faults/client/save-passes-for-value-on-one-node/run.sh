@@ -1,5 +1,5 @@
 #!/bin/sh
-# With two of three nodes down, KeyedCache.save() passes for a value that it got from the third.
+# While only one node of three acknowledges, KeyedCache.save() passes for a value that it got in a pack.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/clients/embed.sh"
 compile classes -cp "$api" "$here/../../lib/clients/Keyed.java" "$here/Engine.java"
@@ -28,6 +28,8 @@ all_ready
 kill -9 "$n1" "$n2"
 wait "$n1" "$n2" 2>/dev/null
 n1='' n2=''
+start 1
+await_unconfirmed_pair
 for try in 1 2 3 4 5; do
   got=$(engine 3000)
   [ "$got" = 'compiled, not saved' ] || break
@@ -36,7 +38,6 @@ echo "expected, with one node of three: fetched, not saved"
 echo "got, at try $try: $got"
 [ "$got" != 'fetched, saved' ] || exit 1
 [ "$got" = 'fetched, not saved' ] || broken "$(cat err)"
-start 1
 start 2
 all_ready
 got=$(engine 60000)

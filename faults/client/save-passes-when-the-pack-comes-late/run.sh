@@ -1,5 +1,5 @@
 #!/bin/sh
-# With two of three nodes down, KeyedCache.save() passes if the third's pack comes while it waits.
+# While only one node of three acknowledges, KeyedCache.save() passes if a pack with the value comes while it waits.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/clients/embed.sh"
 compile classes -cp "$api" "$here/../../lib/clients/Keyed.java" "$here/Engine.java"
@@ -29,7 +29,9 @@ kill -9 "$n1" "$n2"
 wait "$n1" "$n2" 2>/dev/null
 n1='' n2=''
 
-# The first try leaves the value on the one node. The control gets it from there before it saves.
+start 1
+await_unconfirmed_pair
+# The first try leaves the value on the one node. The control gets it in a pack before it saves.
 for try in 1 2 3 4 5; do
   got=$(engine patient 3000)
   [ "$got" = 'compiled, not saved' ] || break
@@ -37,25 +39,17 @@ done
 echo "control, with one node of three and a prompt pack: $got"
 [ "$got" = 'fetched, not saved' ] || broken "$(cat err)"
 
-# The same, but the node is a moment late.
-kill -STOP "$n0"
+# The same, but the nodes are a moment late.
+kill -STOP "$n0" "$n1"
 : >err
 engine hasty 6000 >got &
 client=$!
 until grep -q saving err || ! kill -0 "$client" 2>/dev/null; do sleep 0.05; done
 sleep 0.2
-kill -CONT "$n0"
+kill -CONT "$n0" "$n1"
 wait "$client" || broken "$(cat err)"
 echo "expected, with one node of three and a late pack: compiled, not saved"
 echo "got: $(cat got)"
 [ "$(cat got)" != 'compiled, not saved' ] || exit 0
 [ "$(cat got)" = 'compiled, saved' ] || broken "$(cat err)"
-
-kill -9 "$n0"
-wait "$n0" 2>/dev/null
-n0=''
-rm -rf node0
-start_all
-echo "expected of a saved value, after one disk of three is lost: fetched, saved"
-echo "got: $(engine patient 10000)"
 exit 1

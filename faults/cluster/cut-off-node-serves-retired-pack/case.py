@@ -1,11 +1,19 @@
+import time
+
 from rig import FAR, NEAR, Clients, Rig, case, fingerprint
 
 
-def boot(c, name, build):
-    """How many entries an instance gets from node 2."""
+def boot(c, name, build, is_cut_off=False):
+    """How many entries an instance gets from node 2. One that is cut off may refuse, and so gives none."""
     c("watch", name, build, group=FAR, at=[2])
-    assert c("booted", name, 60_000) == ["true"]
-    return int(c("count", name)[0])
+    deadline = time.time() + 60
+    while c("booted", name, 100) != ["true"]:
+        if is_cut_off and "cut off" in " ".join(c("counters", name)):
+            break
+        assert time.time() < deadline, "neither a pack nor a refusal"
+    count = int(c("count", name)[0])
+    c("unwatch", name)
+    return count
 
 
 def trial(r, c, build, cut_first):
@@ -21,7 +29,7 @@ def trial(r, c, build, cut_first):
     retired = r.admin("retire", fingerprint(build)).returncode == 0
     assert retired or cut_first
     cut()
-    got = boot(c, build, build)
+    got = boot(c, build, build, is_cut_off=True)
     r.heal()
     r.ready(*r.members)
     kept = last in c("fetch", build, last, 30_000)

@@ -1,8 +1,9 @@
 #!/bin/sh
-# With one idle instance on each of 2,000 builds, a node reloads all their reports at every beat, and dies of a full heap.
-# About 5 minutes. BUILDS, ENTRIES and NODES change the size; NODE_CORES and CLIENT_CORES pin the processes.
+# With idle instances of more builds than it keeps packs for, a node reloads all their reports at every beat, and dies of a full heap.
+# The heap is smaller than the default, and so the fleet. lib/many-builds has both in full.
 here=$(cd "$(dirname "$0")" && pwd)
 # shellcheck source=/dev/null
 . "$here/../../lib/nodes.sh"
-start_nodes "${NODES:-1}"
-run_case "$here/Case.java" "${BUILDS:-2000}" "${ENTRIES:-3200}"
+export FLEETWARM_JAVA_OPTS=-Xmx128m
+start_nodes 1
+run_case "$here/Case.java"

@@ -19,17 +19,18 @@ def main():
         c("watch", build, build, at=[0])
         assert c("booted", build, 30_000) == ["true"]
         c("unwatch", build)
-    r.kill(1, 2)
-    r.shape([0], [NEAR], both=False, rate=4_000_000)
+    r.kill(*r.members)
+    r.restart(0, 1, confirmed=False)  # They give packs and refuse polls, so a side feed goes on.
+    r.shape([0, 1], [NEAR], both=False, rate=4_000_000)
     for build in builds:
         c("watch", build, build)
-        assert c("booted", build, 60_000) == ["true"], "the lone survivor gave no pack"
-    r.kill(0)
+        assert c("booted", build, 60_000) == ["true"], "the survivors gave no pack"
+    r.kill(0, 1)
     time.sleep(8)  # The pauses have doubled up to their limit.
     before = {build: requests(c, build) for build in builds}
     time.sleep(SECONDS)
     small, large = ((requests(c, build) - before[build]) / SECONDS for build in builds)
-    print("the lone survivor has died too; expected pauses of up to 1.6 s, and so under 4 requests a second")
+    print("the survivors have died too; expected pauses of up to 1.6 s, and so under 4 requests a second")
     print(f"control, after a pack of 3 MB: {small} requests a second")
     print(f"after a pack of 8 MB: {large} requests a second")
     return could_not_run("the control asked too often") if small >= 4 else large > 8

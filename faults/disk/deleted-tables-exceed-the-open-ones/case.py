@@ -11,7 +11,7 @@ def loses(descriptors):
     assert c("fill", "old", 200, 1_000_000) == ["200"]
     (digest,) = c("publish", "pay", "r", 1, 100)
     assert all(digest in c("fetch", "pay", digest, 60_000, at=[slot]) for slot in r.members)
-    time.sleep(5)  # For compactions.
+    r.settle(*r.members)
     for slot in r.members:
         held, tables = set(open_files(r.nodes[slot].pid)), list(r.data(slot).glob("store/*.sst"))
         print(f"ulimit -n {descriptors}: {sum(str(t) in held for t in tables)} of {len(tables)} tables are open")

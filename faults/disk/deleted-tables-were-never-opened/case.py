@@ -18,15 +18,17 @@ def loses(title, has_restarted):
     for slot in r.members * has_restarted:  # As in an upgrade.
         r.kill(slot)
         r.restart(slot)
-    time.sleep(8)  # For compactions and the scrubber.
+    r.settle(*r.members)
     for slot in r.members:
         held, found = set(open_files(r.nodes[slot].pid)), tables(r, slot)
         print(f"{title}: node {slot} has {len(found)} tables, {sum(str(t) in held for t in found)} of them open")
         for table in found:
             table.unlink(missing_ok=True)
-    time.sleep(3)
-    if not all("restart such nodes one at a time" in r.get(slot, "/ready", 10)[1] for slot in r.members):
-        could_not_run("not every node asks for a restart in turn")
+    deadline = time.time() + 60
+    while not all("restart such nodes one at a time" in r.get(slot, "/ready", 10)[1] for slot in r.members):
+        if time.time() > deadline:
+            could_not_run("not every node asks for a restart in turn")
+        time.sleep(0.1)
 
     for slot in r.members:
         r.kill(slot)

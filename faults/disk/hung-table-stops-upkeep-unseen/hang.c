@@ -1,5 +1,5 @@
 /* A table's first block takes 0.3 s, so a start leaves tables to the scrubber. With $BAD set, the first table
- * that only upkeep reads is bad: $BAD becomes a link to it, and its reads never end, on any thread. */
+ * that upkeep reads is bad: $BAD becomes a link to it, and its reads never end, on any thread. */
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
@@ -8,17 +8,13 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static char was_read[1 << 16];
-
 ssize_t pread(int fd, void *bytes, size_t count, off_t at) {
   const char *bad = getenv("BAD");
   char link[40], path[1024] = "", target[1024] = "", thread[17] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
   if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".sst")) {
-    unsigned short table = atoi(strrchr(path, '/') + 1);
     prctl(PR_GET_NAME, thread);
-    if (bad && !was_read[table] && !strcmp(thread, "upkeep")) (void)!symlink(path, bad);
-    was_read[table] = 1;
+    if (bad && !strcmp(thread, "upkeep")) (void)!symlink(path, bad);
     if (bad && readlink(bad, target, sizeof target - 1) > 0 && !strcmp(target, path))
       for (;;) pause();
     if (at == 0) usleep(300000);

@@ -1,14 +1,23 @@
+import contextlib
 import os
 import time
 
 from rig import Clients, Rig, case, could_not_run
 
 
-def seconds_until_written(file, limit):
-    size, began = file.stat().st_size, time.time()
-    while file.stat().st_size == size and time.time() - began < limit:
+def manifest(store):
+    """The one that the next start would read, and its size."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):
+            file = store / (store / "CURRENT").read_text().strip()
+            return file, file.stat().st_size
+
+
+def await_change(store, limit):
+    before, deadline = manifest(store), time.time() + limit
+    while manifest(store) == before and time.time() < deadline:
         time.sleep(0.02)
-    return time.time() - began
+    return manifest(store) != before
 
 
 def loses(title, retires):
@@ -16,25 +25,24 @@ def loses(title, retires):
     r = Rig(1, disks=True)
     c = Clients(r, "256m")
     assert c("fill", "old", 200, 200_000) + c("fill", "kept", 100, 200_000) == ["200", "100"]
-    time.sleep(3)
-    (manifest,) = (r.data(0) / "store").glob("MANIFEST-*")
+    r.settle(0)
+    store = r.data(0) / "store"
     r.disk(0, sync_ms=1500)  # It stands for a longer compaction.
     if retires:
         assert c("retire", "old") == ["1"]
-        seconds_until_written(manifest, 20)
+        assert await_change(store, 120), "the retire changed no table"
     time.sleep(0.2)
-    os.truncate(manifest, 0)
-    gap = seconds_until_written(manifest, 10)
-    if gap < 2:
-        could_not_run("RocksDB appended too soon")
+    os.truncate(manifest(store)[0], 0)
+    has_changed = await_change(store, 120 if retires else 10)
+    assert has_changed or not retires, "the cut came after the compaction"
     r.disk(0)
-    time.sleep(4)
+    r.settle(0)
     saved = c("publish", "pay", "r", 1, 100, 5_000)
     r.kill(0)
     r.start(0, flags=["--accept-loss"])
     r.ready(0)
     lost = [digest for digest in saved if digest not in c("fetch", "pay", digest, 30_000)]
-    print(f"{title}, no append for {gap:.0f} s: expected 0 lost; got {len(saved)} saved, {len(lost)} lost")
+    print(f"{title}: expected 0 lost; got {len(saved)} saved, {len(lost)} lost")
     c.close(), r.close()
     return bool(lost)
 

@@ -497,6 +497,7 @@ public final class Clients {
                       .filter(e -> !Note.isNote(e.routine()))
                       .map(Clients::digest)
                       .collect(joining(" "));
+              boolean isWhole = head.position().length > 0 && !isPartial(head);
               log(
                   "poll",
                   began,
@@ -504,7 +505,7 @@ public final class Clients {
                   id,
                   at.port(),
                   build,
-                  position.length == 0 ? "boot" : "feed",
+                  position.length > 0 ? "feed" : isWhole ? "boot" : "part",
                   got);
               position = head.position();
               if (random().nextInt(20) > 0) continue;
@@ -512,6 +513,11 @@ public final class Clients {
             at = addresses.get(random().nextInt(addresses.size()));
           }
         });
+  }
+
+  /** From its words, so that this also compiles against a release that has no such field. */
+  static boolean isPartial(Answer.Segments head) {
+    return head.toString().contains("isPartial=true");
   }
 
   Watcher watch(String build, String cohort, boolean quiet) {

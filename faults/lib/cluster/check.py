@@ -130,20 +130,21 @@ class Record:
                             self.breach("C7 saved can be fetched", began, e.name)
 
     def polls(self):
-        """Each poll on the wire owes all that was saved before it: of what is older than its pack, the routine."""
+        """Each poll and whole pack owes all that was saved before it: of what is older than the pack, the routine."""
         pollers = {}
         for began, ended, who, port, build, kind, *got in sorted(self.rows["poll"]):
             p = pollers.setdefault(who, Item(boot=None, got=set(), routines=set(), checked=0))
             self.counts["polls"] += 1
             for digest in got:
-                self.returned(build, digest, began if kind == "feed" else 0)
+                self.returned(build, digest, began)
                 p.got.add(digest)
                 p.routines.add(getattr(self.entries.get(digest), "routine", None))
-            if kind == "boot":
-                p.boot = float(ended)
-                continue
             if self.within("minority", began, float(ended), port):
                 self.breach("C12 a minority refuses reads", began, f"a poll at {port}")
+            if kind != "feed":
+                p.boot = float(ended)
+            if kind == "part":
+                continue
             saves = self.saves[build]
             while p.checked < len(saves) and (e := saves[p.checked]).saved < began:
                 p.checked += 1
@@ -240,6 +241,8 @@ def blind_spots():
         "B5/C1": ["minority 5 25 near"],
         "O9": ["retire 22 25 near b 1", "fetch 30 40 near b n whole d"],
         "C4/C7 a poll": [boot, "poll 30 40 p 1 b feed"],
+        "O9 retired": ["retire 22 25 near b 1", "poll 30 40 p 1 b part d"],
+        "C4/C7 a poll brings every saved": ["poll 30 40 p 1 b boot"],
         "C10": ["doubt 25 45 -", "fetch 30 40 near b q whole"],
         "C12": ["minority 25 45 1", "ask 30 40 1 b n whole d"],
         "C6": ["minority 25 9000 1", "ready 4000 4001 1 200"],

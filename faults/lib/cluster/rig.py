@@ -314,6 +314,15 @@ class Rig:
     def free_mb(self, slot):
         return shutil.disk_usage(self.data(slot)).free >> 20
 
+    def settle(self, *slots):
+        """Waits for flushes and compactions: until no table has come, grown or gone in 30 looks."""
+        seen, calm = None, 0
+        while calm < 30:
+            time.sleep(0.1)
+            with contextlib.suppress(FileNotFoundError):
+                sizes = {table: table.stat().st_size for slot in slots for table in self.data(slot).glob("store/*.sst")}
+                seen, calm = sizes, calm + 1 if sizes == seen else 0
+
     def supervise(self):
         """Starts again the nodes that have ended, and returns how many."""
         ended = [slot for slot, node in self.nodes.items() if node.poll() is not None]

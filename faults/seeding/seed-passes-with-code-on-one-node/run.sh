@@ -1,5 +1,5 @@
 #!/bin/sh
-# With two of three nodes down, a second 'run --seed' exits with 0, though its code is on one node only.
+# A second 'run --seed' exits with 0, though only one node of three has acknowledged the code that it received.
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes --release 17 "$here/Guest.java"
 kill "$node"
@@ -36,6 +36,8 @@ sleep 3
 guest --seed
 echo "control, the first seeder with two of three nodes down: $result"
 case $result in 'exit 1,'*) ;; *) broken "the control failed: $(cat err)" ;; esac
+start 1
+await_unconfirmed_pair
 for try in 1 2 3; do
   guest --seed
   case $result in 'exit 0,'*) break ;; esac
@@ -43,17 +45,7 @@ done
 second=$result
 echo "expected of the same command, run again: exit 1"
 echo "got, at try $try: $second"
-case $second in 'exit 0,'*) ;; *) exit 0 ;; esac
-
-# One node of three loses its disk, and is replaced.
-kill -9 "$n0"
-wait "$n0" 2>/dev/null
-n0=''
-rm -rf node0
-start 1
-start 2
-start 0
-all_ready
-guest
-echo "an instance, after that one node has been replaced: $result"
-exit 1
+case $second in
+'exit 0,'*) exit 1 ;;
+*'installed_from_cache: 0,'*) broken "the seeder received no code" ;;
+esac

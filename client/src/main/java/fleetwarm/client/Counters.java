@@ -23,6 +23,7 @@ import java.util.Map;
  * @param failures throwables that the client's threads survived, such as a {@link Receiver}'s
  * @param full whether publishes are waiting for room in the cache
  * @param minority whether the addresses name no majority of the nodes
+ * @param partial whether the pack may lack saved entries, and no poll has brought them since
  */
 public record Counters(
     boolean reachable,
@@ -41,7 +42,8 @@ public record Counters(
     long left,
     long failures,
     boolean full,
-    boolean minority) {
+    boolean minority,
+    boolean partial) {
   /** Adds them under the names that {@code --stats} gives them. */
   public void addTo(Map<String, Number> statistics) {
     statistics.put("published_saved", saved);
@@ -56,6 +58,7 @@ public record Counters(
     statistics.put("entries_left", left);
     statistics.put("bytes_received", packBytes + feedBytes);
     statistics.put("pack_bytes", packBytes);
+    statistics.put("pack_partial", partial ? 1 : 0);
     statistics.put("pack_fetch_ms", bootNs / 1e6);
   }
 }

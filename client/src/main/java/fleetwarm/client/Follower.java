@@ -145,6 +145,7 @@ final class Follower implements Runnable {
       endSideFeed();
     }
     position = answer.position();
+    network.meters.partial = answer.isPartial();
     emptyAnswers = answer.nonces().isEmpty() ? emptyAnswers + 1 : 0;
     reports.oneIn = Math.max(1, answer.reportOneIn());
     connected = true;
@@ -182,7 +183,7 @@ final class Follower implements Runnable {
     Race race = new Race(links, node, widthAfter(failures, links), patience.begin());
     try {
       if (connected) {
-        // A node that is cut off still serves a pack, so the poll after one is not a long poll.
+        // A pack may be partial, or have taken long, so the poll after one is not a long poll.
         int waitMs = justBooted ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
         int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + POLL_SLACK_MS;
         patience.excuse(race.startOnKeptConnection(request(waitMs), silenceMs));

@@ -26,6 +26,7 @@ class Meters {
   volatile boolean full;
   volatile String problem = "";
   volatile long bootNs;
+  volatile boolean partial;
 
   /** Empty, or the complaint. It outranks every other problem. */
   volatile String minority = "";
@@ -70,6 +71,7 @@ class Meters {
         left.get(),
         failures.get(),
         full,
-        !minority.isEmpty());
+        !minority.isEmpty(),
+        partial);
   }
 }

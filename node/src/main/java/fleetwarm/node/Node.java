@@ -122,7 +122,7 @@ public final class Node implements AutoCloseable {
         "ulimit -n lowers the disk quota to {} bytes; raise it to {} for all of --disk-quota",
         descriptors.storeBytes(),
         Descriptors.limitFor(wanted.diskBytes()));
-    return new Quotas(wanted.buildBytes(), descriptors.storeBytes());
+    return new Quotas(wanted.buildBytes(), wanted.serviceBytes(), descriptors.storeBytes());
   }
 
   private void tick(Replica replica) {

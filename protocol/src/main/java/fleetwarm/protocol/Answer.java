@@ -102,13 +102,19 @@ public sealed interface Answer
    * @param position the follower's {@link Cursor#position} once it has read them all
    * @param reportOneIn the follower should report one outcome in so many
    * @param crowd about how many instances of the build and cohort follow at this node
+   * @param isPartial whether this is of a pack that may lack saved entries
    */
-  record Segments(byte[] position, int reportOneIn, int crowd, List<byte[]> nonces)
+  record Segments(
+      byte[] position, int reportOneIn, int crowd, List<byte[]> nonces, boolean isPartial)
       implements Answer {
     static final int KIND = 3;
 
     private static final int POLLS_PER_MS = 3;
     private static final int MAX_GAP_MS = 400;
+
+    public Segments(byte[] position, int reportOneIn, int crowd, List<byte[]> nonces) {
+      this(position, reportOneIn, crowd, nonces, false);
+    }
 
     /**
      * The least time from the start of this poll to the start of the next. A large crowd takes
@@ -119,13 +125,20 @@ public sealed interface Answer
     }
 
     static Segments read(ByteReader in) {
-      Segments answer =
-          new Segments(
-              Fields.readPosition(in), Fields.readInt(in), Fields.readInt(in), new ArrayList<>());
+      byte[] position = Fields.readPosition(in);
+      int reportOneIn = Fields.readInt(in);
+      int crowd = Fields.readInt(in);
+      List<byte[]> nonces = new ArrayList<>();
       for (int left = in.count(); left > 0; left--) {
-        answer.nonces.add(in.raw(Sealer.NONCE_BYTES));
+        nonces.add(in.raw(Sealer.NONCE_BYTES));
       }
-      return answer;
+      boolean isPartial = in.remaining() > 0 && Fields.readFlag(in);
+      return new Segments(position, reportOneIn, crowd, nonces, isPartial);
+    }
+
+    @Override
+    public Answer forFirstRevision() {
+      return new Segments(position, reportOneIn, crowd, nonces);
     }
 
     @Override
@@ -133,6 +146,9 @@ public sealed interface Answer
       out.u8(KIND).bytes(position).unsigned(reportOneIn).unsigned(crowd).unsigned(nonces.size());
       for (byte[] nonce : nonces) {
         out.raw(nonce);
+      }
+      if (isPartial) {
+        Fields.writeFlag(out, true);
       }
     }
   }

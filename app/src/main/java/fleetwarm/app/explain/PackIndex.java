@@ -28,6 +28,9 @@ public final class PackIndex implements Receiver {
       if (!index.whole.await(TIMEOUT_S, TimeUnit.SECONDS)) {
         throw new IOException("cannot fetch the build's pack: " + client.counters().problem());
       }
+      if (client.counters().partial()) {
+        throw new IOException("the build's pack may lack saved entries; see 'fleetwarm status'");
+      }
       return List.copyOf(index.routines);
     }
   }

@@ -7,12 +7,15 @@ import com.google.gson.JsonObject;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
 import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -134,8 +137,10 @@ final class StatusCommand implements Callable<Integer> {
     if (!fleets.isEmpty()) {
       out.println();
     }
+    Map<Hash, List<String>> namesOfBuilds = new HashMap<>();
+    survey.builds().forEach(build -> namesOfBuilds.put(build.fingerprint(), build.notes().names()));
     for (Fleet fleet : fleets) {
-      List<String> names = survey.namesOf(fleet.fingerprint());
+      List<String> names = namesOfBuilds.getOrDefault(fleet.fingerprint(), List.of());
       out.printf(
           "%.16s%s: %d of %d instances are warm%n",
           fleet.fingerprint(),

@@ -151,14 +151,6 @@ record Survey(List<NodeAnswer> answers) {
     return builds().stream().filter(build -> build.notes().names().contains(name)).toList();
   }
 
-  /** None if the cache holds nothing of the build. */
-  List<String> namesOf(Hash fingerprint) {
-    return builds().stream()
-        .filter(build -> build.fingerprint().equals(fingerprint))
-        .flatMap(build -> build.notes().names().stream())
-        .toList();
-  }
-
   /** The one build that has this name or whose fingerprint starts so. */
   Build find(String wanted) {
     String digits = wanted.toLowerCase(Locale.ROOT);

@@ -2,8 +2,11 @@ package fleetwarm.node.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.StreamCorruptedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,7 +31,16 @@ final class Inventory {
    *
    * @param isMendable whether a flush ends it, as that replaces every file but the tables
    */
-  record Flaw(String words, boolean isMendable) {}
+  record Flaw(String words, boolean isMendable) {
+    /** A flush would only stop the node if the disk fails its reads. */
+    static Flaw of(String file, IOException cause) {
+      return new Flaw(
+          "cannot read " + file + " whole: " + cause,
+          cause instanceof NoSuchFileException
+              || cause instanceof EOFException
+              || cause instanceof StreamCorruptedException);
+    }
+  }
 
   /** The list of the tables. By {@link Tuning} it never changes: each change makes a new one. */
   private record Manifest(String name, long bytes) {}
@@ -38,6 +50,7 @@ final class Inventory {
   private final Logs logs;
   private final Map<Path, Long> tableBytes = new HashMap<>();
   private Manifest listed = new Manifest("", 0);
+  private boolean hasMissedAWrite;
 
   Inventory(RocksDB db, Path store) {
     this.db = db;
@@ -45,15 +58,22 @@ final class Inventory {
     logs = new Logs(db, store);
   }
 
-  /** {@code hasWritten} says that there has been one write since the last call. */
+  /**
+   * {@code hasWritten} says that there has been one write since the last call. The caller must
+   * flush after a flaw that is mendable.
+   */
   @Nullable Flaw findFlaw(boolean hasWritten) throws RocksDBException {
     // Logs come first, since commits move from them into tables meanwhile.
     try {
-      if (!logs.check() && hasWritten) {
-        return new Flaw("no log has the last commit", true);
+      boolean isLogged = (logs.check() || !hasWritten) && !hasMissedAWrite;
+      hasMissedAWrite = false;
+      if (!isLogged) {
+        return new Flaw("no log is known to have the last commit", true);
       }
     } catch (IOException e) {
-      return new Flaw("a log is not whole: " + e, true);
+      Flaw flaw = Flaw.of("a log", e);
+      hasMissedAWrite = (hasMissedAWrite || hasWritten) && !flaw.isMendable();
+      return flaw;
     }
     while (true) {
       Manifest manifest = manifest();
@@ -66,7 +86,7 @@ final class Inventory {
         }
         flaw = findFlaw(manifest, current);
       } catch (IOException e) {
-        flaw = new Flaw("the manifest is not whole: " + e, true);
+        flaw = Flaw.of("CURRENT or the manifest", e);
       }
       // RocksDB itself deletes the files of an earlier manifest.
       if (flaw == null || manifest.equals(manifest())) {

@@ -2,7 +2,9 @@ package fleetwarm.node.disk;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.StreamCorruptedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -20,8 +22,9 @@ final class Records {
   private Records() {}
 
   /**
-   * Returns where the last record starts, or the padding before it. Throws unless whole records
-   * fill the file from {@code start} to {@code end}.
+   * Returns where the last record starts, or the padding before it. Throws {@link
+   * StreamCorruptedException} or {@link EOFException} unless whole records fill the file from
+   * {@code start} to {@code end}.
    */
   static long check(Path file, long start, long end) throws IOException {
     try (DataInputStream in =
@@ -40,7 +43,7 @@ final class Records {
         int length = Character.reverseBytes(in.readChar());
         int read = in.readNBytes(body, 0, Math.min(1 + length, BLOCK_BYTES));
         if (read != 1 + length || checksum != checksumOf(body, read)) {
-          throw new IOException(file + " is damaged at byte " + at);
+          throw new StreamCorruptedException(file + " is damaged at byte " + at);
         }
         at += HEADER_BYTES + length;
       }

@@ -8,16 +8,26 @@ import fleetwarm.node.replica.PeerMessage;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Sealer;
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The replica's network: sealed messages over a link to each peer. */
+/** The replica's network: sealed messages over two links to each peer. */
 public final class PeerNetwork implements Network {
+  /**
+   * Gossip has its own, so that it never leaves a pull without a connection. It dials anew whenever
+   * pulls do, since they are first to notice that the member has moved.
+   */
+  private record Links(PeerLink pulls, PeerLink gossip) {}
+
   private final PeerFrames frames;
   private final EventLoop loop;
   private final Executor replicaThread;
-  private final List<PeerLink> links;
+  private final List<Links> links = new ArrayList<>();
 
   /** {@code lookups} needs a thread for each member, or one slow name holds up the others. */
   public PeerNetwork(
@@ -30,12 +40,21 @@ public final class PeerNetwork implements Network {
     this.loop = loop;
     this.replicaThread = replicaThread;
     frames = new PeerFrames(sealer);
-    links =
-        members.names().stream()
-            .map(
-                name ->
-                    new PeerLink(Address.parseList(name).get(0), loop, lookups, log, this::stop))
-            .toList();
+    PeerLink.Lookups names = (host, then) -> lookups.execute(() -> then.accept(lookUp(host)));
+    for (String name : members.names()) {
+      Address address = Address.parseList(name).get(0);
+      PeerLink gossip = new PeerLink(address, loop, names, complaint -> {}, this::stop, () -> {});
+      links.add(
+          new Links(new PeerLink(address, loop, names, log, this::stop, gossip::drop), gossip));
+    }
+  }
+
+  private static List<InetAddress> lookUp(String host) {
+    try {
+      return List.of(InetAddress.getAllByName(host));
+    } catch (UnknownHostException unknown) {
+      return List.of();
+    }
   }
 
   private void stop(Error cause) {
@@ -47,24 +66,29 @@ public final class PeerNetwork implements Network {
 
   @Override
   public Runnable send(int member, PeerMessage request, Listener listener) {
-    PeerLink link = links.get(member);
-    Sending sending = new Sending(request, listener);
+    Links both = links.get(member);
+    PeerLink link = request.body() instanceof PeerMessage.TellUses ? both.gossip() : both.pulls();
+    Sending sending = new Sending(member, request, listener);
     loop.execute(() -> link.post(sending));
     return () -> loop.execute(() -> link.giveUp(sending));
   }
 
   @Override
   public void lookUpAgain(int member) {
-    loop.execute(links.get(member)::lookUpAgain);
+    loop.execute(links.get(member).pulls()::lookUpAgain);
   }
 
   /** Seals and opens on the links' loop, and tells the replica on its own thread. */
   private final class Sending implements PeerLink.Exchange {
+    private final int member;
     private final PeerMessage request;
     private final Listener listener;
-    private byte[] sent = new byte[0];
 
-    Sending(PeerMessage request, Listener listener) {
+    /** From a node that is not the member. The replica tells the operator of it. */
+    private @Nullable PeerMessage stray;
+
+    Sending(int member, PeerMessage request, Listener listener) {
+      this.member = member;
       this.request = request;
       this.listener = listener;
     }
@@ -72,8 +96,7 @@ public final class PeerNetwork implements Network {
     @Override
     public byte[] seal(int refusals) {
       // Never a reader's key: its holder could then answer as a node.
-      sent = frames.sealRequest(Math.floorMod(refusals, frames.sealer().fleetKeys()), request);
-      return sent;
+      return frames.sealRequest(Math.floorMod(refusals, frames.sealer().fleetKeys()), request);
     }
 
     @Override
@@ -82,18 +105,25 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
-    public void onReply(byte[] frame) {
+    public boolean onReply(byte[] sent, byte[] frame) {
+      PeerMessage reply;
       try {
-        PeerMessage reply = frames.openReply(sent, frame);
-        replicaThread.execute(() -> listener.onReply(reply));
-      } catch (SealException | MalformedException e) {
-        onFailure();
+        reply = frames.openReply(sent, frame);
+      } catch (SealException | MalformedException notANode) {
+        return false;
       }
+      if (!reply.greeting().isFrom(member, request.greeting())) {
+        stray = reply;
+        return false;
+      }
+      replicaThread.execute(() -> listener.onReply(reply));
+      return true;
     }
 
     @Override
     public void onFailure() {
-      replicaThread.execute(listener::onFailure);
+      PeerMessage reply = stray;
+      replicaThread.execute(reply == null ? listener::onFailure : () -> listener.onReply(reply));
     }
   }
 }

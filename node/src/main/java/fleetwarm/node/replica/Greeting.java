@@ -22,6 +22,15 @@ public record Greeting(
     Incarnations incarnations,
     List<Position> sightings,
     List<Stake> stakes) {
+  /** Whether the sender is that member of the caller's cluster, as far as either has one. */
+  public boolean isFrom(int called, Greeting caller) {
+    return member == called
+        && membersDigest == caller.membersDigest
+        && (cluster == caller.cluster
+            || cluster == Identity.NONE
+            || caller.cluster == Identity.NONE);
+  }
+
   /** Whether this is the latest incarnation of the member that the sender knows. */
   boolean knows(int other, long incarnation) {
     return incarnations.of(other) == incarnation;

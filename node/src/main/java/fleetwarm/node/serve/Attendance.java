@@ -7,7 +7,6 @@ import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,9 +18,6 @@ import java.util.stream.Stream;
  * may call it.
  */
 final class Attendance {
-  /** Past so many groups an answer leaves out the smallest, and seeders last. */
-  private static final int MAX_GROUPS = 1_024;
-
   /** A follower that has not asked for so long is frozen, or its machine is gone. */
   private static final long SILENT_MS = Heartbeat.LONGEST_WAIT_MS + 1_000;
 
@@ -57,13 +53,6 @@ final class Attendance {
 
   List<Census.Group> groups(long nowMs) {
     return present(nowMs).collect(groupingBy(Sighting::follower, counting())).entrySet().stream()
-        .sorted(
-            Comparator.comparing(
-                    (Map.Entry<Follower, Long> group) ->
-                        group.getKey().state().equals(Census.SEEDING))
-                .thenComparing(Map.Entry.comparingByValue())
-                .reversed())
-        .limit(MAX_GROUPS)
         .map(
             group ->
                 new Census.Group(

@@ -7,7 +7,8 @@ package fleetwarm.node.serve;
  * @param sliceBytes the entries and chunks that one step reads and compresses
  * @param tableBytes the tables of one chain's writer
  * @param allTablesBytes those of all chains
- * @param channelsBytes all channels' lists of segments, and their reports
+ * @param channelsBytes all channels' lists of segments
+ * @param talliesBytes the reports of installs
  * @param planPlaces the entries of a pack that are sorted by hotness
  * @param answerSegments the segments of a pack in one answer
  */
@@ -16,8 +17,9 @@ public record Budgets(
     long tableBytes,
     long allTablesBytes,
     long channelsBytes,
+    long talliesBytes,
     int planPlaces,
     int answerSegments) {
   public static final Budgets STANDARD =
-      new Budgets(1 << 20, 32 << 20, 80 << 20, 48 << 20, 131_072, 1_024);
+      new Budgets(1 << 20, 32 << 20, 80 << 20, 24 << 20, 24 << 20, 131_072, 1_024);
 }

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * off in turns, on one worker at a time, so a crowd that arrives together shares one batch.
  */
 final class Channel {
-  /** An edition that was extended this recently is good enough to boot from. */
-  private static final long FRESH_MS = 250;
-
   /** Idle polls are looked at this often at least, to notice clients that have hung up. */
   private static final long REST_MS = 1_000;
 
@@ -25,8 +22,8 @@ final class Channel {
   private record Held(Poll poll, long needed) {}
 
   final BuildId build;
+  final String cohort;
   final Reports reports;
-  final Ranking ranking;
 
   /** When an instance last booted or published here. */
   volatile long wantedAtMs;
@@ -43,6 +40,7 @@ final class Channel {
   private final List<Held> held = new ArrayList<>();
   private final AtomicInteger connectedReaders = new AtomicInteger();
   private final AtomicInteger connectedPublishers = new AtomicInteger();
+  private final AtomicInteger heldBoots = new AtomicInteger();
   private long restUntilMs = Long.MIN_VALUE;
   private long restingAt;
   private volatile long bootedAtMs;
@@ -60,14 +58,14 @@ final class Channel {
   private boolean working;
 
   /** {@code reroute} takes the polls that are left when the channel closes. */
-  Channel(Workshop shop, BuildId build, String cohort, Consumer<Poll> reroute) {
+  Channel(Workshop shop, BuildId build, String cohort, TallyCache tallies, Consumer<Poll> reroute) {
     this.shop = shop;
     this.build = build;
     this.reroute = reroute;
-    reports = new Reports(shop, build, cohort);
-    ranking = new Ranking(cohort, reports.tallies);
+    this.cohort = cohort;
+    reports = new Reports(tallies, build, cohort, shop.nowMs());
     editions = new Editions(shop, build);
-    press = new Press(shop, editions, reports.tallies, ranking, this::wake);
+    press = new Press(shop, editions, reports, this::wake);
     usedAtMs = shop.nowMs();
     wantedAtMs = usedAtMs;
     bootedAtMs = usedAtMs;
@@ -91,8 +89,8 @@ final class Channel {
     return closed || (pack != null && pack.state().isWhole());
   }
 
-  /** Answers on the calling thread if the pack is at hand; returns whether it was. */
-  boolean boot(Poll poll) {
+  /** Counts a boot as it arrives. */
+  void expect(Poll poll) {
     want();
     bootedAtMs = wantedAtMs;
     awaitedAtMs = wantedAtMs;
@@ -100,25 +98,29 @@ final class Channel {
     if (poll.chain() == 0) {
       reports.countBoot(poll.reply().isReader());
     }
+  }
+
+  /** Answers on the calling thread if a pack has all of the view; returns whether one had. */
+  boolean boot(Poll poll, View view) {
     Edition pack = editions.current();
     if (pack == null || (poll.chain() != 0 && !pack.knows(poll.chain()))) {
       return false;
     }
     Edition.State state = pack.state();
-    boolean isFresh =
-        state.covered() >= shop.shelf().build(build.fingerprint()).lastSequence()
-            || shop.nowMs() - state.atMs() <= FRESH_MS;
-    return isFresh && poll.send(pack, state, shop.room().budgets.answerSegments(), crowd());
+    long needed = Math.min(view.end(), shop.shelf().build(build.fingerprint()).lastSequence());
+    return state.covered() >= needed
+        && poll.send(pack, state, shop.room().budgets.answerSegments(), crowd());
   }
 
   /**
-   * The view must be complete for every poll but a boot, and no older than the last one. With
-   * {@code heartbeat}, it is complete and fresh.
+   * The view must be complete for every poll but a partial one, and no older than the last one.
+   * With {@code heartbeat}, it is complete and fresh.
    */
   synchronized void submit(View view, List<Poll> polls, boolean heartbeat) {
     latest = view;
     heartbeatDue |= heartbeat;
     polls.forEach(this::countConnection);
+    heldBoots.addAndGet((int) polls.stream().filter(Poll::isBoot).count());
     // Those furthest behind come first, so that an edition made for them serves the rest too.
     polls.stream()
         .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
@@ -132,7 +134,19 @@ final class Channel {
   }
 
   long heapBytes() {
-    return editions.heapBytes() + reports.tallies.heapBytes();
+    return editions.heapBytes();
+  }
+
+  /** Whether it holds nothing but connected followers, who would only open it again. */
+  boolean isBare() {
+    return !wanted
+        && editions.heapBytes() == 0
+        && connectedReaders.get() + connectedPublishers.get() > 0;
+  }
+
+  /** Whether an instance is waiting for its pack to be written. */
+  boolean isAwaited() {
+    return heldBoots.get() > 0;
   }
 
   long fileBytes() {
@@ -202,7 +216,6 @@ final class Channel {
     if (closed || !now.id().equals(build)) {
       press.close();
       editions.close();
-      reports.save();
       held.forEach(left -> reroute.accept(left.poll()));
       held.clear();
       return false;
@@ -229,13 +242,21 @@ final class Channel {
     }
     boolean hasMore = turn.finish();
     editions.prune();
-    reports.saveIfDue();
+    reports.age(shop.nowMs());
     return hasMore;
+  }
+
+  private boolean serve(Turn turn, Held waiting) {
+    boolean isAnswered = turn.serve(waiting.poll(), waiting.needed());
+    if (isAnswered && waiting.poll().isBoot()) {
+      heldBoots.decrementAndGet();
+    }
+    return isAnswered;
   }
 
   /** If all polls turn out idle, the next turns pass them over until the build or they change. */
   private void serveHeld(Turn turn, Holding now, View view) {
-    held.removeIf(waiting -> turn.serve(waiting.poll(), waiting.needed()));
+    held.removeIf(waiting -> serve(turn, waiting));
     if (turn.idle().size() < held.size()) {
       awaitedAtMs = shop.nowMs();
     }

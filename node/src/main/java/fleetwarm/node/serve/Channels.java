@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes polls to their channels, and bounds the memory and files of all channels together. All
  * polls of one beat share one check that this node is complete.
+ *
+ * <p>A channel that is closed for room gives its idle polls to a new one, which is {@linkplain
+ * Channel#isBare bare}. Those stay, as the limit on connections bounds them.
  */
 final class Channels {
   static final long BEAT_MS = 100;
@@ -39,7 +41,13 @@ final class Channels {
 
   private record Key(BuildId build, String cohort) {}
 
+  /** A channel as it was at one instant, since a sort needs values that stand still. */
+  private record Stock(Channel channel, long heapBytes, long awaitedAtMs, long usedAtMs) {}
+
+  final TallyCache tallies;
+
   private final Workshop shop;
+  private final Boots boots;
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
   private final History history = new History();
@@ -47,6 +55,8 @@ final class Channels {
 
   Channels(Workshop shop) {
     this.shop = shop;
+    tallies = new TallyCache(shop);
+    boots = new Boots(shop.replica(), this::boot);
   }
 
   Channel of(Hash fingerprint, String asked) {
@@ -54,7 +64,7 @@ final class Channels {
     Channel channel =
         channels.computeIfAbsent(
             new Key(shop.shelf().build(fingerprint).id(), cohort),
-            key -> new Channel(shop, key.build(), cohort, this::follow));
+            key -> new Channel(shop, key.build(), cohort, tallies, this::follow));
     channel.usedAtMs = shop.nowMs();
     return channel;
   }
@@ -70,12 +80,21 @@ final class Channels {
         : Bookmark.decode(cursor.position());
   }
 
-  /** A pack may be stale, so a boot waits for no peer. */
   void follow(Poll poll) {
-    if (!poll.isBoot()) {
+    if (poll.isBoot()) {
+      of(poll).expect(poll);
+      boots.add(poll);
+    } else {
       arrivals.add(poll);
-    } else if (!of(poll).boot(poll)) {
-      shop.replica().view(view -> of(poll).submit(view, List.of(poll), false));
+    }
+  }
+
+  private void boot(View view, List<Poll> polls) {
+    for (Poll poll : polls) {
+      Channel channel = of(poll);
+      if (!channel.boot(poll, view)) {
+        channel.submit(view, List.of(poll), false);
+      }
     }
   }
 
@@ -119,32 +138,36 @@ final class Channels {
   }
 
   private void trim() {
-    channels.forEach(
-        (key, channel) -> {
-          boolean retired = !shop.shelf().build(key.build().fingerprint()).id().equals(key.build());
-          if (retired || shop.nowMs() - channel.usedAtMs > IDLE_MS) {
-            close(channel);
-          }
-        });
-    if (shop.room().spool.isShortOfFiles()) {
-      closeLeastNeeded(channel -> channel.fileBytes() > 0);
+    List<Stock> stocks = new ArrayList<>();
+    long longAgoMs = shop.nowMs() - WANTED_MS;
+    for (Channel each : channels.values()) {
+      if (shop.isRetired(each.build) || shop.nowMs() - each.usedAtMs > IDLE_MS) {
+        close(each);
+      } else if (!each.isBare()) {
+        long awaitedAtMs = Math.max(each.awaitedAtMs, longAgoMs);
+        stocks.add(new Stock(each, each.heapBytes(), awaitedAtMs, each.usedAtMs));
+      }
     }
-    while (channels.size() > MAX_CHANNELS || heapBytes() > shop.room().budgets.channelsBytes()) {
-      closeLeastNeeded(any -> true);
-    }
+    stocks.sort(Comparator.comparingLong(Stock::awaitedAtMs).thenComparingLong(Stock::usedAtMs));
+    closeForRoom(stocks);
   }
 
-  /**
-   * Idle polls open their channel again at once, so by use alone they would push out every pack.
-   */
-  private void closeLeastNeeded(Predicate<Channel> among) {
-    long longAgoMs = shop.nowMs() - WANTED_MS;
-    channels.values().stream()
-        .filter(among)
-        .min(
-            Comparator.comparingLong((Channel channel) -> Math.max(channel.awaitedAtMs, longAgoMs))
-                .thenComparingLong(channel -> channel.usedAtMs))
-        .ifPresent(this::close);
+  private void closeForRoom(List<Stock> leastNeededFirst) {
+    long heapBytes = leastNeededFirst.stream().mapToLong(Stock::heapBytes).sum();
+    int count = leastNeededFirst.size();
+    boolean isShortOfFiles = shop.room().spool.isShortOfFiles();
+    for (Stock stock : leastNeededFirst) {
+      Channel channel = stock.channel();
+      boolean hasFiles = channel.fileBytes() > 0;
+      if (heapBytes > shop.room().budgets.channelsBytes()
+          || (isShortOfFiles && hasFiles)
+          || (count > MAX_CHANNELS && !channel.isAwaited())) {
+        close(channel);
+        heapBytes -= stock.heapBytes();
+        count--;
+        isShortOfFiles &= !hasFiles;
+      }
+    }
   }
 
   /** Gives up the least wanted pack if the disk is short. Leave it time to go before the next. */
@@ -164,12 +187,12 @@ final class Channels {
   }
 
   private void close(Channel channel) {
-    channels.values().remove(channel);
+    channels.remove(new Key(channel.build, channel.cohort), channel);
     channel.close();
   }
 
   long heapBytes() {
-    return channels.values().stream().mapToLong(Channel::heapBytes).sum();
+    return tallies.heapBytes() + channels.values().stream().mapToLong(Channel::heapBytes).sum();
   }
 
   int followers() {

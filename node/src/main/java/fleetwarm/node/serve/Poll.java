@@ -7,13 +7,25 @@ import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request.Follow;
 import java.util.List;
 
-/** A follower's request, which may be held until {@code deadlineMs} while there is nothing new. */
-record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
+/**
+ * A follower's request, which may be held until {@code deadlineMs} while there is nothing new.
+ *
+ * @param isPartial whether its answer may lack saved entries, as only a pack may
+ */
+record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply, boolean isPartial) {
   /**
    * What every answer tells a follower of the others. Publishers divide their work by the size that
    * they are told, so they count only each other. Readers only space their polls by it.
    */
   record Crowd(int reportOneIn, int all, int publishers) {}
+
+  Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
+    this(follow, bookmark, deadlineMs, reply, false);
+  }
+
+  Poll partial() {
+    return new Poll(follow, bookmark, deadlineMs, reply, true);
+  }
 
   /** Whether the follower has yet to finish a pack. */
   boolean isBoot() {
@@ -62,6 +74,6 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply) {
 
   private Answer.Segments head(byte[] position, Crowd crowd, List<byte[]> nonces) {
     int size = reply.isReader() ? crowd.all() : crowd.publishers();
-    return new Answer.Segments(position, crowd.reportOneIn(), Math.max(1, size), nonces);
+    return new Answer.Segments(position, crowd.reportOneIn(), Math.max(1, size), nonces, isPartial);
   }
 }

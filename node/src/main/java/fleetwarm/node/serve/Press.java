@@ -28,8 +28,7 @@ final class Press {
 
   private final Workshop shop;
   private final Editions editions;
-  private final Tallies tallies;
-  private final Ranking ranking;
+  private final Reports reports;
   private final Runnable afterSlice;
   private @Nullable Printing running;
   private volatile boolean isStuck;
@@ -42,11 +41,10 @@ final class Press {
   private long grewAtMs;
 
   /** {@code afterSlice} must lead to a call of {@link #collect}. */
-  Press(Workshop shop, Editions editions, Tallies tallies, Ranking ranking, Runnable afterSlice) {
+  Press(Workshop shop, Editions editions, Reports reports, Runnable afterSlice) {
     this.shop = shop;
     this.editions = editions;
-    this.tallies = tallies;
-    this.ranking = ranking;
+    this.reports = reports;
     this.afterSlice = afterSlice;
     lastAtMs = shop.nowMs();
   }
@@ -111,7 +109,7 @@ final class Press {
   private boolean isStale() {
     long gained = entriesSeen - last.entries();
     int pause = gained > last.entries() / 4 ? PAUSE_IF_MUCH_CHANGED : PAUSE_IF_LITTLE_CHANGED;
-    return (gained > 0 || tallies.version() != last.reports())
+    return (gained > 0 || reports.version() != last.reports())
         && shop.nowMs() - lastAtMs >= pause * lastCostMs;
   }
 
@@ -125,13 +123,13 @@ final class Press {
     if (shop.room().isLarge(build) && !shop.room().permits.take(this, unwritten)) {
       return;
     }
-    begun = new Basis(build.entries(), tallies.version());
+    begun = new Basis(build.entries(), reports.version());
     running = next;
     boolean mayBeSame = editions.current() != null && build.entries() == last.entries();
     if (editions.current() == null) {
       editions.install(running.edition);
     }
-    running.start(ranking, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+    running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
   }
 
   void close() {

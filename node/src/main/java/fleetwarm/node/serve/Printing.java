@@ -31,11 +31,11 @@ final class Printing {
   }
 
   /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
-  void start(Ranking ranking, OptionalLong served) {
+  void start(Reports reports, OptionalLong served) {
     later(
         () -> {
           int places = shop.room().budgets.planPlaces();
-          PackPlan plan = PackPlan.of(shop.shelf(), build, ranking, places);
+          PackPlan plan = PackPlan.of(shop.shelf(), build, reports.ranking(), places);
           digest = plan.digest();
           if (served.equals(OptionalLong.of(digest))) {
             edition.close();
@@ -56,7 +56,9 @@ final class Printing {
         .execute(
             () -> {
               long startMs = shop.nowMs();
-              first.run();
+              if (!edition.isClosed()) {
+                first.run();
+              }
               Progress made = edition.advance(/* isPack= */ true);
               costMs += shop.nowMs() - startMs;
               if (made == Progress.MORE) {

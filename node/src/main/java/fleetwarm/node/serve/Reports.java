@@ -1,38 +1,49 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.store.BuildId;
-import fleetwarm.node.store.Store;
-import java.util.Set;
+import fleetwarm.protocol.Request.Outcome;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Keeps one channel's tallies across restarts, and sets how thinly instances sample for them. */
+/**
+ * Takes one channel's reports of installs, and sets how thinly instances sample for them. It holds
+ * no tallies itself, so followers that only wait cost none. Any thread may call it.
+ */
 final class Reports {
-  private static final long SAVE_INTERVAL_MS = 10_000;
+  private static final long HALF_LIFE_MS = 10_000;
 
-  /** Of the instances that boot in one interval, about so many report on each variant. */
+  /** Of the instances that have booted lately, about so many report on each variant. */
   private static final int REPORTS_WANTED = 16;
 
-  /** A reader can name any number of cohorts. The tallies of further ones are not stored. */
-  private static final int STORED_COHORTS = 8;
-
-  private static final String NOTES = "tallies ";
-
-  final Tallies tallies;
-
-  private final Workshop shop;
+  private final TallyCache tallies;
   private final BuildId build;
-  private final String note;
+  private final String cohort;
+  private final AtomicLong version = new AtomicLong();
   private final AtomicInteger recentBoots = new AtomicInteger();
   private final AtomicInteger publishersBoots = new AtomicInteger();
-  private long savedVersion;
-  private long savedAtMs;
+  private long halvedAtMs;
 
-  Reports(Workshop shop, BuildId build, String cohort) {
-    this.shop = shop;
+  Reports(TallyCache tallies, BuildId build, String cohort, long nowMs) {
+    this.tallies = tallies;
     this.build = build;
-    note = NOTES + cohort;
-    tallies = new Tallies(shop.shelf().note(build, note));
-    savedAtMs = shop.nowMs();
+    this.cohort = cohort;
+    halvedAtMs = nowMs;
+  }
+
+  /** It may read the disk, as may the next. */
+  void add(List<Outcome> outcomes, long entries) {
+    tallies.add(build, cohort, outcomes, entries);
+    version.incrementAndGet();
+  }
+
+  Ranking ranking() {
+    return new Ranking(cohort, tallies.of(build, cohort));
+  }
+
+  /** Grows with every report. */
+  long version() {
+    return version.get();
   }
 
   void countBoot(boolean isReader) {
@@ -52,33 +63,12 @@ final class Reports {
     return 1 + recentBoots.get() / REPORTS_WANTED;
   }
 
-  /** Only the channel's worker calls this, and the next. */
-  void saveIfDue() {
-    if (shop.nowMs() - savedAtMs < SAVE_INTERVAL_MS) {
-      return;
-    }
-    savedAtMs = shop.nowMs();
-    recentBoots.updateAndGet(boots -> boots / 2);
-    publishersBoots.updateAndGet(boots -> boots / 2);
-    save();
-  }
-
-  void save() {
-    long version = tallies.version();
-    if (version != savedVersion) {
-      savedVersion = version;
-      byte[] bytes = tallies.encode();
-      shop.replica().withStore(store -> write(store, bytes));
-    }
-  }
-
-  /** No quota counts them, so a full node takes none. */
-  private void write(Store store, byte[] bytes) {
-    if (shop.room().quotas.whyNodeIsFull(store.bytes(), store.freeBytes()) == null) {
-      Set<String> stored = store.noteNames(build, NOTES, STORED_COHORTS);
-      if (stored.contains(note) || stored.size() < STORED_COHORTS) {
-        store.writeNote(build, note, bytes);
-      }
+  /** Only the channel's worker calls this. */
+  void age(long nowMs) {
+    if (nowMs - halvedAtMs >= HALF_LIFE_MS) {
+      halvedAtMs = nowMs;
+      recentBoots.updateAndGet(boots -> boots / 2);
+      publishersBoots.updateAndGet(boots -> boots / 2);
     }
   }
 }

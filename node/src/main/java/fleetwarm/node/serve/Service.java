@@ -60,6 +60,7 @@ public final class Service {
     if (++beats % BEATS_PER_SECOND == 0) {
       noteFollowers();
       usage.save();
+      channels.tallies.tend();
       channels.freeDisk();
       logFullness();
     }
@@ -198,7 +199,7 @@ public final class Service {
   private Answer.Found byRoutine(Request.FetchRoutine fetch) {
     Channel channel = channels.of(fetch.fingerprint(), fetch.cohort());
     return Fetch.byRoutine(
-        shop.shelf(), channel.build, fetch.routine(), channel.ranking, fetch.limit());
+        shop.shelf(), channel.build, fetch.routine(), channel.reports.ranking(), fetch.limit());
   }
 
   private void fetch(Supplier<Answer.Found> read, Reply reply) {
@@ -221,7 +222,7 @@ public final class Service {
     Holding build = shop.shelf().build(report.fingerprint());
     if (build.entries() > 0 && !report.outcomes().isEmpty()) {
       Channel channel = channels.of(report.fingerprint(), report.cohort());
-      channel.reports.tallies.add(report.outcomes(), build.entries());
+      channel.reports.add(report.outcomes(), build.entries());
     }
     shop.replica()
         .withReplica(

@@ -55,20 +55,27 @@ final class Turn {
       poll.reply().answer(ABANDONED);
       return true;
     }
-    return poll.isBoot() ? boot(poll) : feed(poll, needed);
+    return poll.isBoot() ? boot(poll, needed) : feed(poll, needed);
   }
 
-  private boolean boot(Poll poll) {
+  private boolean boot(Poll poll, long needed) {
     Edition begun = editions.begun(poll.chain());
     Edition pack = begun != null ? begun : pack();
     if (pack == null) {
       return false;
     }
     Progress progress = write(pack);
+    Edition.State state = pack.state();
+    boolean isStale = state.isWhole() && state.covered() < Math.min(needed, build.lastSequence());
+    if (isStale && progress != Progress.STUCK) {
+      hasMore = true;
+      return false;
+    }
     // A reader from another node may only be ahead of the press here.
     boolean mayBeAhead = begun == null && poll.chain() != 0 && press.progressOf(pack) != null;
     int limit = shop.room().budgets.answerSegments();
-    return (!mayBeAhead && send(poll, pack, pack.state(), limit)) || refuseIfStuck(poll, progress);
+    return (!mayBeAhead && send(isStale ? poll.partial() : poll, pack, state, limit))
+        || refuseIfStuck(poll, progress);
   }
 
   private boolean feed(Poll poll, long needed) {

@@ -127,17 +127,13 @@ final class Usage implements Uses {
   synchronized void save() {
     uses.keySet()
         .removeIf(
-            build -> shop.shelf().build(build.fingerprint()).bytes() == 0 || isRetired(build));
-    anywhere.keySet().removeIf(this::isRetired);
+            build -> shop.shelf().build(build.fingerprint()).bytes() == 0 || shop.isRetired(build));
+    anywhere.keySet().removeIf(shop::isRetired);
     for (Holding build : shop.shelf().builds()) {
       if (build.bytes() > 0) {
         save(build, of(build));
       }
     }
-  }
-
-  private boolean isRetired(BuildId build) {
-    return shop.shelf().build(build.fingerprint()).id().epoch() > build.epoch();
   }
 
   private void save(Holding build, Use use) {

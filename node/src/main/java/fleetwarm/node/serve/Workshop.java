@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Sealer;
 import java.util.concurrent.Executor;
@@ -22,6 +23,10 @@ public record Workshop(
     Storeroom room,
     LongSupplier clockMs,
     Logger log) {
+  boolean isRetired(BuildId build) {
+    return shelf.build(build.fingerprint()).id().epoch() > build.epoch();
+  }
+
   long nowMs() {
     return clockMs.getAsLong();
   }

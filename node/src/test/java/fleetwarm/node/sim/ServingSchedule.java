@@ -65,6 +65,7 @@ final class ServingSchedule implements AutoCloseable {
             2_000 + world.skewed(100_000),
             2_000 + world.skewed(300_000),
             100_000 + world.skewed(1_000_000),
+            50_000,
             1 + (int) world.skewed(1_000),
             1 + (int) world.skewed(100));
     setup = new SimService.Setup(world, sealer, budgets, folder);

@@ -167,15 +167,10 @@ final class SimFollower {
     segments++;
     for (Received entry : reader.read(segment)) {
       SimCanary.Made made = canary.recognize(entry);
-      check(!isBinding(asked) || made.epoch() >= asked.retiredTo(), () -> "a poll brings " + made);
+      check(made.epoch() >= asked.retiredTo(), () -> "a poll brings " + made);
       routines.add(made.routine());
       outcomes.add(new Request.Outcome(entry.variant(), world.chance(0.7)));
     }
-  }
-
-  /** A pack may be stale. */
-  private static boolean isBinding(Asked asked) {
-    return !asked.isBoot();
   }
 
   private void accept(Asked asked, Answer.Segments head) {
@@ -184,7 +179,8 @@ final class SimFollower {
     check(
         position.length > 0 || (asked.isBoot() && emptyAnswers == 0),
         () -> "an answer without a position is no piece of a pack");
-    if (isBinding(asked)) {
+    check(asked.isBoot() || !head.isPartial(), () -> "a poll is partial");
+    if (position.length > 0 && !head.isPartial()) {
       completeAnswers++;
       List<String> lacking = lacking(asked.saved());
       check(lacking.isEmpty(), () -> "a follower has missed " + lacking);

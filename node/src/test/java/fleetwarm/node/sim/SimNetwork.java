@@ -12,6 +12,7 @@ final class SimNetwork {
 
   double lossRate;
   long maxDelayMs = 10;
+  long requests;
 
   private final World world;
   private final List<SimNode> nodes;
@@ -41,6 +42,7 @@ final class SimNetwork {
 
   Network from(SimNode sender) {
     return (member, request, listener) -> {
+      requests++;
       SimNode named = nodes.get(member);
       SimNode to = sender.hasStaleNames && named.twin != null ? named.twin : named;
       new Exchange(sender, to, request, listener).send();

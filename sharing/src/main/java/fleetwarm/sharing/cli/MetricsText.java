@@ -25,6 +25,7 @@ public final class MetricsText {
           "cache_full",
           "cache_minority",
           "pack_bytes",
+          "pack_partial",
           "pack_fetch_ms");
 
   private MetricsText() {}

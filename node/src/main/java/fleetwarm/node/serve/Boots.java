@@ -1,0 +1,49 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.replica.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Holds each request for a pack until the node has heard from a majority since it came. Otherwise a
+ * process that is cut off could hand out a retired build. All that come during one round between
+ * the peers share the next. Any thread may call it.
+ */
+final class Boots {
+  private final ReplicaThread replica;
+  private final BiConsumer<View, List<Poll>> onView;
+  private List<Poll> waiting = new ArrayList<>();
+  private boolean isAsking;
+
+  Boots(ReplicaThread replica, BiConsumer<View, List<Poll>> onView) {
+    this.replica = replica;
+    this.onView = onView;
+  }
+
+  synchronized void add(Poll boot) {
+    waiting.add(boot);
+    if (!isAsking) {
+      ask();
+    }
+  }
+
+  private synchronized void ask() {
+    isAsking = !waiting.isEmpty();
+    if (!isAsking) {
+      return;
+    }
+    List<Poll> boots = waiting;
+    waiting = new ArrayList<>();
+    replica.completeView(
+        view -> {
+          ask();
+          onView.accept(
+              view, view.isComplete() ? boots : boots.stream().map(Poll::partial).toList());
+        },
+        refusal -> {
+          ask();
+          boots.forEach(boot -> boot.reply().answer(refusal));
+        });
+  }
+}
