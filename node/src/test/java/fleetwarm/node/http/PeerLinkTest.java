@@ -37,8 +37,8 @@ class PeerLinkTest {
   @BeforeEach
   void listen() throws IOException {
     int port = LocalCluster.freePorts(1);
-    wrong = new ServerSocket(port, 0, InetAddress.getByName("127.0.0.2"));
-    right = new ServerSocket(port, 0, InetAddress.getByName("127.0.0.1"));
+    wrong = new ServerSocket(port, 0, InetAddress.getByAddress(new byte[] {127, 0, 0, 2}));
+    right = new ServerSocket(port, 0, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
     List<InetAddress> both = List.of(wrong.getInetAddress(), right.getInetAddress());
     Address name = Address.parseList("member.test:" + port).get(0);
     link =
