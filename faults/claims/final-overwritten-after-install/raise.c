@@ -3,10 +3,12 @@
 
 JNIEXPORT void JNICALL Java_Limits_raiseByName(JNIEnv *env, jclass self, jint most) {
   jclass library = (*env)->FindClass(env, "Library");
-  (*env)->SetStaticIntField(env, library, (*env)->GetStaticFieldID(env, library, "MOST", "I"), most);
+  (*env)->SetStaticIntField(env, library, (*env)->GetStaticFieldID(env, library, "MOST", "I"),
+                            most);
 }
 
-JNIEXPORT void JNICALL Java_Limits_raiseByField(JNIEnv *env, jclass self, jobject field, jint most) {
+JNIEXPORT void JNICALL Java_Limits_raiseByField(JNIEnv *env, jclass self, jobject field,
+                                                jint most) {
   jclass library = (*env)->FindClass(env, "Library");
   (*env)->SetStaticIntField(env, library, (*env)->FromReflectedField(env, field), most);
 }

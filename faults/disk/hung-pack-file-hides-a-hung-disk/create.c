@@ -1,4 +1,5 @@
-/* While the file $FROZEN exists, making a file under $FAULT_DIR hangs, as writes and syncs do through disk.c. */
+/* While the file $FROZEN exists, making a file under $FAULT_DIR hangs, as writes and syncs do
+ * through disk.c. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <stdlib.h>

@@ -1,5 +1,6 @@
-/* A table's first block takes 0.3 s, so a start leaves tables to the scrubber. With $BAD set, the first table
- * that upkeep reads is bad: $BAD becomes a link to it, and its reads never end, on any thread. */
+/* A table's first block takes 0.3 s, so a start leaves tables to the scrubber. With $BAD set, the
+ * first table that upkeep reads is bad: $BAD becomes a link to it, and its reads never end, on any
+ * thread. */
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>

@@ -1,4 +1,5 @@
-/* Once the file $CUT exists, the next write to a log finds it just truncated, as by logrotate's copytruncate. */
+/* Once the file $CUT exists, the next write to a log finds it just truncated, as by logrotate's
+ * copytruncate. */
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
