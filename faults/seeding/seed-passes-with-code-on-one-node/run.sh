@@ -47,5 +47,5 @@ echo "expected of the same command, run again: exit 1"
 echo "got, at try $try: $second"
 case $second in
 'exit 0,'*) exit 1 ;;
-*'installed_from_cache: 0,'*) broken "the seeder received no code" ;;
+*'entries_received: 0,'*) broken "the seeder received no code" ;;
 esac
