@@ -76,9 +76,9 @@ spec:
       volumes:
         - name: key
           secret:
-            secretName: fleetwarm-key
+            secretName: shop-seeder-key
             defaultMode: 0440
-            items: [{key: fleet.key, path: key}]
+            items: [{key: seeder.key, path: key}]
         - name: tmp
           emptyDir: {}
 ---
@@ -119,7 +119,7 @@ spec:
       volumes:
         - name: key
           secret:
-            secretName: fleetwarm-reader-key
+            secretName: shop-reader-key
             defaultMode: 0440
             items: [{key: reader.key, path: key}]
         - name: tmp
@@ -177,7 +177,7 @@ spec:
       volumes:
         - name: key
           secret:
-            secretName: fleetwarm-reader-key
+            secretName: shop-reader-key
             defaultMode: 0440
             items: [{key: reader.key, path: key}]
         - name: tmp

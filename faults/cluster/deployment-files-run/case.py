@@ -67,7 +67,8 @@ def volume(pod, spec, mount):
     secret = next((v.get("secret") for v in spec["volumes"] if v["name"] == mount["name"]), None)
     files = []
     if secret:
-        key = {"fleetwarm-key": "fleet.key", "fleetwarm-reader-key": "reader.key"}[secret["secretName"]]
+        keys = {"fleetwarm-key": "fleet.key", "shop-seeder-key": "seeder.key", "shop-reader-key": "reader.key"}
+        key = keys[secret["secretName"]]
         items = secret.get("items", [{"key": key, "path": key}])
         assert secret["defaultMode"] == 0o440 and all(item["key"] == key for item in items), secret
         files = [(item["path"], work / key) for item in items]
@@ -196,7 +197,8 @@ try:
     objects = {(document["kind"], document["metadata"]["name"]): document for document in documents}
     os.environ["FLEETWARM_KEY_FILE"] = str(work / "fleet.key")
     run(home / "fleetwarm", "keygen", work / "fleet.key")
-    run(home / "fleetwarm", "keygen", "--reader", work / "reader.key")
+    run(home / "fleetwarm", "keygen", "--service", "shop", work / "seeder.key")
+    run(home / "fleetwarm", "keygen", "--service", "shop", "--reader", work / "reader.key")
     build_images()
     roll_out()
     run_unit()

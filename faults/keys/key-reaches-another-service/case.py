@@ -49,7 +49,7 @@ for key in "fleet", "pay-reader", "shop", "shop-reader", "reader":
     expect(f"{key} finds which of pay's methods ran", "Shop.basket" in said, key in ("fleet", "pay-reader"))
 for command in "pin", "retire":
     expect(f"{command} of pay's build by shop", r.run(command, of_pay, **using("shop"))[0], 1)
-for words in ["pin", "v1"], ["inspect", "--name", "v1", "basket"]:
+for words in ["pin", "v1"], ["await", "--name", "v1", "--timeout", "0s"], ["inspect", "--name", "v1", "basket"]:
     code, said = r.run(*words)
     expect(f"{words[0]} of a name that two services have", (code, "several" in said), (1, True))
 r.run("retire", "--keep-last", "1")

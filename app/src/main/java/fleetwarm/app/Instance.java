@@ -149,7 +149,12 @@ final class Instance extends Thread {
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
         Tiering tiers =
-            Tiering.start(guest, options.cache.config(source), new Waker(), System.err, timed);
+            Tiering.start(
+                guest,
+                options.cache.config(source, options.className),
+                new Waker(),
+                System.err,
+                timed);
         tiering = tiers;
         if (options.seed || (options.cache.namesACache() && !options.cache.name().isEmpty())) {
           Witness named = new Witness(options.evidence, tiers.seeding());

@@ -49,7 +49,7 @@ final class Announcer {
     run = config.run();
     lacksTurn = isSeeder() && !run.name().isEmpty();
     traits = config.traits();
-    nameAwaitsCode = !isSeeder() && !traits.isEmpty();
+    nameAwaitsCode = !isSeeder() && traits.hasParts();
     if (isSeeder()) {
       advance(run.state(), run.detail());
       dueNs = System.nanoTime();

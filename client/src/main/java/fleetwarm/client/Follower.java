@@ -169,7 +169,7 @@ final class Follower implements Runnable {
 
   private void boot() {
     inbox.booted();
-    if (desk.warmth.isUnseeded() && !config.traits().isEmpty()) {
+    if (desk.warmth.isUnseeded() && config.traits().hasParts()) {
       Threads.start("comparison", new Comparison(config, network, desk));
     }
   }

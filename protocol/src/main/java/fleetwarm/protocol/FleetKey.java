@@ -272,7 +272,7 @@ public final class FleetKey {
   private void checkIsFleets() {
     if (secrets.get(0).derived() != null) {
       throw new IllegalArgumentException(
-          "this needs the fleet key, and not " + inWords(secrets.get(0)));
+          "this needs the fleet key, and the key is " + inWords(secrets.get(0)));
     }
   }
 

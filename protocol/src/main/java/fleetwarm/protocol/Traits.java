@@ -66,6 +66,11 @@ public final class Traits {
     return values.isEmpty();
   }
 
+  /** Whether they tell more than the main class, and so can explain a fingerprint. */
+  public boolean hasParts() {
+    return values.size() > (values.containsKey(MAIN_CLASS) ? 1 : 0);
+  }
+
   public @Nullable String get(String name) {
     return values.get(name);
   }

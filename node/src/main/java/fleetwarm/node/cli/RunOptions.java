@@ -1,6 +1,7 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.protocol.Note;
+import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -29,7 +30,7 @@ final class RunOptions {
     Note.checkName(name);
   }
 
-  Seeding in(Survey survey) {
+  Seeding in(Survey survey) throws IOException {
     return new Seeding(survey, name, id);
   }
 }

@@ -1,8 +1,10 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Run.State;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -35,12 +37,15 @@ final class Seeding {
   private final List<Report> reports;
 
   /** With an empty {@code id}, any run of that name may count. */
-  Seeding(Survey survey, String name, String id) {
+  Seeding(Survey survey, String name, String id) throws IOException {
     this.name = name;
     this.id = id;
+    List<Build> builds =
+        survey.builds().stream().filter(build -> !build.notes().runs(name).isEmpty()).toList();
+    NodeStatus.checkOneService(builds, name);
     Set<String> programs = new HashSet<>();
     reports =
-        survey.builds().stream()
+        builds.stream()
             .flatMap(build -> build.notes().runs(name).stream().map(run -> new Report(run, build)))
             .filter(report -> id.isEmpty() || report.run.id().equals(id))
             .sorted(

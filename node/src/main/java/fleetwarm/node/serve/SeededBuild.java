@@ -18,7 +18,7 @@ record SeededBuild(NodeStatus.Build status, Traits traits) {
     String owner = Scope.ownerOf(request.fingerprint());
     return builds.stream()
         .filter(build -> Scope.ownerOf(build.status.fingerprint()).equals(owner))
-        .filter(build -> build.status.entries() > 0 && !build.traits.isEmpty())
+        .filter(build -> build.status.entries() > 0 && build.traits.hasParts())
         .filter(build -> !build.status.fingerprint().equals(request.fingerprint()))
         .min(
             Comparator.comparing(SeededBuild::traits, request.traits()::compareDistance)

@@ -15,6 +15,7 @@ import fleetwarm.protocol.Variables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -129,7 +130,8 @@ public final class CacheOptions {
   }
 
   /** For an instance. Returns null if no cache was named. */
-  public @Nullable Callable<CacheClient.Config> config(Supplier<Hash> fingerprint) {
+  public @Nullable Callable<CacheClient.Config> config(
+      Supplier<Hash> fingerprint, String mainClass) {
     if (addresses.isEmpty()) {
       return null;
     }
@@ -138,7 +140,13 @@ public final class CacheOptions {
       public CacheClient.Config call() throws IOException {
         FleetKey key = key(); // Before the hash, which may outlast a short run.
         return new CacheClient.Config(
-            addresses, key, fingerprint.get(), cohort, name, Traits.NONE, run());
+            addresses,
+            key,
+            fingerprint.get(),
+            cohort,
+            name,
+            Traits.of(Map.of(Traits.MAIN_CLASS, mainClass)),
+            run());
       }
     };
   }
