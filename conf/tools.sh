@@ -2,8 +2,18 @@
 # Starts a JVM of ours: a node, a tool or the small runtime. Before the command's words comes
 # "compiled:HOME", or "script:HOME" if the installation in HOME has no compiled launcher.
 
+# bash would print declarations that end with a function, and constants that it then refuses.
+# shellcheck disable=SC3028,SC3040,SC3045
+print_exports() {
+  if [ "$(command -v declare)" = declare ]; then
+    set -o posix
+    export -n BASHOPTS BASH_VERSINFO EUID POSIXLY_CORRECT PPID SHELLOPTS UID
+  fi
+  export -p
+}
+
 # These must not be exported, as the first may be too long.
-set -- "$(export -p)" "$@"
+set -- "$(print_exports)" "$@"
 unset exported given
 exported=$1 launcher=${2%%:*} home=${2#*:}
 shift 2

@@ -2,6 +2,7 @@
 
 **Problem.** A start is timed from the launch of its process, so the launcher and the host JVM's own start count as lost capacity.
 The launcher must also build a fresh clone, once, when hundreds of copies start together.
+This is about the first launcher, which was all shell. A service now starts through [a compiled one](compiled-launcher.md).
 
 ## One script, two places
 

@@ -1,4 +1,4 @@
-# A name is garbled in the C locale (open)
+# A name is garbled in the C locale
 
 **Found by** a model tester.
 
@@ -8,6 +8,6 @@
 
 **What failed.** Looking for a garbled argument's bytes in `/proc/self/cmdline` passed this case. It was left out, since it guesses, and since a name that the small runtime stored garbled could no longer be typed.
 
-**Left to try.** Have the launcher start the tools in a UTF-8 locale, or refuse such a name at once.
+**Fix.** The launcher tells the bytes of each word that is not ASCII, and `GivenWords` reads names from them as UTF-8. Paths still go by the locale.
 
-**Test.** `faults/launcher/name-is-garbled-in-the-c-locale`, which is expected to fail.
+**Test.** `faults/launcher/name-is-garbled-in-the-c-locale`.

@@ -1,4 +1,4 @@
-# The JDK's path can take a command line past 4 KiB (open)
+# The JDK's path can take a command line past 4 KiB
 
 **Found by** a model, as what [the fix for our options](added-word-breaks-a-restart.md) leaves.
 
@@ -8,6 +8,6 @@
 
 **What failed.** Giving the JVM another first word: dash has no `exec -a`, and neither BusyBox's `env` nor GNU's on Debian has `-a`. A search of `PATH` would find the stand-in again.
 
-**Left to try.** `env -a`, where a newer GNU `env` has it.
+**Fix.** [The compiled launcher](../compiled-launcher.md) keeps the first word of a command that it stands in for.
 
-**Test.** `faults/launcher/path-of-java-breaks-a-restart`, an expected failure.
+**Test.** `faults/launcher/path-of-java-breaks-a-restart`.

@@ -1,4 +1,4 @@
-# OPTIND=x or a very low limit on descriptors stops the launcher (open)
+# OPTIND=x or a very low limit on descriptors stops the launcher
 
 **Found by** a model tester, on the rewritten launcher.
 
@@ -9,7 +9,9 @@
 **What failed.** Other first lines, in a script of one `echo`. `/bin/sh`, also with `-p` or `+e`, ends in both cases. `/usr/bin/env -S OPTIND=1 sh` survives the variable but not 10 descriptors, and BusyBox's
 `env` has no `-S`, so no service would start on such an image.
 
-**No fix is possible** in a script for `/bin/sh`: with that variable, or under 12 descriptors, dash ends before the script's first line. It would take a compiled launcher. `JDK_JAVA_OPTIONS` needs no shell.
+**No fix was possible** in a script for `/bin/sh`: with that variable, or under 12 descriptors, dash ends before the script's first line. It would take a compiled launcher. `JDK_JAVA_OPTIONS` needs no shell.
 From 12 to 14 it is the three scripts that the launcher sources within each other, which are left apart: one script would gain those three descriptors and no more.
 
-**Test.** `faults/launcher/shell-stops-the-start`, an expected failure.
+**Fix.** An installation has [a compiled launcher](../compiled-launcher.md), and a checkout's script names bash, which survives both.
+
+**Test.** `faults/launcher/shell-stops-the-start`.

@@ -1,6 +1,6 @@
 # Through JDK_JAVA_OPTIONS, some services do not start
 
-**Found by** a model tester, at e0f0cbc. **No fix is possible** in Java, so it stays open.
+**Found by** a model tester, at e0f0cbc.
 
 **Showed as.** With the agent named in the variable, the JVM stops if it is to write an archive of classes, or if its system class loader takes no agents.
 
@@ -16,4 +16,6 @@ Taking back the service's own option would change what it does.
 
 An agent in C would be free of the second refusal, and the JVM refuses that too when it writes an archive.
 
-**Test.** `faults/launcher/variable-stops-the-start`, which is expected to fail.
+**Fix.** The variable for an unchanged command is now `LD_PRELOAD`, which [leads to the launcher](../compiled-launcher.md#a-variable-for-an-unchanged-command) and its checks. The case uses that. An agent that is named by hand still stops such a JVM, as an empty one does: `JDK_JAVA_OPTIONS=-javaagent:empty.jar java -XX:ArchiveClassesAtExit=new.jsa -jar app.jar` ends with 1.
+
+**Test.** `faults/launcher/variable-stops-the-start`.

@@ -20,6 +20,8 @@ export home=mine java=mine PATH="$work/portable/bin:$bin:$PATH"
 plain "$@"
 try 'fleetwarm java' portable/fleetwarm java --name v1 -- "$@"
 grep -q 'running as plain java' got.err || { echo "it does not say that it runs plain" >>report && wrong=1; }
+try 'under bash, as in a checkout' env UID=5 SHELLOPTS=posix POSIXLY_CORRECT=1 bash -p portable/fleetwarm java -- "$@"
+try 'the same, in its usual mode' bash -p portable/fleetwarm java -- "$@"
 try 'java on PATH' java "$@"
 try JAVA_HOME env JAVA_HOME="$work/portable" FLEETWARM_JAVA_HOME="$JAVA_HOME" portable/bin/java "$@"
 finish

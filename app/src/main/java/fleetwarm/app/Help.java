@@ -141,7 +141,7 @@ final class Help {
         --program WORDS        From probes and build steps that inherit its options: its main class
                                or jar, and its arguments, with commas between. '*' is any rest.
 
-      More options may stand in FLEETWARM_OPTIONS, with spaces between them.
+      More options may stand in FLEETWARM_OPTIONS, with quotes around a value that has spaces.
 
       Examples:
         fleetwarm java --seed --name v42 --while ./load.sh -- -XX:+UseG1GC -jar shop.jar

@@ -18,7 +18,7 @@ import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 
 /**
- * Tells conf/aot.sh every place that a service's classes may come from, so that it can do without
+ * Tells the launcher every place that a service's classes may come from, so that it can do without
  * an AOT cache once one has changed. Each line is a kind and a path:
  *
  * <ul>

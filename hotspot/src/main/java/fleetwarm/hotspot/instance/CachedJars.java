@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The files that an AOT cache stands for, as they were before main. conf/aot.sh lists them. */
+/** The files that an AOT cache stands for, as they were before main. The launcher lists them. */
 final class CachedJars {
   private static final String STAMP = "fleetwarm.jars";
   private static final long BILLION = 1_000_000_000;
