@@ -1,4 +1,4 @@
-# Deleted tables exceed the open ones (open)
+# Deleted tables exceed the open ones
 
 **Found by** a model tester, as what is left after [the tables are opened](deleted-tables-were-never-opened.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only open tables outlive their deletion. 20 of 24 were open with a share of 48 descriptors, and 311 of 317 with one of 512, probably because each shard of RocksDB's cache has its own bound.
 
-**Left to try.** One shard, and a node that serves its peers what it still has. What is deleted on all nodes and open on none cannot be kept.
+**Fix.** All tables stay open; see [checking the store](../checking-the-store.md).
 
-**Test.** `faults/disk/deleted-tables-exceed-the-open-ones`, which is expected to fail.
+**Test.** `faults/disk/deleted-tables-exceed-the-open-ones`.

@@ -10,4 +10,4 @@
 
 **Cost.** Three small reads of the log for each commit. Not measured. A node that dies between a cut and the end of that table still loses its store.
 
-**Test.** `faults/disk/log-cut-under-load-acknowledges-saves`, and `PresenceTest` for cuts in the middle and for a whole log.
+**Test.** `faults/disk/log-cut-under-load-acknowledges-saves`, and `InventoryTest` for cuts in the middle and for a whole log.

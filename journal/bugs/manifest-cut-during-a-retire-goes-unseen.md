@@ -1,4 +1,4 @@
-# A manifest that is cut during a retire goes unseen (open)
+# A manifest that is cut during a retire goes unseen
 
 **Found by** a model tester, as a gap in the fix for [a copied manifest](manifest-put-back-acknowledges-saves.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** A cut shows only until RocksDB appends to the file. While nothing is published, the thread that would look is the one that compacts, and that ends with an append.
 
-**Left to try.** Look for zeros at the manifest's start and its last known end, as for the log. No fix was attempted.
+**Fix.** No manifest is appended to, and its checksums are [checked before each acknowledgement](../checking-the-store.md).
 
-**Test.** `faults/disk/manifest-cut-during-a-retire-goes-unseen`, which is expected to fail.
+**Test.** `faults/disk/manifest-cut-during-a-retire-goes-unseen`.

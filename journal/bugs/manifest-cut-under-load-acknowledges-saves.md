@@ -1,4 +1,4 @@
-# A manifest that is cut just before a write goes unnoticed (open)
+# A manifest that is cut just before a write goes unnoticed
 
 **Found by** a model, from what [an earlier fix](manifest-put-back-acknowledges-saves.md) left.
 
@@ -6,6 +6,6 @@
 
 **Cause.** RocksDB writes at its old offset, so the file has its full size again, but with a hole. `Inventory` compares only the inode and the size, and its looks are up to a second apart.
 
-**Left to try.** At each look, check that the manifest still has the bytes with which it began and ended before, as `Presence` does [for the log](log-cut-under-load-acknowledges-saves.md).
+**Fix.** No manifest is appended to, and its checksums are [checked before each acknowledgement](../checking-the-store.md).
 
-**Test.** `faults/disk/manifest-cut-under-load-acknowledges-saves`, which is expected to fail.
+**Test.** `faults/disk/manifest-cut-under-load-acknowledges-saves`.

@@ -1,4 +1,4 @@
-# Open: a pack from an old disk lacks a saved entry
+# A pack from an old disk lacks a saved entry
 
 **Found by** a model tester, at e0f0cbc.
 
@@ -6,7 +6,7 @@
 
 **Cause.** No process that is up has the entry, or a sign of it.
 
-**Why no fix is possible.** Their disks and messages are those of a power cut before the save, after which the two must hand out what was saved. They say that they are unconfirmed, save nothing,
+**Why the pack cannot have the entry.** Their disks and messages are those of a power cut before the save, after which the two must hand out what was saved. They say that they are unconfirmed, save nothing,
 answer no poll and mark fetches as partial, so nothing passes for complete. The entry comes in the feed once node 0 is back.
 
 **Ruled out.**
@@ -16,4 +16,6 @@ answer no poll and mark fetches as partial, so nothing passes for complete. The 
 - *A stale pack, and its four variants.* No pack passes for complete. The poll that follows it at once brings what it lacks of later entries, and a fetch brings any variant, which is what is promised of a saved entry.
   The brief asks that a saved entry can be fetched, not that a pack has it. The promises name both limits ("A boot pack may be stale"), as they did at e0f0cbc. The checker of `faults/lib/cluster` holds polls and fetches to that.
 
-**Test.** `faults/cluster/old-disk-pack-lacks-saved-entry`, expected to fail.
+**Fix.** The pack [says that it is partial](../packs-need-a-majority.md#partial-packs), and any other pack has all that was saved.
+
+**Test.** `faults/cluster/old-disk-pack-lacks-saved-entry`.

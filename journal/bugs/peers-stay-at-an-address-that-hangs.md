@@ -1,4 +1,4 @@
-# Nodes stay at a peer's address that hangs (open)
+# Nodes stay at a peer's address that hangs
 
 **Found by** a model tester.
 
@@ -8,6 +8,6 @@
 
 **What failed.** Putting an address last once it had hung, until it answered. That passed this case, but [one outage could then cut nodes off for good](one-outage-leaves-peers-at-a-wrong-address.md), so it was taken back.
 
-**Left to try.** Go on to the next address after every call that fails, whatever the way.
+**Fix.** Peers [race the addresses](../racing-addresses.md).
 
-**Test.** `faults/cluster/peers-stay-at-an-address-that-hangs`, which is expected to fail.
+**Test.** `faults/cluster/peers-stay-at-an-address-that-hangs`.

@@ -1,4 +1,4 @@
-# Open: a replaced process that is cut off hands out a retired pack
+# A replaced process that is cut off hands out a retired pack
 
 **Found by** a model reviewer.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A boot waits for no peer, and no message tells the old process of its replacement or of the retire.
 
-**Why no fix is possible.** Take two runs. In one its peers are dead, and a herd is promised to boot from it. In the other it is cut off and replaced, and the build is retired.
+**Why it stayed open.** Take two runs. In one its peers are dead, and a herd is promised to boot from it. In the other it is cut off and replaced, and the build is retired.
 Its disk, its clock and the messages that it and the instance get are the same in both, so both end alike, and one promise is broken. A lease would only make a lone survivor stop serving when it ends. Asking a majority before each boot would end this bug,
 but every start would then be cold while a majority is down. Stopping the old process ends it too, as does one message from a peer.
 
-**Test.** `faults/cluster/replaced-process-serves-retired-pack`, expected to fail.
+**Fix.** The promise of a lone survivor went: [a pack needs a majority](../packs-need-a-majority.md).
+
+**Test.** `faults/cluster/replaced-process-serves-retired-pack`.

@@ -1,4 +1,4 @@
-# A silent address cuts off healthy nodes (open)
+# A silent address cuts off healthy nodes
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `PeerLink` keeps one connection, which the puller shares with `Gossip`. When both call, one needs a new connection, which begins at the silent address and takes 3 s. `Barriers` gives up after 0.7 s.
 
-**Left to try.** No fix was attempted. The link could keep two connections, and begin with the address that answered last.
+**Fix.** Peers [race the addresses](../racing-addresses.md), and gossip has a connection of its own.
 
-**Test.** `faults/cluster/silent-address-cuts-off-healthy-nodes`, which is expected to fail.
+**Test.** `faults/cluster/silent-address-cuts-off-healthy-nodes`.
