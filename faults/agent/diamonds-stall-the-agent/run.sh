@@ -2,6 +2,7 @@
 # The agent walks each path through a class's interfaces, so many diamonds keep a seeder from exiting, and an instance cold.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/Host.java"
 
 # with_diamonds LEVELS

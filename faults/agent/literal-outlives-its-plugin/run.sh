@@ -2,6 +2,7 @@
 # The literals of a plugin's shared code outlive the plugin, so a WeakHashMap keeps for good what plain java frees.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/Host.java"
 compile plugin "$here/Topics.java"
 seed_public -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,Topics::apply -cp classes Host 30000 5000000

@@ -2,6 +2,7 @@
 # Shared code from a Java 8 class file runs in the same class built for Java 11, and writes a final field where plain java throws.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/../nest-host-has-no-claim/Host.java" "$here/Stamp.java"
 compile v8 --release 8 "$here/Counter.java"
 cp -r v8 v11

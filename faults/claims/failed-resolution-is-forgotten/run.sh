@@ -2,6 +2,7 @@
 # A reference that once failed to resolve fails for good under plain java, but works in shared code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/Late.java" "$here/Prices.java"
 mkdir plugin
 mv classes/Prices.class classes/Discount.class plugin/

@@ -2,6 +2,7 @@
 # A plugin whose literal was searched for to have another's digest runs the other's shared code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/../nest-host-has-no-claim/Host.java"
 
 # plugin FOLDER LITERAL: shared code waits until its literal is in use, so each version has that too.

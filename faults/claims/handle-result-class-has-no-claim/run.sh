@@ -2,6 +2,7 @@
 # Shared code trusts the supertypes of the class that a method handle's target returns, and no claim covers that class: a wrong instanceof, then a crash.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 mkdir one two
 echo 'class Order extends Refundable {}' >one/Order.java
 echo 'class Order { int cents = 0x7ffffff1; }' >two/Order.java

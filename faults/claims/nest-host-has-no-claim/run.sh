@@ -2,6 +2,7 @@
 # Shared code reads a nestmate's private field, though the instance's nest host no longer lists the two.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/Host.java"
 compile v1 "$here/Shop.java"
 cp -r v1 v2

@@ -2,6 +2,7 @@
 # Shared code trusts the type of a field that it reads by a second Unsafe access, though that class has no claim.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/Host.java"
 mkdir one two
 echo 'final class Payment extends Host.Card {}' >one/Payment.java

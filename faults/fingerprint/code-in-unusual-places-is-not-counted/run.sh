@@ -40,7 +40,7 @@ in_package() {
     echo "package a; public class Main { public static void main(String[] s) { System.out.println(\"fee \" + $1.Fees.fee()); } }" >v$v/src/a/Main.java
     echo "package $1; public class Fees { public static int fee() { return $v; } }" >"v$v/src/$1/Fees.java"
   done
-  two_builds "a source in the package $1" v1 v2 -- $jvm src/a/Main.java
+  needs_code src "a source in the package $1" v1 v2 -- $jvm src/a/Main.java
 }
 in_package a || broken "the control failed"
 in_package b || wrong=1

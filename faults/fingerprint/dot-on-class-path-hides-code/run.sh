@@ -24,5 +24,5 @@ two_builds 'control: --code plugins, -cp host.jar' v1 v2 --code plugins -- $jvm 
   broken "the control failed"
 two_builds '--code plugins, -cp .:host.jar' v1 v2 --code plugins -- $jvm -cp .:host.jar Host || wrong=1
 two_builds '--code plugins, a manifest with "Class-Path: ."' v1 v2 --code plugins -- $jvm -jar dot.jar || wrong=1
-two_builds '-Dloader.path=plugins, -cp .:host.jar' v1 v2 -- $jvm -Dloader.path=plugins -cp .:host.jar Host || wrong=1
+needs_code plugins '-Dloader.path=plugins, -cp .:host.jar' v1 v2 -- $jvm -Dloader.path=plugins -cp .:host.jar Host || wrong=1
 exit "$wrong"

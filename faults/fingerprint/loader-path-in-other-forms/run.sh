@@ -16,8 +16,8 @@ for v in 1 2; do
   "$bin/jar" cf v$v/lib/pricing.jar -C classes$v Pricing.class
 done
 
-two_builds 'control: loader.path=lib' v1 v2 -- $jvm -Dloader.path=lib -jar ../app.jar || broken "the control failed"
-two_builds 'loader.path=lib/*' v1 v2 -- $jvm '-Dloader.path=lib/*' -jar ../app.jar || wrong=1
-two_builds 'loader.path=file:lib' v1 v2 -- $jvm -Dloader.path=file:lib -jar ../app.jar || wrong=1
-two_builds 'loader.properties in the jar' v1 v2 -- $jvm -jar ../configured.jar || wrong=1
+needs_code lib 'control: loader.path=lib' v1 v2 -- $jvm -Dloader.path=lib -jar ../app.jar || broken "the control failed"
+needs_code lib 'loader.path=lib/*' v1 v2 -- $jvm '-Dloader.path=lib/*' -jar ../app.jar || wrong=1
+needs_code lib 'loader.path=file:lib' v1 v2 -- $jvm -Dloader.path=file:lib -jar ../app.jar || wrong=1
+needs_code lib 'loader.properties in the jar' v1 v2 -- $jvm -jar ../configured.jar || wrong=1
 exit "$wrong"

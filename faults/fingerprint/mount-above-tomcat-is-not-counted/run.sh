@@ -14,10 +14,11 @@ releases() {
     application "$elsewhere" $release
     "$bin/jar" cf "$2/shop.jar" -C "$elsewhere/WEB-INF/classes" .
     rm -rf "$elsewhere" t/work/*
-    tomcat :
+    tomcat : --code "$2"
     [ "$fee" = "fee $release" ] || broken "release $release prints $fee"
     builds="$builds $build"
   done
+  refuses "$2" >>report || wrong=1
   rm "$2/shop.jar"
   echo "two fingerprints" >expected
   # shellcheck disable=SC2086

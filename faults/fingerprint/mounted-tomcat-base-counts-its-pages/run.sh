@@ -5,6 +5,7 @@
 . "$here/../../lib/launcher/builds.sh"
 . "$here/../../lib/launcher/tomcat.sh"
 "$launcher" keygen --reader reader.key >/dev/null 2>&1 || broken "no reader's key"
+roots='--code t --not-code t/work'
 application t/webapps/ROOT 1
 mkdir t/webapps/ROOT/META-INF
 

@@ -7,7 +7,7 @@
 cp t/conf/server.xml server.xml
 application shop 1
 "$bin/jar" cf shop.war -C shop .
-jvm="$jvm -Dshop.path=/shop"
+roots='--code t/lib --code shop.war' jvm="$jvm -Dshop.path=/shop"
 
 # restart PATH
 restart() {

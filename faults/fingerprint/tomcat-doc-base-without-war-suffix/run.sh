@@ -6,6 +6,7 @@
 application shop 1
 "$bin/jar" cf t/webapps/shop.war -C shop .
 cp t/conf/server.xml server.xml
+roots='--code t/lib --code t/webapps/shop.war'
 
 # twice DOC_BASE: a first start and a restart.
 twice() {

@@ -13,4 +13,4 @@ deploy() {
   # As Tomcat would for a JSP.
   mkdir t/work/pages && echo "generated $1" >t/work/pages/index_jsp.class
 }
-two_releases 'appBase="."' deploy
+two_releases 'appBase="."' deploy t

@@ -12,5 +12,7 @@ deploy() {
 }
 folder=webapps
 two_releases "control: webapps" deploy || broken "the control failed"
-folder=webapps-javaee
-two_releases "webapps-javaee" deploy
+folder=webapps-javaee roots='--code t/lib --code t/webapps-javaee'
+two_releases "webapps-javaee" deploy || exit
+roots='--code t/lib'
+refuses t/webapps/shop.war

@@ -14,4 +14,4 @@ deploy() {
   application shop "$1"
   "$bin/jar" cf t/webapps/shop.war -C war .
 }
-two_releases 'META-INF/context.xml, which Tomcat copies to conf' deploy
+two_releases 'META-INF/context.xml, which Tomcat copies to conf' deploy shop

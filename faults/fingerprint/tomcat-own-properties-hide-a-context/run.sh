@@ -9,6 +9,6 @@ echo "shop.home=$work/shop" >>t/conf/catalina.properties
 deploy() { application shop "$1"; }
 
 echo "<Context docBase=\"$work/shop\"/>" >t/conf/Catalina/localhost/ROOT.xml
-two_releases "control: the path is written out" deploy || broken "the control failed"
+two_releases "control: the path is written out" deploy shop || broken "the control failed"
 echo '<Context docBase="${shop.home}"/>' >t/conf/Catalina/localhost/ROOT.xml
-two_releases 'docBase="${shop.home}"' deploy
+two_releases 'docBase="${shop.home}"' deploy shop

@@ -10,11 +10,11 @@ echo org.apache.tomcat.util.digester.PROPERTY_SOURCE=org.apache.tomcat.util.dige
 export SHOP_HOME="$work/shop"
 deploy() { application shop "$1"; }
 
-two_releases "control: the variable alone" deploy || broken "the control failed"
+two_releases "control: the variable alone" deploy shop || broken "the control failed"
 cp t/conf/catalina.properties live.properties
 echo "SHOP_HOME=$work/default" >>t/conf/catalina.properties
-two_releases "the variable overrides a default in catalina.properties" deploy || wrong=1
+two_releases "the variable overrides a default in catalina.properties" deploy shop || wrong=1
 unset SHOP_HOME
 jvm="$jvm -Dcatalina.config=file:$work/live.properties -DSHOP_HOME=$work/shop"
-two_releases "-D names it, and catalina.config takes the place of that file" deploy || wrong=1
+two_releases "-D names it, and catalina.config takes the place of that file" deploy shop || wrong=1
 exit "$wrong"

@@ -9,14 +9,14 @@ mkdir -p t/conf/Catalina/localhost empty
 two() {
   echo "$2" >t/conf/Catalina/localhost/shop.xml
   application shop 1
-  tomcat :
+  tomcat : --code shop
   first=$build before=$fee
   application shop 2
-  tomcat :
+  tomcat : --code shop
   echo "== $1"
   echo "expected: two fingerprints"
   echo "got:      $first ($before) and $build ($fee)"
-  [ "$first" != "$build" ]
+  [ "$first" != "$build" ] && refuses shop
 }
 
 two 'control: docBase names them' "<Context docBase=\"$work/shop\"/>" || broken "the control failed"

@@ -9,13 +9,13 @@ cp t/conf/server.xml server.xml
 mkdir -p t/conf/Catalina/localhost contexts
 
 echo "<Context docBase=\"$work/shop\"/>" >t/conf/Catalina/localhost/ROOT.xml
-two_releases "control: conf/Catalina/localhost" deploy || broken "the control failed"
+two_releases "control: conf/Catalina/localhost" deploy shop || broken "the control failed"
 
 mv t/conf/Catalina/localhost/ROOT.xml contexts
 sed "s|<Host |&xmlBase=\"$work/contexts\" |" server.xml >t/conf/server.xml
-two_releases "xmlBase" deploy || wrong=1
+two_releases "xmlBase" deploy shop || wrong=1
 
 echo "<Context path=\"\" docBase=\"$work/shop\"/>" >t/conf/shop.xml
 sed 's|^<Server |<!DOCTYPE Server [<!ENTITY shop SYSTEM "shop.xml">]>&|; s|</Host>|\&shop;&|' server.xml >t/conf/server.xml
-two_releases "an entity in server.xml" deploy || wrong=1
+two_releases "an entity in server.xml" deploy shop || wrong=1
 exit "$wrong"

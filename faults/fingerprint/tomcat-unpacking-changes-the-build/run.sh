@@ -36,5 +36,6 @@ three 'control: the WAR lies in webapps' || broken "the control failed"
 mv t/webapps/shop.war .
 mkdir -p t/conf/Catalina/localhost
 echo "<Context docBase=\"$work/shop.war\"/>" >t/conf/Catalina/localhost/shop.xml
+roots='--code t/lib'
 three 'a context file names the WAR, and so does --code' --code shop.war || wrong=1
 exit "$wrong"

@@ -11,6 +11,6 @@ echo "$digester.PROPERTY_SOURCE=$digester.SystemPropertySource,$digester.Environ
 jvm="$jvm -DSHOP_HOME=$work/shop"
 deploy() { application shop "$1"; }
 
-two_releases "control: the property alone" deploy || broken "the control failed"
+two_releases "control: the property alone" deploy shop || broken "the control failed"
 export SHOP_HOME="$work/default"
-two_releases "-D overrides a variable" deploy
+two_releases "-D overrides a variable" deploy shop

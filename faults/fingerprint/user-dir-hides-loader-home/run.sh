@@ -10,9 +10,10 @@ for v in 1 2; do
   write_service classes$v $v
   mkdir -p v$v/lib run$v
   "$bin/jar" cf v$v/lib/pricing.jar -C classes$v Pricing.class
+  ln -s ../v$v/lib run$v
   echo loader.path=lib >v$v/loader.properties
   echo "-Duser.dir=$work/v$v" | tee v$v/options >run$v/options
 done
 set -- -- $jvm @options -jar "$work/app.jar"
-two_builds "control: user.dir is the current folder" v1 v2 "$@" || broken "the control failed"
-two_builds "user.dir is another folder" run1 run2 "$@"
+needs_code lib "control: user.dir is the current folder" v1 v2 "$@" || broken "the control failed"
+needs_code lib "user.dir is another folder" run1 run2 "$@"

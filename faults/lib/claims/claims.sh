@@ -1,7 +1,7 @@
 # shellcheck shell=sh disable=SC2034,SC2154,SC2086
 # For the cases on claims. Source it after common.sh. Each wait is for a condition.
 
-# seed_public ARGUMENT...: a seeder that publishes classes outside its fingerprint too.
+# seed_public ARGUMENT...: a seeder that may publish any class, and fold any static.
 seed_public() {
   "$launcher" java --seed --public '*' --name case --stats seeder.json -- $jvm "$@" </dev/null >seeder.out 2>&1 ||
     broken "the seeder failed: $(cat seeder.out)"

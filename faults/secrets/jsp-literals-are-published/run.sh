@@ -29,7 +29,7 @@ run() {
     sleep 1
   fi
   : >tomcat.log
-  "$launcher" java --seed --name "$1" -- $jvm -Dcatalina.base="$work/t" -Dcatalina.home="$work/t" \
+  "$launcher" java --seed --name "$1" --code t/lib --code t/webapps --not-code t/work -- $jvm -Dcatalina.base="$work/t" -Dcatalina.home="$work/t" \
     -cp t/bin/bootstrap.jar:t/bin/tomcat-juli.jar org.apache.catalina.startup.Bootstrap start >tomcat.log 2>&1 &
   seeder=$!
   until grep -q 'Server startup' tomcat.log || ! kill -0 $seeder 2>/dev/null; do sleep 0.2; done

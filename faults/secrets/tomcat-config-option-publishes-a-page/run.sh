@@ -27,7 +27,7 @@ seed_page() {
 
 # restart NAME MOUNTED HOST_ATTRIBUTE CONTEXT_ATTRIBUTE COMMAND OPTION...: Tomcat compiles a page that an entry point has filled in, and runs again.
 restart() {
-  name=$1
+  name=$1 roots="--code $2 --not-code pages"
   rm -rf t/work/* pages mounted/*
   sed "s|<Host |<Host $3 |" server.xml >t/conf/server.xml
   echo "<Context $4><Resources><PostResources className=\"org.apache.catalina.webresources.DirResourceSet\"

@@ -1,6 +1,7 @@
 #!/bin/sh
 # At its exit a seeder has the service's class loader load classes that plain java never asks for, on the agent's thread and after the service has stopped.
 . "$(dirname "$0")/../../lib/common.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile host "$here/Host.java"
 compile plugin "$here/Plugin.java"
 

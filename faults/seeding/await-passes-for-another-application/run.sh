@@ -2,6 +2,7 @@
 # Two applications in one container have one fingerprint, so seeding the first counts for the second.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
+export FLEETWARM_OPTIONS='--plugin-path .'
 compile classes "$here/Container.java"
 compile busy "$here/Busy.java"
 compile idle "$here/Idle.java"

@@ -1,5 +1,6 @@
 package fleetwarm.app;
 
+import fleetwarm.app.classpath.Classes;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.app.classpath.PreparedBuilds;
 import fleetwarm.app.replay.Replay;
@@ -131,10 +132,8 @@ final class Instance extends Thread {
       Runtime.getRuntime().addShutdownHook(new OnSignal());
       GuestLocale.adopt(options.properties);
       loop = newLoop();
-      InstanceClasses source =
-          new InstanceClasses(
-              PreparedBuilds.ofLauncher().open(options.classPath, System.err),
-              new PluginPath(options.pluginPath));
+      Classes build = PreparedBuilds.ofLauncher().open(options.classPath, System.err);
+      InstanceClasses source = new InstanceClasses(build, new PluginPath(options.pluginPath));
       classes = source;
       Guest guest =
           new Guest(
@@ -148,13 +147,13 @@ final class Instance extends Thread {
               options.heap);
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
-        Tiering tiers =
-            Tiering.start(
-                guest,
-                options.cache.config(source, options.className),
-                new Waker(),
-                System.err,
-                timed);
+        var cache = options.cache.config(source, options.className);
+        if (cache != null && build.unlistedFolder() != null) {
+          System.err.println(
+              "fleetwarm: running cache-free: cannot list " + build.unlistedFolder());
+          cache = null;
+        }
+        Tiering tiers = Tiering.start(guest, cache, new Waker(), System.err, timed);
         tiering = tiers;
         if (options.seed || (options.cache.namesACache() && !options.cache.name().isEmpty())) {
           Witness named = new Witness(options.evidence, tiers.seeding());

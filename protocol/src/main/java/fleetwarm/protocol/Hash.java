@@ -33,6 +33,12 @@ public final class Hash implements Comparable<Hash> {
     return new Hash(Crypto.current().sha256(NO_PREFIX, content, 0, content.length));
   }
 
+  /** Hashes a short head, and then what remains of a buffer on the heap. */
+  public static Hash of(byte[] head, ByteBuffer rest) {
+    int at = rest.arrayOffset() + rest.position();
+    return new Hash(Crypto.current().sha256(head, rest.array(), at, rest.remaining()));
+  }
+
   /** Hashes content that is too large to be held whole. */
   public static Hash ofPieces(Iterator<byte[]> pieces) {
     return new Hash(Crypto.current().sha256(pieces));

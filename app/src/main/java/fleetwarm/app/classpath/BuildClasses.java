@@ -5,6 +5,7 @@ import java.io.File;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * fingerprinted, whatever happens to the files afterwards.
  */
 public final class BuildClasses implements Classes {
+  /**
+   * A folder that cannot be listed, its path below its place, and the classes that hide its own.
+   */
+  private record Unlisted(File folder, String prefix, Set<String> earlier) {}
+
+  private final List<Unlisted> unlisted = new ArrayList<>();
   private Map<String, byte[]> classes = new HashMap<>();
   private final Set<File> filesRead = new HashSet<>();
   private final @Nullable Sources sources;
@@ -72,10 +79,19 @@ public final class BuildClasses implements Classes {
       if (!(folder || place.isJar()) || !filesRead.add(file)) {
         return null;
       }
-      return folder ? new Place.Contents(ClassFolder.read(file), List.of()) : ClassJar.read(file);
+      return folder ? readFolder(file) : ClassJar.read(file);
     } catch (IOException e) {
       throw new IOException("cannot read " + file + " on the class path: " + e.getMessage(), e);
     }
+  }
+
+  private Place.Contents readFolder(File folder) throws IOException {
+    Map<String, File> closed = new HashMap<>();
+    Map<String, byte[]> found = ClassFolder.read(folder, closed);
+    for (Map.Entry<String, File> each : closed.entrySet()) {
+      unlisted.add(new Unlisted(each.getValue(), each.getKey(), names()));
+    }
+    return new Place.Contents(found, List.of());
   }
 
   /** Returns the internal names of all classes. */
@@ -85,7 +101,24 @@ public final class BuildClasses implements Classes {
 
   @Override
   public byte @Nullable [] classBytes(String internalName) {
+    for (Unlisted place : unlisted) {
+      if (internalName.startsWith(place.prefix)
+          && !internalName.contains(".")
+          && !place.earlier.contains(internalName)) {
+        String name = internalName.substring(place.prefix.length()) + ClassFolder.SUFFIX;
+        try {
+          return ClassFolder.readClass(new File(place.folder, name));
+        } catch (IOException absent) {
+          // Later places may have it.
+        }
+      }
+    }
     return classes.get(internalName);
+  }
+
+  @Override
+  public @Nullable File unlistedFolder() {
+    return unlisted.isEmpty() ? null : unlisted.get(0).folder;
   }
 
   /**

@@ -18,12 +18,25 @@ final class ClassFolder {
 
   private final Map<String, byte[]> classes = new HashMap<>();
   private final Set<String> ancestors = new HashSet<>();
+  private final Map<String, File> unlisted;
 
-  private ClassFolder() {}
+  private ClassFolder(Map<String, File> unlisted) {
+    this.unlisted = unlisted;
+  }
 
   /** Returns every class under {@code folder}, by internal name. */
   static Map<String, byte[]> read(File folder) throws IOException {
-    ClassFolder reader = new ClassFolder();
+    Map<String, File> unlisted = new HashMap<>();
+    Map<String, byte[]> classes = read(folder, unlisted);
+    if (!unlisted.isEmpty()) {
+      throw new IOException("cannot list " + unlisted.values().iterator().next());
+    }
+    return classes;
+  }
+
+  /** The same, but it notes each folder that may be entered and not listed, by its path below. */
+  static Map<String, byte[]> read(File folder, Map<String, File> unlisted) throws IOException {
+    ClassFolder reader = new ClassFolder(unlisted);
     reader.walk(folder, "");
     return reader.classes;
   }
@@ -50,7 +63,7 @@ final class ClassFolder {
     if (names == null) {
       // Java loads nothing from a folder that it may not enter. canExecute ignores capabilities.
       if (!folder.isDirectory() || new File(folder, ".").exists()) {
-        throw new IOException("cannot list " + folder);
+        unlisted.put(prefix, folder);
       }
       names = new String[0];
     }

@@ -1,5 +1,6 @@
 package fleetwarm.app.classpath;
 
+import java.io.File;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -10,4 +11,9 @@ public interface Classes {
 
   /** Returns the SHA-256 that identifies this build as run by this engine on this Java release. */
   byte[] fingerprint();
+
+  /** A folder whose classes the fingerprint lacks, as it cannot be listed; or null. */
+  default @Nullable File unlistedFolder() {
+    return null;
+  }
 }

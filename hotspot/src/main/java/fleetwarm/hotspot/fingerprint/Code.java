@@ -1,14 +1,12 @@
 package fleetwarm.hotspot.fingerprint;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import fleetwarm.hotspot.vm.Digest;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.protocol.Hash;
+import java.io.EOFException;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,67 +16,23 @@ import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A digest of the classes in jars and folders. Paths, times and other files do not count. What is
- * absent, unreadable or no jar is passed over, as the JVM does.
+ * The digest of the code that roots hold, in their order. The roots' own paths, times and other
+ * files do not count. What is absent or unreadable is passed over, as the JVM does.
  */
 final class Code implements Roots {
-  /** What counts below a folder. */
-  private enum Walk {
-    /** On a class path, a folder such as {@code .} also holds logs, data and other jars. */
-    CLASSES(".class"),
-    SOURCES(".java"),
-    TREE(".class .classdata");
-
-    private final String suffixes;
-
-    Walk(String suffixes) {
-      this.suffixes = suffixes + " ";
-    }
-
-    boolean counts(String name) {
-      int dot = name.lastIndexOf('.');
-      return (dot >= 0 && suffixes.contains(name.substring(dot) + " "))
-          || (this == TREE && Jar.isArchive(name));
-    }
-  }
-
-  // These bound the memory, the descriptors and the stack that a folder of data can take.
-  private static final int MOST_DEPTH = 64;
-  private static final int MOST_LINKS = 10_000;
-  private static final int MOST_SECOND_LINKS = 1_000;
-  private static final int MOST_SEARCHED_BYTES = 1 << 20;
-
-  private final Start start;
+  private final Launch launch;
   private final @Nullable Coverage coverage;
+  private final ByteWriter digests = new ByteWriter();
   private final Set<Inode> entries = new HashSet<>();
   private final Set<Inode> trees = new HashSet<>();
-  private final Set<Inode> wholeTrees = new HashSet<>();
-  private final Set<Inode> linked = new HashSet<>();
-  private final Set<Inode> linkedWithClasses = new HashSet<>();
-  private final List<Inode> ancestors = new ArrayList<>();
-
-  private final Map<File, File> warsByFolder = new HashMap<>();
-  private @Nullable CompiledPages pages;
-
-  /** The folder of a web archive that is being walked. */
-  private @Nullable Unpacked unpacked;
-
-  /** The digests of the archives and applications in the tree that is being walked, by place. */
-  private final Map<String, Long> partsOfTree = new TreeMap<>();
-
-  /** What the manifests in that tree name, by their jars' places. */
-  private final Map<String, List<File>> namedInTree = new TreeMap<>();
-
   private final Set<Inode> jarsInTrees = new HashSet<>();
   private boolean followsTree;
   private int keptJars;
-  private int secondLinks;
-  private long digest;
-  private boolean hasChanged;
+  private @Nullable File changed;
 
   /** It tells the coverage of all that counts, if there is one. */
-  Code(Start start, @Nullable Coverage coverage) {
-    this.start = start;
+  Code(Launch launch, @Nullable Coverage coverage) {
+    this.launch = launch;
     this.coverage = coverage;
   }
 
@@ -87,28 +41,18 @@ final class Code implements Roots {
     keptJars = jars;
   }
 
-  /** Before the walk, names the web archive of a folder that does not lie beside it. */
-  void expectUnpacked(File war, File folder) {
-    warsByFolder.put(folder, war);
+  Hash digest() {
+    return Hash.of(digests.toByteArray());
   }
 
-  /** Before the walk, names what is no part of any tree. */
-  void leaveOut(CompiledPages compiled) {
-    pages = compiled;
-  }
-
-  long digest() {
-    return digest;
-  }
-
-  /** Tells whether some of the code is newer than the JVM, and so may not be what it runs. */
-  boolean hasChanged() {
-    return hasChanged;
+  /** Code that is newer than the JVM, and so may not be what it runs; or null. */
+  @Nullable File changedFile() {
+    return changed;
   }
 
   @Override
   public void addEntry(File entry) throws IOException {
-    Jar jar = addAlone(entry, /* onClassPath= */ true);
+    Manifest jar = addAlone(entry, /* onClassPath= */ true);
     if (jar != null) {
       addNamed(jar, "Class-Path");
     }
@@ -116,7 +60,7 @@ final class Code implements Roots {
 
   /** For an entry that a loader may know by the name of a link. */
   private void addAsNamed(File entry, boolean onClassPath) throws IOException {
-    Jar jar = addAlone(entry, onClassPath);
+    Manifest jar = addAlone(entry, onClassPath);
     if (jar != null) {
       for (File named : jar.classPathOfAnyLoader()) {
         addNamed(named);
@@ -125,7 +69,7 @@ final class Code implements Roots {
   }
 
   /** Null unless the entry is a jar that has not counted yet. */
-  private @Nullable Jar addAlone(File entry, boolean onClassPath) throws IOException {
+  private @Nullable Manifest addAlone(File entry, boolean onClassPath) throws IOException {
     Inode inode = Inode.of(entry);
     if (inode == null
         || (followsTree && jarsInTrees.contains(inode))
@@ -134,282 +78,189 @@ final class Code implements Roots {
       return null;
     }
     if (inode.isFolder()) {
-      addFolder(entry, inode, Walk.CLASSES);
-      return null;
+      add(Tree.digest(entry, inode, new Classes(), launch.declared));
+    } else if (inode.isFile()) {
+      Archive jar = readJar(entry, inode, !followsTree && keptJars-- > 0, onClassPath);
+      if (jar != null) {
+        add(jar.digest);
+        return jar.manifest;
+      } else if (!onClassPath) {
+        add(readFile(entry, inode, null));
+      }
     }
-    Jar jar =
-        inode.isFile() ? read(entry, inode, !followsTree && keptJars-- > 0, onClassPath) : null;
-    if (jar != null) {
-      add(jar.digest);
-    }
-    return jar;
+    return null;
   }
 
   /** Adds the entries that an attribute of a manifest names. */
-  void addNamed(Jar jar, String attribute) throws IOException {
+  void addNamed(Manifest jar, String attribute) throws IOException {
     for (File named : jar.files(attribute)) {
       addNamed(named);
     }
   }
 
   private void addNamed(File named) throws IOException {
-    noteMove(named.getParentFile());
+    File folder = named.getParentFile();
+    Inode inode = folder == null ? null : Inode.at(folder);
+    if (folder != null && inode != null) {
+      noteIfNew(folder, inode);
+    }
     addAsNamed(named, /* onClassPath= */ true);
   }
 
   @Override
   public void addTree(File root) throws IOException {
     Inode inode = Inode.of(root);
-    if (inode != null) {
-      start.checkWayTo(root);
-    }
     if (inode == null || !inode.isFolder()) {
       addAsNamed(root, /* onClassPath= */ false);
     } else if (root.canRead() && trees.add(inode)) {
-      addFolder(root, inode, Walk.TREE);
-      finishTree();
-    }
-  }
-
-  @Override
-  public void addWholeTree(File root) throws IOException {
-    CompiledPages leftOut = pages;
-    Inode inode = Inode.of(root);
-    if (leftOut != null && inode != null && wholeTrees.add(inode)) {
-      // An earlier walk has passed over its pages.
-      trees.remove(inode);
-    }
-    pages = null;
-    addTree(root);
-    pages = leftOut;
-  }
-
-  /** Adds a tree that has only these children of its root. */
-  void addPartOfTree(File root, List<File> children) throws IOException {
-    Inode inode = Inode.of(root);
-    if (inode != null) {
-      start.checkWayTo(root);
-      linked.clear();
-      ancestors.add(inode);
-      for (File child : children) {
-        add(ofChild(child, Walk.TREE, child.getName()));
+      AllCode reader = new AllCode();
+      add(Tree.digest(root, inode, reader, launch.declared));
+      followsTree = true;
+      for (List<File> classPath : reader.classPaths.values()) {
+        for (File named : classPath) {
+          addNamed(named);
+        }
       }
-      ancestors.removeLast();
-      finishTree();
-    }
-  }
-
-  /** Names choose which application answers and which jar wins, so their order counts. */
-  private void finishTree() throws IOException {
-    if (partsOfTree.size() > 1) {
-      for (long part : partsOfTree.values()) {
-        add(part);
-      }
-    }
-    partsOfTree.clear();
-    followsTree = true;
-    for (List<File> classPath : namedInTree.values()) {
-      for (File named : classPath) {
-        addNamed(named);
-      }
-    }
-    namedInTree.clear();
-    followsTree = false;
-  }
-
-  /** Adds the file that {@code java Main.java} compiles, and those that it may use. */
-  void addSources(File main) throws IOException {
-    Inode inode = Inode.of(main);
-    File folder = SourceRoot.of(main);
-    Inode parent = Inode.of(folder);
-    if (inode != null && parent != null && folder.canRead()) {
-      add(ofFile(main, inode, Walk.SOURCES, ""));
-      addFolder(folder, parent, Walk.SOURCES);
+      followsTree = false;
     }
   }
 
   /** Adds the modules that jlink has put beside the JDK's. */
   void addImage(File image) throws IOException {
-    add(new JdkImage(image).digestOfOtherModules());
+    try (CodeFile in = new CodeFile(image)) {
+      add(new JdkImage(in).digestOfOtherModules());
+    }
     if (coverage != null) {
       coverage.addImage();
     }
   }
 
-  private void add(long part) {
-    if (part != 0) {
-      digest = Digest.mix(digest, part);
+  private void add(@Nullable Hash root) {
+    if (root != null) {
+      root.write(digests);
     }
   }
 
-  private void addFolder(File root, Inode inode, Walk walk) throws IOException {
-    linked.clear();
-    linkedWithClasses.clear();
-    secondLinks = 0;
-    add(ofFolder(root, inode, walk, ""));
-  }
-
-  /** The place is its path below the root, with a slash at the end. */
-  private long ofFolder(File folder, Inode inode, Walk walk, String place) throws IOException {
-    long sum = 0;
-    ancestors.add(inode);
-    try (Folder names = new Folder(folder)) {
-      for (String name = names.next(); name != null; name = names.next()) {
-        if (walk.counts(name) || !names.isAtFile()) {
-          sum += ofChild(new File(folder, name), walk, place + name);
-        }
-      }
-    } finally {
-      ancestors.removeLast();
-    }
-    return sum;
-  }
-
-  private long ofChild(File file, Walk walk, String place) throws IOException {
-    Inode named = Inode.at(file);
-    Inode inode = named != null && named.isLink() ? Inode.of(file) : named;
-    if (named == null || inode == null || !file.canRead()) {
-      return 0;
-    }
-    long sum = 0;
-    if (inode.isFile() && walk.counts(file.getName())) {
-      sum =
-          unpacked != null && unpacked.accountsFor(file, inode)
-              ? 0
-              : ofFile(file, inode, walk, place);
-    } else if (inode.isFolder()
-        && mayHoldCode(file, inode, walk)
-        && (!named.isLink() || followsLinkTo(inode, walk))) {
-      File war = warsByFolder.getOrDefault(file, new File(file + ".war"));
-      sum =
-          walk == Walk.TREE && unpacked == null && war.isFile()
-              ? ofUnpacked(file, inode, war, place + "/")
-              : ofFolder(file, inode, walk, place + "/");
-      if (walk == Walk.CLASSES && named.isLink() && sum != 0) {
-        linkedWithClasses.add(inode);
-      }
-    }
-    hasChanged |= sum != 0 && !named.isFile() && start.isNew(file, named);
-    if (walk == Walk.TREE
-        && sum != 0
-        && (Jar.isArchive(place) || file.getName().equals("WEB-INF"))) {
-      partsOfTree.put(place, sum);
-    }
-    return sum;
-  }
-
-  /** On a class path each link gives classes another place, and any may be listed first. */
-  private boolean followsLinkTo(Inode folder, Walk walk) {
-    if (walk == Walk.CLASSES && linkedWithClasses.contains(folder)) {
-      return secondLinks++ < MOST_SECOND_LINKS;
-    }
-    return linked.size() < MOST_LINKS && linked.add(folder);
-  }
-
-  /** Only what differs from the archive counts, so that unpacking does not change the build. */
-  private long ofUnpacked(File folder, Inode inode, File war, String place) throws IOException {
-    if (Unpacked.isStale(folder, war)) {
-      return 0;
-    }
+  private @Nullable Hash readFile(File file, Inode inode, @Nullable String onlyPlace)
+      throws IOException {
     try {
-      Unpacked copy = new Unpacked(war, inode, start);
-      unpacked = copy;
-      return ofFolder(folder, inode, Walk.TREE, place) + copy.ofMissingFiles();
-    } catch (ZipException | FileNotFoundException noArchiveOrBeingReplaced) {
-      unpacked = null;
-      return ofFolder(folder, inode, Walk.TREE, place);
-    } finally {
-      unpacked = null;
+      Hash content = Hashes.of(file);
+      if (launch.start.isNew(file, inode) || !inode.isStill(file)) {
+        changed = file;
+      } else if (coverage != null) {
+        coverage.addFile(content, onlyPlace);
+      }
+      return content;
+    } catch (FileNotFoundException | EOFException e) {
+      noteLoss(file, inode, e);
+      return null;
     }
   }
 
-  private boolean mayHoldCode(File folder, Inode inode, Walk walk) {
-    return (walk == Walk.TREE || !folder.getName().contains("."))
-        && ancestors.size() < MOST_DEPTH
-        && !ancestors.contains(inode)
-        && !isKernels(inode)
-        && !(walk == Walk.TREE && pages != null && pages.areIn(folder, inode));
+  /** Null if the file is no jar. */
+  private @Nullable Archive readJar(File file, Inode inode, boolean keep, boolean onClassPath)
+      throws IOException {
+    try (CodeFile in = new CodeFile(file)) {
+      if (keep) {
+        in.keep();
+      }
+      Archive jar = new Archive(file, in);
+      if (jar.digest == null) {
+        return jar;
+      }
+      // Only a class path never opens a jar anew. And the service may have written one before it
+      // opened it, which a seeder must not publish.
+      if ((launch.start.isNew(file, inode) || !inode.isStill(file))
+          && !(onClassPath && coverage == null && OpenJars.isUnchanged(file, inode))) {
+        changed = file;
+      } else if (coverage != null) {
+        coverage.addArchive(file, inode, jar.digest);
+      }
+      return jar;
+    } catch (ZipException noJar) {
+      return null;
+    } catch (FileNotFoundException | EOFException e) {
+      noteLoss(file, inode, e);
+      return null;
+    }
   }
 
-  /** A service that runs in {@code /} has these mazes below its default class path. */
-  private boolean isKernels(Inode folder) {
-    return folder.device != ancestors.getLast().device
-        && (isOn(folder, "/proc/self") || isOn(folder, "/sys/kernel"));
+  /** For a file that was deleted or cut as it was read. */
+  private void noteLoss(File file, Inode inode, IOException failure) throws IOException {
+    if (inode.isStill(file)) {
+      throw failure;
+    }
+    changed = file;
   }
 
-  private static boolean isOn(Inode inode, String sameFileSystem) {
-    Inode other = Inode.of(new File(sameFileSystem));
-    return other != null && other.device == inode.device;
+  private void noteIfNew(File file, Inode inode) {
+    if (launch.start.isNew(file, inode)) {
+      changed = file;
+    }
   }
 
-  private long ofFile(File file, Inode inode, Walk walk, String place) throws IOException {
-    if (walk == Walk.TREE && !place.endsWith(".class")) {
-      Jar jar = read(file, inode, /* keep= */ false, /* onClassPath= */ false);
+  /** On a class path, a folder such as {@code .} also holds logs, data and other jars. */
+  private final class Classes implements Tree.Reader {
+    @Override
+    public boolean counts(String fileName) {
+      return fileName.endsWith(".class");
+    }
+
+    @Override
+    public @Nullable Hash read(File file, Inode inode, String place) throws IOException {
+      return readFile(file, inode, place);
+    }
+
+    @Override
+    public boolean enters(File folder, boolean liesBesideArchive) {
+      return !folder.getName().contains(".");
+    }
+
+    @Override
+    public void passed(File step, Inode inode) {
+      noteIfNew(step, inode);
+    }
+  }
+
+  private final class AllCode implements Tree.Reader {
+    /** What the manifests name, by their jars' places. */
+    final Map<String, List<File>> classPaths = new TreeMap<>();
+
+    @Override
+    public boolean counts(String fileName) {
+      return Archive.isCode(fileName) || fileName.endsWith(".java");
+    }
+
+    @Override
+    public @Nullable Hash read(File file, Inode inode, String place) throws IOException {
+      if (!Archive.isArchive(place)) {
+        return readFile(file, inode, null);
+      }
+      Archive jar = readJar(file, inode, /* keep= */ false, /* onClassPath= */ false);
       if (jar == null) {
-        return 0;
+        return null;
       }
       jarsInTrees.add(inode);
       List<File> classPath = new ArrayList<>();
-      for (File named : jar.classPathOfAnyLoader()) {
+      for (File named : jar.manifest.classPathOfAnyLoader()) {
         if (named.exists()) {
           classPath.add(named);
         }
       }
       if (!classPath.isEmpty()) {
-        namedInTree.put(place, classPath);
+        classPaths.put(place, classPath);
       }
       return jar.digest;
     }
-    long content;
-    long ofPlace;
-    try (CodeFile in = new CodeFile(file)) {
-      long length = in.length();
-      content = Coverage.ofContent(in.checksum(0, length), length);
-      ofPlace = walk == Walk.CLASSES ? ofPlace(in, content, place) : 0;
-    }
-    if (start.isNew(file, inode)) {
-      hasChanged = true;
-    } else if (coverage != null) {
-      coverage.add(walk == Walk.TREE ? content : Coverage.atPlace(content, place));
-    }
-    return content + ofPlace;
-  }
 
-  /**
-   * A class that can be loaded from a place has that name in its bytes. Other places do not count,
-   * or the names of all folders below {@code .} would.
-   */
-  private static long ofPlace(CodeFile file, long content, String place) throws IOException {
-    byte[] path = place.getBytes(UTF_8);
-    String name = new String(path, 0, path.length - ".class".length(), ISO_8859_1);
-    byte[] bytes = file.read(0, (int) Math.min(file.length(), MOST_SEARCHED_BYTES));
-    return new String(bytes, ISO_8859_1).contains(name)
-        ? Jar.ofPlace(content, path, 0, path.length)
-        : 0;
-  }
-
-  /** Null if the file is no jar. */
-  private @Nullable Jar read(File file, Inode inode, boolean keep, boolean onClassPath)
-      throws IOException {
-    // Only a class path never opens a jar anew. And the service may have written one before it
-    // opened it, which a seeder must not publish.
-    boolean isNew =
-        start.isNew(file, inode)
-            && !(onClassPath && coverage == null && OpenJars.isUnchanged(file, inode));
-    try (CodeFile in = new CodeFile(file)) {
-      if (keep) {
-        in.keep();
-      }
-      Jar jar = new Jar(file, in, isNew ? null : coverage);
-      hasChanged |= isNew && jar.digest != 0;
-      return jar;
-    } catch (ZipException noJar) {
-      return null;
+    @Override
+    public boolean enters(File folder, boolean liesBesideArchive) throws IOException {
+      return !liesBesideArchive || !Copy.isOfArchive(folder, launch);
     }
-  }
 
-  private void noteMove(@Nullable File folder) {
-    Inode inode = folder == null ? null : Inode.at(folder);
-    hasChanged |= folder != null && inode != null && start.isNew(folder, inode);
+    @Override
+    public void passed(File step, Inode inode) {
+      noteIfNew(step, inode);
+    }
   }
 }

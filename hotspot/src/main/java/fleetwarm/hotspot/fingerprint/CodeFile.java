@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.fingerprint;
 
+import fleetwarm.codec.zip.Source;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import java.io.File;
@@ -8,14 +9,13 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file of the service's, open for reading. A process loses its locks on a file when it closes any
  * descriptor of that file. So one that is locked stays open for good, and serves all later reads.
  */
-final class CodeFile implements AutoCloseable {
+final class CodeFile implements Source, AutoCloseable {
   private static final long DESCRIPTOR = Raw.UNSAFE.objectFieldOffset(FileDescriptor.class, "fd");
   private static final int FCNTL = 72;
 
@@ -25,13 +25,13 @@ final class CodeFile implements AutoCloseable {
   private static final int FLOCK_BYTES = 32;
   private static final char WRITE_LOCK = 1;
   private static final char NO_LOCK = 2;
-  private static final int CHUNK_BYTES = 64 << 10;
 
   /** As global as the locks are. */
   private static final Map<Inode, RandomAccessFile> KEPT = new HashMap<>();
 
   private final @Nullable Inode inode;
   private final RandomAccessFile file;
+  private final long length;
   private boolean isKept;
 
   CodeFile(File path) throws IOException {
@@ -42,28 +42,20 @@ final class CodeFile implements AutoCloseable {
     }
     isKept = kept != null;
     file = kept != null ? kept : new RandomAccessFile(path, "r");
+    length = file.length();
   }
 
-  long length() throws IOException {
-    return file.length();
+  @Override
+  public long length() {
+    return length;
   }
 
-  byte[] read(long start, int length) throws IOException {
-    byte[] bytes = new byte[length];
+  @Override
+  public void read(long from, byte[] into, int count) throws IOException {
     synchronized (file) {
-      file.seek(start);
-      file.readFully(bytes);
+      file.seek(from);
+      file.readFully(into, 0, count);
     }
-    return bytes;
-  }
-
-  /** The CRC-32 of a stretch of any length. */
-  long checksum(long start, long length) throws IOException {
-    CRC32 checksum = new CRC32();
-    for (long done = 0; done < length; done += CHUNK_BYTES) {
-      checksum.update(read(start + done, (int) Math.min(CHUNK_BYTES, length - done)));
-    }
-    return checksum.getValue();
   }
 
   /** Leaves it open even if it is not locked yet. */

@@ -1,41 +1,55 @@
 package fleetwarm.hotspot.fingerprint;
 
-import fleetwarm.hotspot.vm.Digest;
+import fleetwarm.protocol.Hash;
 import java.io.File;
-import java.util.Arrays;
-import java.util.zip.CRC32;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files that a fingerprint covers. Only classes from these are the build's, and only they may
- * travel. They are known by their content, so a container may unpack or copy them to any place, and
- * no file that is written later can pass for one.
+ * The code that a fingerprint covers. Only its classes are the build's. It is known by its content,
+ * so a container may unpack or copy it to any place, and no other file can pass for it.
  */
 public final class Coverage {
-  private final Start start;
-  private long[] contents = new long[1024];
-  private int count;
-  private boolean isSorted;
+  final Launch launch;
+
+  /** The digests of the files whose classes may travel. */
+  private final Digests contents = new Digests();
+
+  private final Digests onClassPath = new Digests();
+  private final Set<Hash> archives = new HashSet<>();
+
+  /** When each archive that is known to be covered had last changed. */
+  private final Map<Inode, Long> known = new HashMap<>();
+
+  /** The roots' archives whose files are not among the contents yet. Most are never unpacked. */
+  private final List<File> packed = new ArrayList<>();
+
   private boolean hasImage;
 
-  Coverage(Start start) {
-    this.start = start;
-  }
-
-  /** What a file with this checksum and size adds to a digest. */
-  static long ofContent(long crc, long size) {
-    return Digest.mix(crc << 32, size);
+  Coverage(Launch launch) {
+    this.launch = launch;
   }
 
   /** A class path's folder holds the service's data too, so there a class has just one place. */
-  static long atPlace(long content, String entry) {
-    return Digest.mix(content, entry.hashCode());
+  void addFile(Hash content, @Nullable String onlyPlace) {
+    contents.add(onlyPlace == null ? content : Hashes.placed(onlyPlace, content));
+    if (onlyPlace != null) {
+      onClassPath.add(content);
+    }
   }
 
-  void add(long content) {
-    if (count == contents.length) {
-      contents = Arrays.copyOf(contents, count + count / 2);
-    }
-    contents[count++] = content;
+  void addArchive(File file, Inode inode, Hash digest) {
+    archives.add(digest);
+    known.put(inode, inode.changedNs);
+    // The last is looked into first.
+    packed.add(file.getName().endsWith(".jar") ? 0 : packed.size(), file);
   }
 
   void addImage() {
@@ -44,15 +58,24 @@ public final class Coverage {
 
   /** Takes the path at which a loader has found it, such as {@code shop/Cart.class}. */
   public boolean hasClass(String entry, byte[] bytes) {
-    CRC32 checksum = new CRC32();
-    checksum.update(bytes);
-    long content = ofContent(checksum.getValue(), bytes.length);
-    return has(content) || has(atPlace(content, entry));
+    Hash content = Hash.of(bytes);
+    return contents.has(Hashes.placed(entry, content)) || hasContent(content);
   }
 
-  /** Tells whether a jar lay in a covered archive, as a WAR's libraries do. */
-  public boolean hasNested(long crc, long size) {
-    return has(ofContent(crc, size));
+  /** Tells whether a root holds this file or archive, or a copy of it. */
+  public boolean has(File file) throws IOException {
+    Inode inode = Inode.of(file);
+    if (inode == null) {
+      return false;
+    } else if (isArchiveOfARoot(file, inode)) {
+      return true;
+    }
+    Hash content = Hashes.of(file);
+    boolean isCovered = onClassPath.has(content) || hasContent(content);
+    if (isCovered && !Archive.isClass(file.getName())) {
+      known.put(inode, inode.changedNs);
+    }
+    return isCovered;
   }
 
   /** Of the runtime image. */
@@ -60,17 +83,52 @@ public final class Coverage {
     return hasImage || JdkModules.has(name);
   }
 
-  /** Tells whether {@code --code} could have covered a file: it was there at the start. */
-  public boolean couldHave(File file) {
-    Inode inode = Inode.of(file);
-    return inode != null && !start.isNew(file, inode);
+  /** Tells whether a file lies on {@code --plugin-path}. */
+  public boolean isPlugin(File file) {
+    return launch.declared.isPlugin(file);
   }
 
-  private boolean has(long content) {
-    if (!isSorted) {
-      Arrays.sort(contents, 0, count);
-      isSorted = true;
+  private boolean isArchiveOfARoot(File file, Inode inode) throws IOException {
+    if (Long.valueOf(inode.changedNs).equals(known.get(inode))) {
+      return true;
+    } else if (Archive.isClass(file.getName())) {
+      return false;
     }
-    return Arrays.binarySearch(contents, 0, count, content) >= 0;
+    try (CodeFile in = new CodeFile(file)) {
+      if (!archives.contains(new Archive(file, in).digest)) {
+        return false;
+      }
+    } catch (ZipException noArchive) {
+      return false;
+    }
+    known.put(inode, inode.changedNs);
+    return true;
+  }
+
+  private boolean hasContent(Hash content) {
+    // Each search sorts the contents anew, so each round unpacks twice as many.
+    for (int round = 1; !contents.has(content); round *= 2) {
+      if (packed.isEmpty()) {
+        return false;
+      }
+      for (int i = 0; i < round && !packed.isEmpty(); i++) {
+        unpack(packed.removeLast());
+      }
+    }
+    return true;
+  }
+
+  private void unpack(File archive) {
+    try (Digests files = new Digests()) {
+      Inode inode = Inode.of(archive);
+      if (inode != null && isArchiveOfARoot(archive, inode)) {
+        Archive.addUnpacked(archive, files, /* placed= */ false);
+        if (inode.isStill(archive)) {
+          contents.addAll(files);
+        }
+      }
+    } catch (IOException e) {
+      // One that has gone vouches for no copy.
+    }
   }
 }

@@ -25,18 +25,19 @@ public final class Fingerprint implements Supplier<Hash> {
   private final Map<String, String> machine;
   private final Map<String, String> traits = new LinkedHashMap<>();
   private final @Nullable Coverage coverage;
+  private ByteWriter hashed = new ByteWriter();
   private @Nullable Hash hash;
-  private boolean hasChanged;
+  private @Nullable File changed;
 
   /**
    * Reads nothing yet.
    *
    * @param engine the jar of our own classes
    * @param machine the JVM's traits that no code can be shared across, its build among them
-   * @param seeds whether {@link #coverage} is wanted, at eight bytes a class
+   * @param seeds whether {@link #coverage} is wanted, which takes memory off the heap
    */
   public Fingerprint(Launch launch, File engine, Map<String, String> machine, boolean seeds) {
-    coverage = seeds ? new Coverage(launch.start) : null;
+    coverage = seeds ? new Coverage(launch) : null;
     this.launch = launch;
     this.engine = engine;
     this.machine = machine;
@@ -69,12 +70,10 @@ public final class Fingerprint implements Supplier<Hash> {
     return Objects.requireNonNull(coverage);
   }
 
-  /**
-   * Tells whether code was replaced before it could be read, so that no other JVM has this build.
-   */
-  public synchronized boolean hasChanged() {
+  /** Code that was replaced before it was read, so that no other JVM has this build; or null. */
+  public synchronized @Nullable File changedFile() {
     get();
-    return hasChanged;
+    return changed;
   }
 
   /** The jars of agents, and what they have put on the boot class path. */
@@ -83,20 +82,23 @@ public final class Fingerprint implements Supplier<Hash> {
   }
 
   private Hash compute() throws IOException {
-    Code code = new Code(launch.start, coverage);
+    hashed = new ByteWriter();
+    Code code = new Code(launch, coverage);
     code.keepOpen(KEPT_JARS);
-    TomcatContexts tomcat = TomcatContexts.read(launch, code);
     launch.addRootsTo(code, launch.sortedClassPath());
-    if (tomcat != null) {
-      tomcat.addTo(code);
+    Manifest mainJar = launch.mainJar();
+    if (mainJar != null && !mainJar.attribute("Launcher-Agent-Class").isEmpty()) {
+      code.addNamed(mainJar, "Boot-Class-Path");
     }
-    Jar mainJar = launch.mainJar();
-    new Layouts(launch, mainJar).addTo(code);
-    Code own = new Code(launch.start, null);
+    if (JdkModules.haveOthersInImage()) {
+      code.addImage(new File(launch.property("java.home"), "lib/modules"));
+    }
+    Code own = new Code(launch, null);
     own.addEntry(engine);
 
     Map<String, String> parts = new LinkedHashMap<>();
-    parts.put("code", launch.start.rootsAreInPlace() ? describe(code) : changed());
+    File moved = launch.start.movedRoot();
+    parts.put("code", moved == null ? describe(code) : changed(moved));
     parts.put("module path", launch.hasModulePath() ? "given" : "none");
     parts.put("agents", agents());
     parts.put("fleetwarm", describe(own));
@@ -105,21 +107,20 @@ public final class Fingerprint implements Supplier<Hash> {
     // Not a part: a load test's main class may seed the service's code.
     traits.put("main class", launch.mainClass(mainJar));
     traits.putAll(parts);
-    ByteWriter out = new ByteWriter();
     for (Map.Entry<String, String> part : parts.entrySet()) {
-      out.string(part.getKey()).string(part.getValue());
+      hashed.string(part.getKey()).string(part.getValue());
     }
-    return Hash.of(out.toByteArray());
+    return Hash.of(hashed.toByteArray());
   }
 
   /** In their order, which is that in which they change classes. */
   private String agents() throws IOException {
     StringBuilder agents = new StringBuilder();
     for (File file : launch.agentJars()) {
-      Jar jar = Jar.of(file);
+      Manifest jar = Manifest.of(file);
       String name = jar.attribute("Premain-Class");
       if (!name.startsWith("fleetwarm.")) {
-        Code code = new Code(launch.start, coverage);
+        Code code = new Code(launch, coverage);
         code.addEntry(file);
         code.addNamed(jar, "Boot-Class-Path");
         agents.append(", ").append(name, name.lastIndexOf('.') + 1, name.length());
@@ -132,13 +133,16 @@ public final class Fingerprint implements Supplier<Hash> {
     return agents.isEmpty() ? "none" : agents.substring(2);
   }
 
+  /** People get the start of its digest, and the fingerprint all of it. */
   private String describe(Code code) {
-    return code.hasChanged() ? changed() : Long.toHexString(code.digest());
+    code.digest().write(hashed);
+    File file = code.changedFile();
+    return file != null ? changed(file) : Long.toHexString(code.digest().prefix());
   }
 
   /** Nobody can tell any more which code runs, so this is a build of its own. */
-  private String changed() {
-    hasChanged = true;
+  private String changed(File file) {
+    changed = file;
     return "changed since the start, " + Long.toHexString(System.nanoTime());
   }
 }

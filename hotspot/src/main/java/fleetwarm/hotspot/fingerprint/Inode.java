@@ -81,12 +81,23 @@ public final class Inode {
     }
   }
 
+  /** The kernel's, which {@code user.dir} need not be. */
+  static File currentFolder() {
+    return targetOf(new File("/proc/self/cwd"));
+  }
+
   /** A path in C's form, which the caller frees. */
   static long allocate(File file) {
     byte[] bytes = file.getPath().getBytes(PATHS);
     long path = Raw.allocate(bytes.length + 1L);
     Raw.put(path, bytes);
     return path;
+  }
+
+  /** Tells whether a path still leads to this file, and nothing has been done to it. */
+  boolean isStill(File path) {
+    Inode now = of(path);
+    return now != null && now.equals(this) && now.changedNs == changedNs;
   }
 
   boolean isFolder() {

@@ -1,12 +1,14 @@
 package fleetwarm.hotspot.fingerprint;
 
-import static fleetwarm.hotspot.fingerprint.Region.number;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
+import fleetwarm.codec.zip.Source;
+import fleetwarm.protocol.Hash;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +25,21 @@ public final class JdkImage {
 
   // The kinds of attributes.
   private static final int MODULE = 1;
+  private static final int PARENT = 2;
+  private static final int BASE = 3;
   private static final int EXTENSION = 4;
   private static final int OFFSET = 5;
   private static final int COMPRESSED_SIZE = 6;
   private static final int SIZE = 7;
 
-  private final Region image;
+  private final Source image;
   private final long slots;
   private final long attributesStart;
   private final long namesStart;
   private final long contentsStart;
 
-  public JdkImage(File file) throws IOException {
-    image = new Region(file);
+  public JdkImage(Source image) throws IOException {
+    this.image = image;
     byte[] header = image.read(0, HEADER_SIZE);
     slots = number(header, 16, 4);
     attributesStart = HEADER_SIZE + 8 * slots;
@@ -59,45 +63,65 @@ public final class JdkImage {
     long start = contentsStart + attributes[OFFSET];
     return attributes[COMPRESSED_SIZE] == 0
         ? image.read(start, attributes[SIZE])
-        : image.inflate(
-            start + COMPRESSION_HEADER_SIZE,
-            attributes[COMPRESSED_SIZE] - COMPRESSION_HEADER_SIZE,
-            attributes[SIZE],
-            false);
+        : inflate(
+            image.read(
+                start + COMPRESSION_HEADER_SIZE,
+                attributes[COMPRESSED_SIZE] - COMPRESSION_HEADER_SIZE),
+            attributes[SIZE]);
+  }
+
+  private static byte[] inflate(byte[] packed, long size) throws IOException {
+    byte[] bytes = new byte[Math.clamp(size, 0, Source.MOST_BYTES)];
+    try (Inflater inflater = new Inflater()) {
+      inflater.setInput(packed);
+      if (inflater.inflate(bytes) != size) {
+        throw new IOException("the JDK's image has an entry that ends early");
+      }
+      return bytes;
+    } catch (DataFormatException e) {
+      throw new IOException("the JDK's image has a damaged entry", e);
+    }
   }
 
   /** Of the classes, as they are stored, in the modules that are not the JDK's own. */
-  long digestOfOtherModules() throws IOException {
+  @Nullable Hash digestOfOtherModules() throws IOException {
     byte[] offsets = image.read(HEADER_SIZE + 4 * slots, 4 * slots);
     byte[] all = image.read(attributesStart, namesStart - attributesStart);
     Map<Long, String> names = new HashMap<>();
-    long sum = 0;
     boolean sharesTexts = false;
-    for (int at = 0; at < offsets.length; at += 4) {
-      long[] attributes = attributesAt(all, (int) number(offsets, at, 4));
-      if (!JdkModules.has(nameAt(attributes[MODULE], names))
-          && nameAt(attributes[EXTENSION], names).equals("class")) {
-        long size = attributes[attributes[COMPRESSED_SIZE] == 0 ? SIZE : COMPRESSED_SIZE];
-        Region content = image.part(contentsStart + attributes[OFFSET], size);
-        sum += Coverage.ofContent(content.checksum(), size);
-        sharesTexts |=
-            attributes[COMPRESSED_SIZE] != 0
-                && !nameAt(number(content.read(DECOMPRESSOR_NAME, 4), 0, 4), names).equals("zip");
+    try (Digests classes = new Digests()) {
+      for (int at = 0; at < offsets.length; at += 4) {
+        long[] attributes = attributesAt(all, (int) number(offsets, at, 4));
+        String module = nameAt(attributes[MODULE], names);
+        if (!JdkModules.has(module) && nameAt(attributes[EXTENSION], names).equals("class")) {
+          long size = attributes[attributes[COMPRESSED_SIZE] == 0 ? SIZE : COMPRESSED_SIZE];
+          byte[] content = image.read(contentsStart + attributes[OFFSET], size);
+          String folder = module + "/" + nameAt(attributes[PARENT], names);
+          classes.add(Hashes.placed(folder + "/" + nameAt(attributes[BASE]), Hash.of(content)));
+          sharesTexts |=
+              attributes[COMPRESSED_SIZE] != 0
+                  && !nameAt(number(content, DECOMPRESSOR_NAME, 4), names).equals("zip");
+        }
       }
+      if (sharesTexts) {
+        // With --compress=1 a class's texts lie among the names, and it holds only their places.
+        classes.add(Hashes.of(image.part(namesStart, contentsStart - namesStart)));
+      }
+      return classes.ofAll();
     }
-    // With --compress=1 a class's texts lie among the names, and it holds only their places.
-    Region texts = image.part(namesStart, contentsStart - namesStart);
-    return sharesTexts ? sum + Coverage.ofContent(texts.checksum(), texts.length) : sum;
   }
 
   private String nameAt(long offset, Map<Long, String> known) throws IOException {
     String name = known.get(offset);
     if (name == null) {
-      String names = new String(image.read(namesStart + offset, MOST_NAME_BYTES), UTF_8);
-      name = names.split("\0", 2)[0];
+      name = nameAt(offset);
       known.put(offset, name);
     }
     return name;
+  }
+
+  private String nameAt(long offset) throws IOException {
+    return new String(image.read(namesStart + offset, MOST_NAME_BYTES), UTF_8).split("\0", 2)[0];
   }
 
   private long slotOf(byte[] name, int seed) {
@@ -122,5 +146,14 @@ public final class JdkImage {
 
   private int intAt(long at) throws IOException {
     return (int) number(image.read(at, 4), 0, 4);
+  }
+
+  /** An unsigned little-endian number. */
+  private static long number(byte[] bytes, int at, int size) {
+    long value = 0;
+    for (int i = size - 1; i >= 0; i--) {
+      value = value << 8 | (bytes[at + i] & 0xff);
+    }
+    return value;
   }
 }

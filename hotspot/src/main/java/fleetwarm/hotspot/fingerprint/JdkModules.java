@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.fingerprint;
 
+import java.lang.module.ResolvedModule;
+import java.net.URI;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -29,5 +32,18 @@ final class JdkModules {
 
   static boolean has(String name) {
     return NAMES.contains(name);
+  }
+
+  /** Tells whether the JVM runs a module that jlink has put beside these. */
+  static boolean haveOthersInImage() {
+    for (ResolvedModule module : ModuleLayer.boot().configuration().modules()) {
+      if (!has(module.name())) {
+        Optional<URI> location = module.reference().location();
+        if (location.isPresent() && "jrt".equals(location.get().getScheme())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

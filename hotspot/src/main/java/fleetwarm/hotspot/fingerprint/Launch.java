@@ -12,11 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** How a JVM was started, and so where its code lies. */
 public final class Launch {
   final Start start;
+  final Declared declared;
   private final Properties properties;
   private final UnaryOperator<String> environment;
   private final List<String> arguments;
-  private final List<File> named;
-  private Properties ofContainer = new Properties();
 
   /**
    * Notes which files the paths lead to, and reads none of them. Make it as early as can be.
@@ -24,18 +23,17 @@ public final class Launch {
    * @param properties the system properties, from before the service could change them
    * @param environment gives "" for a variable that is not set
    * @param arguments the JVM's options, from its command line, files and variables
-   * @param named what the operator has named with {@code --code}
    */
   public Launch(
       Properties properties,
       UnaryOperator<String> environment,
       List<String> arguments,
-      List<File> named,
+      Declared declared,
       long startedAtMs) {
     this.properties = properties;
     this.environment = environment;
     this.arguments = arguments;
-    this.named = named;
+    this.declared = declared;
     start = new Start(startedAtMs);
     try {
       addRootsTo(start, classPath());
@@ -51,58 +49,7 @@ public final class Launch {
     return properties.getProperty(name, "");
   }
 
-  /** Names the system properties that a container sets as it starts, over those of the JVM. */
-  void expectProperties(Properties settings) {
-    ofContainer = settings;
-  }
-
-  /** Puts the values of system properties in place of {@code ${name}}. */
-  String expand(String text) {
-    int start = text.indexOf("${");
-    int end = text.indexOf('}', start + 1);
-    return start < 0 || end < 0
-        ? text
-        : text.substring(0, start)
-            + valueOf(text.substring(start + 2, end))
-            + expand(text.substring(end + 1));
-  }
-
-  /**
-   * A variable or a default, as in {@code ${name:default}}, stands in for a property. Without any
-   * the text stays, or {@code ${name}/} would be the root of all files.
-   */
-  private String valueOf(String text) {
-    int colon = text.indexOf(':');
-    String name = colon < 0 ? text : text.substring(0, colon);
-    String value = name.isEmpty() ? "" : latestSetting(name);
-    if (value.isEmpty() && colon >= 0) {
-      value = text.substring(colon + (text.startsWith(":-", colon) ? 2 : 1));
-    }
-    return value.isEmpty() ? "${" + text + "}" : value;
-  }
-
-  /** A container's value may name others. It is away meanwhile, in case it names itself. */
-  private String latestSetting(String name) {
-    String value = (String) ofContainer.remove(name);
-    if (value == null) {
-      return setting(name);
-    }
-    String expanded = expand(value);
-    ofContainer.setProperty(name, value);
-    return expanded;
-  }
-
-  /** A property, or else a variable, as Spring Boot's PropertiesLauncher spells it. */
-  String setting(String name) {
-    char[] variable = name.replace('.', '_').toCharArray();
-    for (int i = 0; i < variable.length; i++) {
-      variable[i] = Character.toUpperCase(variable[i]);
-    }
-    String value = properties.getProperty(name, environment.apply(name));
-    return value.isEmpty() ? environment.apply(new String(variable)) : value;
-  }
-
-  /** The places that options name. {@link Layouts} finds the rest. */
+  /** The JVM's own paths, and then those of {@code --code}. */
   void addRootsTo(Roots roots, List<File> classPath) throws IOException {
     for (String path : values("-Xbootclasspath/a:")) {
       addPath(path, roots);
@@ -117,24 +64,10 @@ public final class Launch {
     for (File entry : classPath) {
       roots.addEntry(inUserFolder(entry));
     }
-    addTrees(property("jdk.module.upgrade.path"), File.pathSeparator, roots);
-    addTrees(property("jdk.module.path"), File.pathSeparator, roots);
-    addTrees(setting("loader.path"), ",", roots);
-    addContainer(property("catalina.home"), property("catalina.base"), roots);
-    addContainer(property("jetty.home"), property("jetty.base"), roots);
-    for (File root : named) {
-      roots.addWholeTree(inCurrentFolder(root));
-    }
-  }
-
-  /** The folders with code of a servlet container. Either argument may be empty. */
-  static void addContainer(String home, String base, Roots roots) throws IOException {
-    if (!home.isEmpty()) {
-      roots.addTree(new File(home, "lib"));
-    }
-    if (!base.isEmpty()) {
-      roots.addTree(new File(base, "lib"));
-      roots.addTree(new File(base, "webapps"));
+    addTrees(property("jdk.module.upgrade.path"), roots);
+    addTrees(property("jdk.module.path"), roots);
+    for (File root : declared.code()) {
+      roots.addTree(inCurrentFolder(root));
     }
   }
 
@@ -163,16 +96,16 @@ public final class Launch {
   }
 
   /** That of {@code -jar}, or null. */
-  @Nullable Jar mainJar() throws IOException {
+  @Nullable Manifest mainJar() throws IOException {
     String path = property("java.class.path");
     File file = new File(path);
     return (property("sun.java.command") + " ").startsWith(path + " ") && file.isFile()
-        ? Jar.of(file)
+        ? Manifest.of(file)
         : null;
   }
 
   /** Without the service's own arguments, which may be secret. */
-  String mainClass(@Nullable Jar mainJar) {
+  String mainClass(@Nullable Manifest mainJar) {
     if (mainJar != null) {
       String inner = mainJar.attribute("Start-Class");
       return inner.isEmpty() ? mainJar.attribute("Main-Class") : inner;
@@ -238,9 +171,9 @@ public final class Launch {
     }
   }
 
-  private void addTrees(String path, String separator, Roots roots) throws IOException {
-    for (String entry : path.split(separator)) {
-      roots.addTree(inUserFolder(new File(entry.strip())));
+  private void addTrees(String path, Roots roots) throws IOException {
+    for (String entry : path.split(File.pathSeparator)) {
+      roots.addTree(inUserFolder(new File(entry)));
     }
   }
 
@@ -254,7 +187,7 @@ public final class Launch {
     if (!isMoved(root)) {
       return root;
     }
-    File absolute = new File(Inode.targetOf(new File("/proc/self/cwd")), root.getPath());
+    File absolute = new File(Inode.currentFolder(), root.getPath());
     return Objects.equals(Inode.of(absolute), Inode.of(root)) ? absolute : root;
   }
 

@@ -1,12 +1,13 @@
 package fleetwarm.hotspot.fingerprint;
 
+import fleetwarm.codec.zip.Zip;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,9 @@ final class OpenJars {
       return false;
     }
     try (CodeFile in = new CodeFile(file)) {
-      long now = new Jar(file, in, null).checksumOfIndex(in);
+      Hash now = Hashes.of(new Zip(in).directory());
       for (byte[] index : indexes) {
-        CRC32 then = new CRC32();
-        then.update(index);
-        if (then.getValue() != now) {
+        if (!Hash.of(index).equals(now)) {
           return false;
         }
       }

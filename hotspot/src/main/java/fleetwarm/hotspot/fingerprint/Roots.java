@@ -8,11 +8,6 @@ interface Roots {
   /** An entry of a class path: a folder of classes, or a jar and all that its manifest names. */
   void addEntry(File entry) throws IOException;
 
-  /** A jar, or every class and archive below a folder. */
+  /** A file, or every class, source and archive below a folder. */
   void addTree(File root) throws IOException;
-
-  /** The same for one that the operator has named, where even compiled JSPs count. */
-  default void addWholeTree(File root) throws IOException {
-    addTree(root);
-  }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which files a launch named when the JVM started. They are read only once a node has answered, and
@@ -17,7 +18,7 @@ final class Start implements Roots {
   private final long startedAtMs;
   private final Map<File, Inode> roots = new HashMap<>();
   private final Set<File> steps = new HashSet<>();
-  private boolean wasSwapped;
+  private @Nullable File swapped;
 
   Start(long startedAtMs) {
     this.startedAtMs = startedAtMs;
@@ -37,21 +38,21 @@ final class Start implements Roots {
     addEntry(root);
   }
 
-  /** Tells whether each path still leads where it did. A folder may have gained logs and data. */
-  boolean rootsAreInPlace() throws IOException {
+  /** A path that no longer leads where it did, or null. A folder may have gained logs and data. */
+  @Nullable File movedRoot() throws IOException {
     for (Map.Entry<File, Inode> root : roots.entrySet()) {
       Inode then = root.getValue();
       Inode now = Inode.of(root.getKey());
       if (now == null || !now.equals(then)) {
-        return false;
+        return root.getKey();
       }
       if (now.isFile()
           && now.changedNs != then.changedNs
           && !OpenJars.isUnchanged(root.getKey(), now)) {
-        return false;
+        return root.getKey();
       }
     }
-    return !wasSwapped;
+    return swapped;
   }
 
   /**
@@ -76,17 +77,12 @@ final class Start implements Roots {
     return timeMs >= startedAtMs && timeMs <= System.currentTimeMillis();
   }
 
-  /** For a root that only a file of settings names. */
-  void checkWayTo(File root) {
-    checkWayTo(root, 0);
-  }
-
   /** The service runs already, so a link or a folder on the way may have been swapped by now. */
   private void checkWayTo(File end, int links) {
     for (File step = end; step != null && steps.add(step); step = step.getParentFile()) {
       Inode inode = Inode.at(step);
       if (inode != null && !inode.isFile()) {
-        wasSwapped |= isNew(step, inode);
+        swapped = isNew(step, inode) ? step : swapped;
         if (inode.isLink() && links < MOST_LINKS) {
           checkWayTo(Inode.targetOf(step), links + 1);
         }

@@ -57,7 +57,7 @@ final class Wildcards {
     for (String word : words.split("\0", 0)) {
       File file = new File(word.startsWith("@") ? word.substring(1) : "");
       if (file.isFile() && file.canRead() && file.length() <= LONGEST_FILE) {
-        given.append(new String(new Region(file).read(0, file.length()), Inode.PATHS)).append('\0');
+        given.append(new String(ClosedFile.readAll(file), Inode.PATHS)).append('\0');
       }
     }
     // A File has no double slashes.

@@ -258,7 +258,7 @@ public final class Instance implements Runnable {
   }
 
   private Launch launch(Options options) {
-    return new Launch(properties, new Environment(), arguments, options.code, startedAtMs);
+    return new Launch(properties, new Environment(), arguments, options.files, startedAtMs);
   }
 
   /**

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.Address;
+import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
@@ -19,7 +20,7 @@ final class Options {
   final CacheOptions cache = new CacheOptions(new Environment());
   final Evidence evidence = new Evidence();
   final List<String> publicPatterns = new ArrayList<>();
-  final List<File> code = new ArrayList<>();
+  final Declared files = new Declared(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   volatile boolean seed;
   @Nullable File statsFile;
   @Nullable Address metrics;
@@ -31,7 +32,9 @@ final class Options {
       switch (option) {
         case "--seed" -> seed = true;
         case "--public" -> publicPatterns.add(arguments.value());
-        case "--code" -> code.add(new File(arguments.value()));
+        case "--code" -> files.code().add(path(option, arguments.value()));
+        case "--plugin-path" -> files.plugins().add(path(option, arguments.value()));
+        case "--not-code" -> files.notCode().add(path(option, arguments.value()));
         case "--metrics" -> metrics = address(arguments.value());
         case "--stats" -> statsFile = new File(arguments.value());
         case "--name" -> cache.setName(arguments.value());
@@ -48,7 +51,7 @@ final class Options {
     if (statsFile != null) {
       StatisticsFile.writable(statsFile);
     }
-    for (File root : code) {
+    for (File root : files.code()) {
       if (!root.canRead()) {
         throw new UsageException("--code needs a jar or a folder to read, not '" + root + "'");
       }
@@ -60,6 +63,14 @@ final class Options {
     } else if (seed) {
       cache.startSeeding(evidence, program);
     }
+  }
+
+  /** An empty one, as from a variable that is not set, would stand for the current folder. */
+  private static File path(String option, String text) throws UsageException {
+    if (text.isEmpty()) {
+      throw new UsageException(option + " needs a path");
+    }
+    return new File(text);
   }
 
   private static Address address(String text) throws UsageException {

@@ -26,9 +26,6 @@ public interface ClassFiles {
   /** The files of the build. */
   Coverage coverage();
 
-  /** Hears of a jar or a folder whose classes stay here, since {@code --code} does not name it. */
-  void lacks(File root);
-
   /** The jars of the other agents, whose helpers and advice count as the build's. */
   default List<File> agentJars() {
     return List.of();

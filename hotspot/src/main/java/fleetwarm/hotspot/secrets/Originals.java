@@ -1,24 +1,21 @@
 package fleetwarm.hotspot.secrets;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import fleetwarm.hotspot.fingerprint.ClosedFile;
+import fleetwarm.hotspot.fingerprint.Coverage;
 import fleetwarm.hotspot.fingerprint.Inode;
 import fleetwarm.hotspot.fingerprint.JdkImage;
-import fleetwarm.hotspot.fingerprint.Region;
-import java.io.ByteArrayOutputStream;
+import fleetwarm.hotspot.fingerprint.Location;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
-import java.security.CodeSource;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the file of the build from which a class was loaded: one that the fingerprint covered. It
+ * Finds the file from which a class was loaded, if the fingerprint covered it or it is a plugin. It
  * asks no class loader and no URL handler.
  */
 final class Originals {
@@ -51,7 +48,7 @@ final class Originals {
     for (File agent : files.agentJars()) {
       for (String entry : List.of(name + ".class", "inst/" + name + ".classdata")) {
         try {
-          ParsedClass found = named(name, read(agent.getPath(), entry, false));
+          ParsedClass found = named(name, read(new Location(agent, ""), entry, false));
           if (found != null) {
             return found;
           }
@@ -67,16 +64,9 @@ final class Originals {
     try {
       String entry = name + ".class";
       boolean isPublic = declaredPublic.cover(type);
-      // Asking the boot loader's classes for their domain would set up permissions.
-      CodeSource source =
-          type.getClassLoader() == null ? null : type.getProtectionDomain().getCodeSource();
-      URL url = source == null ? null : source.getLocation();
-      if (url != null && !url.getProtocol().equals("jrt")) {
-        String path = url.getFile();
-        // A loader may or may not have escaped the path.
-        byte[] bytes = read(unescape(path), entry, isPublic);
-        return named(
-            name, bytes == null && path.contains("%") ? read(path, entry, isPublic) : bytes);
+      URL url = Location.urlOf(type);
+      if (url != null) {
+        return named(name, read(Location.of(url), entry, isPublic));
       }
       String module = type.getModule().getName();
       if (module == null) {
@@ -93,7 +83,8 @@ final class Originals {
   /** A loader that defines the class path's classes anew often gives them no code source. */
   private @Nullable ParsedClass onClassPath(String name, boolean isPublic) throws IOException {
     for (String location : System.getProperty("java.class.path", "").split(File.pathSeparator)) {
-      byte[] bytes = read(location.isEmpty() ? "." : location, name + ".class", isPublic);
+      File entry = new File(location.isEmpty() ? "." : location);
+      byte[] bytes = read(new Location(entry, ""), name + ".class", isPublic);
       if (bytes != null) {
         return named(name, bytes);
       }
@@ -112,61 +103,29 @@ final class Originals {
 
   private JdkImage image() throws IOException {
     if (image == null) {
-      image = new JdkImage(new File(System.getProperty("java.home"), "lib/modules"));
+      image =
+          new JdkImage(new ClosedFile(new File(System.getProperty("java.home"), "lib/modules")));
     }
     return image;
   }
 
-  /**
-   * A location is a folder, a jar, or a jar or a folder within a jar. Spring Boot writes the latter
-   * as {@code nested:/app.jar/!lib/a.jar!/}, or before 3.2 as {@code file:/app.jar!/lib/a.jar!/}.
-   * The file of a class that the operator has called public need not be covered.
-   */
-  private byte @Nullable [] read(String location, String entry, boolean isPublic)
+  /** The file of a class that the operator has called public need not be covered. */
+  private byte @Nullable [] read(Location location, String entry, boolean isPublic)
       throws IOException {
-    String path = location.substring(schemeEnd(location));
-    File whole = new File(path);
-    if (whole.isDirectory()) {
-      File file = new File(whole, entry);
-      byte[] bytes = file.isFile() ? new Region(file).read(0, file.length()) : null;
-      return bytes == null || isPublic || files.coverage().hasClass(entry, bytes)
+    Coverage coverage = files.coverage();
+    if (location.file().isDirectory()) {
+      File file = new File(location.file(), entry);
+      byte[] bytes = file.isFile() ? ClosedFile.readAll(file) : null;
+      return bytes == null || isPublic || coverage.isPlugin(file) || coverage.hasClass(entry, bytes)
           ? bytes
-          : lacking(whole, file);
+          : null;
     }
-    String[] parts = whole.isFile() ? new String[] {path} : path.replace("/!", "!/").split("!");
-    File file = new File(parts[0]);
-    String inner = parts.length < 2 ? "" : trimSlashes(parts[1]);
-    Jar outer = jarAt(file, "");
-    if (outer == null) {
+    Jar outer = jarAt(location.file(), "");
+    if (outer == null || !(isPublic || outer.mayTravel(location.file(), coverage))) {
       return null;
     }
-    Jar nested = inner.isEmpty() ? outer : jarAt(file, inner);
-    byte[] bytes = nested != null ? nested.read(entry) : outer.read(inner + "/" + entry);
-    return bytes == null
-            || isPublic
-            || files.coverage().hasClass(entry, bytes)
-            || (nested != null && nested.isIn(files.coverage()))
-            || outer.isIn(files.coverage())
-        ? bytes
-        : lacking(file, file);
-  }
-
-  private byte @Nullable [] lacking(File root, File file) {
-    if (files.coverage().couldHave(file)) {
-      files.lacks(root);
-    }
-    return null;
-  }
-
-  private static int schemeEnd(String location) {
-    return location.startsWith("file:") || location.startsWith("nested:")
-        ? location.indexOf(':') + 1
-        : 0;
-  }
-
-  private static String trimSlashes(String path) {
-    String rest = path.startsWith("/") ? path.substring(1) : path;
-    return rest.endsWith("/") ? rest.substring(0, rest.length() - 1) : rest;
+    Jar nested = location.inner().isEmpty() ? outer : jarAt(location.file(), location.inner());
+    return nested != null ? nested.read(entry) : outer.read(location.inner() + "/" + entry);
   }
 
   private @Nullable Jar jarAt(File file, String inner) throws IOException {
@@ -177,7 +136,7 @@ final class Originals {
         jars.clear();
       }
       Jar outer = inner.isEmpty() ? null : jarAt(file, "");
-      jars.put(key, outer == null ? new Jar(new Region(file)) : outer.nested(inner));
+      jars.put(key, outer == null ? new Jar(new ClosedFile(file)) : outer.nested(inner));
     }
     return jars.get(key);
   }
@@ -196,28 +155,5 @@ final class Originals {
       }
     }
     return readable;
-  }
-
-  private static String unescape(String path) {
-    if (!path.contains("%")) {
-      return path;
-    }
-    byte[] escaped = path.getBytes(UTF_8);
-    ByteArrayOutputStream plain = new ByteArrayOutputStream();
-    int at = 0;
-    while (at < escaped.length) {
-      boolean isEscape =
-          escaped[at] == '%'
-              && at + 2 < escaped.length
-              && HexFormat.isHexDigit(escaped[at + 1])
-              && HexFormat.isHexDigit(escaped[at + 2]);
-      plain.write(
-          isEscape
-              ? HexFormat.fromHexDigit(escaped[at + 1]) << 4
-                  | HexFormat.fromHexDigit(escaped[at + 2])
-              : escaped[at]);
-      at += isEscape ? 3 : 1;
-    }
-    return plain.toString(UTF_8);
   }
 }

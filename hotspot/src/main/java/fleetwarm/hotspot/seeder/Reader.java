@@ -15,10 +15,12 @@ import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
+import java.io.File;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The thread that takes each record from the tap, and makes an entry of it or steers C2. */
@@ -120,13 +122,14 @@ final class Reader implements Runnable {
     Session session = new Session(setup, loaders, new Places());
     try {
       Probe.run(tap, session);
-      if (setup.build().hasChanged()) {
-        setup
-            .unable()
-            .accept("its code's files changed as it started, so no instance has its build");
+      File changed = setup.build().changedFile();
+      if (changed != null) {
+        String why = "its code's files changed as it started, so no instance has its build";
+        setup.unable().accept(why + ". If " + changed + " is no part of it, add --not-code");
         return;
       }
       session = session.renewedIfStale();
+      ClassWatch classes = new ClassWatch(setup);
       int untraced = Tap.lastCompile();
       Sweep sweep = new Sweep();
       int sweeps = 0;
@@ -153,7 +156,7 @@ final class Reader implements Runnable {
           }
           if ((finishes || draining) && isQuiet(lastNs)) {
             sweep.replaceUpTo(untraced, replacements, session.vm);
-            if (!sweep.compileHot(session.vm) && replacements.isEmpty() && !isC2Busy()) {
+            if (!sweep.compileHot(session.vm) && replacements.isEmpty() && !isC2Busy() && classes.lookAtAll()) {
               if (finishes) {
                 complete = true;
                 return;
@@ -165,7 +168,11 @@ final class Reader implements Runnable {
           replacements.askAgain(session.vm);
           ownCode.leaveToC1(session.vm);
           session.vm.release();
-          if (tap.await(finishing || draining ? 10 : IDLE_MS)) {
+          boolean hasRecord = tap.await(finishing || draining ? 10 : IDLE_MS);
+          if (!classes.glance()) {
+            tap.close();
+            watchUntilTheEnd(classes);
+          } else if (hasRecord) {
             lastNs = System.nanoTime();
             session = session.renewedIfStale();
             take(tap, session, untraced);
@@ -181,8 +188,17 @@ final class Reader implements Runnable {
           // The next record gets a new session.
         }
       }
+      classes.lookAtAll();
     } finally {
       session.vm.release();
+    }
+  }
+
+  /** So that one failed run names all that the operator must add. */
+  private void watchUntilTheEnd(ClassWatch classes) {
+    while (!finishing && !Thread.interrupted()) {
+      LockSupport.parkNanos(QUIET_NS);
+      classes.glance();
     }
   }
 

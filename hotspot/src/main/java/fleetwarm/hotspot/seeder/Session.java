@@ -15,28 +15,22 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import java.io.File;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the reader remembers of classes. It is dropped after a redefinition, and when C2 is idle.
  */
 final class Session implements ClassFiles {
-  private static final int MOST_LACKED = 10;
-
   final Vm vm;
   final Capturer capturer;
   private final Seeder.Setup setup;
   private final Places places;
   private final Publicity publicity;
-  private final Set<File> lacked;
 
   Session(Seeder.Setup setup, Loaders loaders, Places places) {
     this.setup = setup;
     this.places = places;
-    lacked = new HashSet<>();
     vm = new Vm(loaders);
     List<String> patterns = new ArrayList<>(setup.publicPatterns());
     patterns.addAll(Probe.publicClasses());
@@ -49,7 +43,6 @@ final class Session implements ClassFiles {
     setup = before.setup;
     places = before.places;
     publicity = before.publicity;
-    lacked = before.lacked;
     vm = new Vm(before.vm.loaders);
     capturer = new Capturer(vm, publicity, places);
   }
@@ -61,9 +54,7 @@ final class Session implements ClassFiles {
     if (Marking.isUnderWay()) {
       // The list of all classes would keep each of them loaded, so all verdicts are dropped.
       vm.release();
-      Session blank = new Session(setup, vm.loaders, places);
-      blank.lacked.addAll(lacked);
-      return blank;
+      return new Session(setup, vm.loaders, places);
     }
     Session next = new Session(this);
     for (Class<?> type : LoadedClasses.all()) {
@@ -112,16 +103,5 @@ final class Session implements ClassFiles {
   @Override
   public Coverage coverage() {
     return setup.build().coverage();
-  }
-
-  @Override
-  public void lacks(File root) {
-    if (lacked.size() < MOST_LACKED && lacked.add(root)) {
-      setup
-          .log()
-          .println(
-              "fleetwarm: not sharing code from outside the build; if it holds no secret, add --code "
-                  + root);
-    }
   }
 }

@@ -117,7 +117,9 @@ public final class VmSettings {
       traits.put(flag, VmFlags.text(flag));
       given.remove(flag);
     }
-    traits.put("encoding of references", encoding("CompressedOops"));
+    traits.put(
+        "encoding of references (which the heap's size, -Xmx, decides)",
+        encoding("CompressedOops"));
     traits.put("encoding of classes", encoding("CompressedKlassPointers"));
     traits.put("order of Object's methods", objectMethods());
     String[] harmless = HARMLESS.split(" ");

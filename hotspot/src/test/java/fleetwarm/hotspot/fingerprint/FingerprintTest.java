@@ -5,33 +5,25 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.protocol.Hash;
-import java.io.BufferedOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The part that files and options have in it. The lab's tests cover the JVM's. */
-class FingerprintTest {
+class FingerprintTest extends Builds {
   private static final String MANIFEST = "META-INF/MANIFEST.MF";
-
-  @TempDir Path folder;
-  private long startedAtMs = Long.MAX_VALUE;
-  private boolean seeds = true;
 
   @Test
   void jar_countsByItsCodeAlone() throws IOException {
@@ -156,37 +148,6 @@ class FingerprintTest {
     assertThat(coverage.hasClass("A.class", "one".getBytes(UTF_8))).isFalse();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "-Dcatalina.base=DIR, conf/catalina.properties, 'shared.loader=\"${catalina.base}/more/*.jar\"'",
-    "-Dloader.home=DIR -Dsun.java.command=boot.PropertiesLauncher, loader.properties, loader.path=more"
-  })
-  void codeThatALaunchersSettingsName_counts(String options, String file, String setting)
-      throws IOException {
-    Files.createDirectory(folder.resolve("conf"));
-    Files.writeString(folder.resolve(file), setting);
-    jar("more/a.jar", "A.class", "one");
-    Hash build = launched(options.split(" ")).get();
-
-    jar("more/a.jar", "A.class", "two");
-
-    assertThat(launched(options.split(" ")).get()).isNotEqualTo(build);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"my main", "Other.java"})
-  void sourcesThatJavaCompiles_count(String changed) throws IOException {
-    String command =
-        "-Dsun.java.command=jdk.compiler/com.sun.tools.javac.launcher.SourceLauncher DIR/my main a";
-    Files.writeString(folder.resolve("my main"), "one");
-    Files.writeString(folder.resolve("Other.java"), "one");
-    Hash build = launched(command).get();
-
-    Files.writeString(folder.resolve(changed), "two");
-
-    assertThat(launched(command).get()).isNotEqualTo(build);
-  }
-
   @Test
   void classPath_countsInOrder_butNotWhatTheJvmPassesOver() throws IOException {
     String one = jar("one.jar", "A.class", "one");
@@ -254,19 +215,6 @@ class FingerprintTest {
   }
 
   @Test
-  void classesOfAFolder_countOnlyInPlacesThatTheyAreLoadedFrom() throws IOException {
-    write("a/shop/A.class", "shop/A one");
-    assertThat(of(folder + "/a")).isEqualTo(of(jar("a.jar", "shop/A.class", "shop/A one")));
-    write("a/past/A.class", "shop/A two");
-    write("b/shop/A.class", "shop/A one");
-    write("b/v1/shop/A.class", "shop/A two");
-    write("c/shop/A.class", "shop/A two");
-    write("c/past/A.class", "shop/A one");
-
-    assertThat(of(folder + "/a")).isEqualTo(of(folder + "/b")).isNotEqualTo(of(folder + "/c"));
-  }
-
-  @Test
   void folder_countsByItsClassesAlone() throws IOException {
     Path type = Files.createDirectory(folder.resolve("shop")).resolve("A.class");
     Files.writeString(type, "one");
@@ -285,12 +233,7 @@ class FingerprintTest {
     "--patch-module=java.base=DIR/a.jar, a.jar",
     "-Djdk.module.path=DIR, a.jar",
     "-Djdk.module.upgrade.path=DIR, a.jar",
-    "'-Dloader.path=absent, DIR/plugins', plugins/a.jar",
-    "-Dcatalina.base=DIR, webapps/ROOT.war",
-    "-Dcatalina.base=DIR, webapps/shop.v2/WEB-INF/lib/a.jar",
-    "-Dcatalina.home=DIR, lib/a.jar",
-    "-Djetty.base=DIR, webapps/a.war",
-    "-Djetty.home=DIR, lib/a.jar",
+    "--code=DIR, webapps/shop.v2/WEB-INF/lib/a.jar",
     "--code=DIR, deep/down/a.jar",
     "--code=DIR, a.ear",
     "-javaagent:DIR/a.jar=options, a.jar",
@@ -324,91 +267,30 @@ class FingerprintTest {
   @Test
   void webArchive_countsTheSameWhileItIsUnpacked() throws Exception {
     jar("webapps/shop.war", "WEB-INF/lib/a.jar", "one");
-    Hash build = launched("-Dcatalina.base=DIR").get();
+    Hash build = launched("--code=DIR").get();
     startNow();
 
     Files.createDirectories(folder.resolve("webapps/shop"));
-    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build);
+    assertThat(launched("--code=DIR").get()).isEqualTo(build);
     jar("webapps/shop/WEB-INF/lib/a.jar", "A.class", "one");
 
-    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build);
+    assertThat(launched("--code=DIR").get()).isEqualTo(build);
   }
 
   @Test
   void folderBesideAWebArchive_countsByHowItDiffers() throws IOException {
     jar("webapps/shop.war", "A.class", "one", "B.class", "two", "x.glass", "", "c.zip", "three");
-    Hash build = launched("-Dcatalina.base=DIR").get();
+    Hash build = launched("--code=DIR").get();
     write("webapps/shop/A.class", "one");
     write("webapps/shop/c.zip", "three");
-    Hash lacking = launched("-Dcatalina.base=DIR").get();
+    Hash lacking = launched("--code=DIR").get();
     write("webapps/shop/B.class", "other");
-    Hash patched = launched("-Dcatalina.base=DIR").get();
+    Hash patched = launched("--code=DIR").get();
 
     write("webapps/shop/B.class", "two");
 
-    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build);
+    assertThat(launched("--code=DIR").get()).isEqualTo(build);
     assertThat(List.of(build, lacking, patched)).doesNotHaveDuplicates();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "conf/Catalina/localhost/a#b.xml, a#b, '<Context docBase=\"${catalina.base}/shop.war\"/>'",
-    "conf/server.xml, ROOT, '<Context path=\"\" docBase = \"../shop.war\"/><!-- <Context docBase=\"x\"/> -->'"
-  })
-  void webArchiveOfAContext_countsUnpackedOrNot(String file, String name, String context)
-      throws IOException {
-    write(file, context);
-    Files.createDirectory(folder.resolve("webapps"));
-    jar("shop.war", "A.class", "one");
-    Hash other = launched("-Dcatalina.base=DIR").get();
-    jar("shop.war", "A.class", "two");
-    Hash build = launched("-Dcatalina.base=DIR").get();
-
-    write("webapps/" + name + "/A.class", "two");
-
-    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build).isNotEqualTo(other);
-  }
-
-  @Test
-  void webArchivesOfTwoHosts_countUnpackedOrNot() throws IOException {
-    write("conf/server.xml", "<Host name='a' appBase='one'></Host><Host name='B' appBase='two'>");
-    write("conf/Catalina/a/ROOT.xml", "<Context docBase='../a.war'/>");
-    write("conf/Catalina/b/ROOT.xml", "<Context docBase='../b'/>");
-    Files.createDirectory(folder.resolve("one"));
-    Files.createDirectory(folder.resolve("two"));
-    List<Hash> builds = new ArrayList<>();
-    for (String war : List.of("a.war", "b.war")) {
-      builds.add(launched("-Dcatalina.base=DIR").get());
-      jar(war, "A.class", war);
-    }
-    Hash build = launched("-Dcatalina.base=DIR").get();
-
-    write("one/ROOT/A.class", "a.war");
-    write("two/ROOT/A.class", "b.war");
-
-    assertThat(launched("-Dcatalina.base=DIR").get()).isEqualTo(build).isNotIn(builds);
-    assertThat(builds).doesNotHaveDuplicates();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "-Dloader.path=jar:file:DIR/my%20lib/a.jar!/",
-        "-Dloader.path=${absent:DIR/my lib}/*",
-        "-Dloader.config.name=absent,other",
-        "-Dloader.config.location=classpath:/other.properties"
-      })
-  void loaderPath_inRarerForms_counts(String option) throws IOException {
-    String app = jar("app.jar", "other.properties", "loader.path=" + folder + "/my lib");
-    String[] options = {
-      "-Djava.class.path=" + app, "-Dsun.java.command=a.PropertiesLauncher", option
-    };
-    jar("my lib/a.jar", "A.class", "one");
-    Hash build = launched(options).get();
-
-    jar("my lib/a.jar", "A.class", "two");
-
-    assertThat(launched(options).get()).isNotEqualTo(build);
   }
 
   @Test
@@ -430,98 +312,15 @@ class FingerprintTest {
   }
 
   @Test
-  void archivesOfATree_countInTheOrderOfTheirNames() throws IOException {
-    for (int i = 0; i < 10; i++) {
-      jar("one/" + i + ".jar", "A.class", "class " + i);
-      jar("two/lib/v" + (9 - i) + ".JAR", "A.class", "class " + (9 - i));
-      jar("three/" + i + ".jar", "A.class", "class " + (9 - i));
-    }
-
-    assertThat(launched("--code=DIR/one").get())
-        .isEqualTo(launched("--code=DIR/two").get())
-        .isNotEqualTo(launched("--code=DIR/three").get());
-  }
-
-  @Test
   void unpackedApplications_withTheirNamesSwapped_areAnotherBuild() throws IOException {
     write("webapps/a/WEB-INF/classes/A.class", "one");
     write("webapps/b/WEB-INF/classes/A.class", "two");
-    Hash build = launched("-Dcatalina.base=DIR").get();
+    Hash build = launched("--code=DIR").get();
 
     write("webapps/a/WEB-INF/classes/A.class", "two");
     write("webapps/b/WEB-INF/classes/A.class", "one");
 
-    assertThat(launched("-Dcatalina.base=DIR").get()).isNotEqualTo(build);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "conf/context.xml",
-        "conf/Catalina/localhost/context.xml.default",
-        "webapps/shop/META-INF/context.xml"
-      })
-  void resourcesOfAContext_count(String file) throws IOException {
-    write(file, "<PreResources base='${catalina.base}/more' webAppMount='/WEB-INF/lib'/>");
-    jar("more/a.jar", "A.class", "one");
-    Hash build = launched("-Dcatalina.base=DIR").get();
-
-    jar("more/a.jar", "A.class", "two");
-
-    assertThat(launched("-Dcatalina.base=DIR").get()).isNotEqualTo(build);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "conf/server.xml, <Host workDir='more/w'>, more/w/ROOT",
-    "conf/server.xml, <Host workDir='webapps'>, webapps/ROOT",
-    "conf/server.xml, <Context path='' workDir='${catalina.base}/more'/>, more",
-    "conf/Catalina/localhost/shop.xml, <Context workDir='more/w'/>, more/w",
-    "conf/Catalina/localhost/context.xml.default, <Context workDir='more/w'/>, more/w",
-    "webapps/shop/META-INF/context.xml, <Context workDir='webapps/shop/w'/>, webapps/shop/w",
-    "conf/catalina.properties, common.loader=${catalina.base}, work/Catalina/localhost/ROOT",
-    "conf/web.xml, <param-name>scratchdir</param-name><param-value>DIR/more</param-value>, more",
-    "webapps/a/WEB-INF/web.xml, scratchdir </param-name> <param-value> DIR/more </, more"
-  })
-  void compiledPages_doNotCountButAllBesideThemDoes(String file, String setting, String work)
-      throws IOException {
-    write(
-        "conf/context.xml", "<PreResources base='${catalina.base}/more' webAppMount='/WEB-INF'/>");
-    write(file, setting.replace("DIR", folder.toString()));
-    List<Hash> builds = new ArrayList<>(List.of(launched("-Dcatalina.base=DIR").get()));
-
-    write(work + "/org/apache/jsp/a_jsp.class", "secret");
-
-    Fingerprint restarted = launched("-Dcatalina.base=DIR");
-    assertThat(restarted.get()).isEqualTo(builds.getFirst());
-    assertThat(
-            restarted.coverage().hasClass("org/apache/jsp/a_jsp.class", "secret".getBytes(UTF_8)))
-        .isFalse();
-    for (String code : List.of("/org/apache/A.class", "/WEB-INF/classes/org/apache/jsp/B.class")) {
-      write(work + code, code);
-      builds.add(launched("-Dcatalina.base=DIR").get());
-    }
-    assertThat(builds).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void compiledPages_thatTheOperatorNames_count() throws IOException {
-    Hash build = launched("-Dcatalina.base=DIR", "--code=DIR").get();
-
-    write("work/Catalina/localhost/ROOT/org/apache/jsp/a_jsp.class", "one");
-
-    assertThat(launched("-Dcatalina.base=DIR", "--code=DIR").get()).isNotEqualTo(build);
-  }
-
-  @Test
-  void linkOfAContext_swappedSinceTheStart_isNoticed() throws Exception {
-    write("conf/server.xml", "<Context path='' docBase='${catalina.base}/current'/>");
-    write("v2/WEB-INF/classes/A.class", "two");
-    startNow();
-
-    Files.createSymbolicLink(folder.resolve("current"), folder.resolve("v2"));
-
-    assertThat(launched("-Dcatalina.base=DIR").hasChanged()).isTrue();
+    assertThat(launched("--code=DIR").get()).isNotEqualTo(build);
   }
 
   @ParameterizedTest
@@ -530,59 +329,83 @@ class FingerprintTest {
     assertThat(of(jar("a.ear", inner, "one"))).isNotEqualTo(of(jar("b.ear", inner, "two")));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100_000, 3_000_000})
+  void classesWithOneCrcAndSize_areTwoBuilds(int padding) throws IOException {
+    String rest = "x".repeat(padding);
+
+    assertThat(of(jar("a.jar", "A.class", "plumless" + rest)))
+        .isNotEqualTo(of(jar("b.jar", "A.class", "buckeroo" + rest)));
+  }
+
   @Test
-  void sourcesInOtherPackages_count() throws IOException {
-    String command =
-        "-Dsun.java.command=jdk.compiler/com.sun.tools.javac.launcher.SourceLauncher DIR/a/b/./M.java";
-    write("a/b/M.java", "// a; b.c\n/* d.e; */ package a /* . */\n.b;");
-    write("c/Other.java", "one");
-    Hash build = launched(command).get();
+  void largeJar_countsByItsClassesInTheirPlacesInAnyOrder() throws IOException {
+    List<String> files = new ArrayList<>();
+    for (int i = 0; i < 3_000; i++) {
+      files.addAll(List.of(i + ".class", ("class " + i).repeat(10)));
+    }
+    Hash build = of(jar("a.jar", files.toArray(new String[0])));
 
-    write("c/Other.java", "two");
-
-    assertThat(launched(command).get()).isNotEqualTo(build);
+    Collections.rotate(files, 1_000);
+    files.addAll(List.of("app.yaml", "a setting"));
+    assertThat(of(jar("a.jar", files.toArray(new String[0])))).isEqualTo(build);
+    Collections.swap(files, 0, 2);
+    assertThat(of(jar("a.jar", files.toArray(new String[0])))).isNotEqualTo(build);
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "// a\rpackage a.b;",
-        "\\uu0070ackage a\\u002eb;",
-        "// \\\\u000a;\n// \\u000apackage a.b;"
-      })
-  void sourcesInOtherPackages_behindRareSpellings_count(String declaration) throws IOException {
-    String command =
-        "-Dsun.java.command=jdk.compiler/com.sun.tools.javac.launcher.SourceLauncher DIR/a/b/M.java";
-    write("a/b/M.java", declaration);
-    write("c/Other.java", "one");
-    Hash build = launched(command).get();
+  @CsvSource({
+    "-Djava.class.path=DIR, A.class",
+    "--code=DIR, A.class",
+    "--code=DIR, A.java",
+    "--code=DIR, a.jar"
+  })
+  void filesOfAFolder_countInTheirPlaces(String option, String name) throws IOException {
+    jar("new/" + name, "A.class", "one");
+    Hash build = launched(option).get();
 
-    write("c/Other.java", "two");
+    Files.move(folder.resolve("new"), folder.resolve("old"));
 
-    assertThat(launched(command).get()).isNotEqualTo(build);
+    assertThat(launched(option).get()).isNotEqualTo(build);
   }
 
   @Test
-  void compiledPages_inANamedTreeThatCountsAnyway_count() throws IOException {
-    write("conf/server.xml", "<Host workDir='webapps'>");
-    write("webapps/ROOT/org/apache/jsp/a_jsp.class", "one");
-    Hash build = launched("-Dcatalina.base=DIR", "--code=DIR/webapps").get();
+  void anyFileThatCodeNames_countsWhole() throws IOException {
+    write("rules.groovy", "one");
+    Hash build = launched("--code=DIR/rules.groovy").get();
 
-    write("webapps/ROOT/org/apache/jsp/a_jsp.class", "two");
+    write("rules.groovy", "two");
 
-    assertThat(launched("-Dcatalina.base=DIR", "--code=DIR/webapps").get()).isNotEqualTo(build);
+    assertThat(launched("--code=DIR/rules.groovy").get()).isNotEqualTo(build);
   }
 
   @Test
-  void tomcatsOwnProperties_fillInItsSettings() throws IOException {
-    write("conf/catalina.properties", "shop=${all}/shop\nall=${catalina.base}\nloop=${loop}");
-    write("conf/server.xml", "<Context path='' docBase='${shop}' workDir='${loop}'/>");
-    write("shop/WEB-INF/classes/A.class", "one");
-    Hash build = launched("-Dcatalina.base=DIR", "-Dshop=absent").get();
+  void secondLinkToAFolder_countsByWhereItLeads() throws IOException {
+    Files.createDirectory(folder.resolve("root"));
+    for (String release : List.of("a", "b")) {
+      write(release + "/A.class", release);
+      Files.createSymbolicLink(folder.resolve("root/" + release), folder.resolve(release));
+    }
+    Path link = Files.createSymbolicLink(folder.resolve("root/current"), Path.of("a"));
+    Hash build = launched("--code=DIR/root").get();
 
-    write("shop/WEB-INF/classes/A.class", "two");
+    Files.delete(link);
+    Files.createSymbolicLink(link, Path.of("b"));
 
-    assertThat(launched("-Dcatalina.base=DIR", "-Dshop=absent").get()).isNotEqualTo(build);
+    assertThat(launched("--code=DIR/root").get()).isNotEqualTo(build);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--not-code", "--plugin-path"})
+  void declaredFolder_isLeftOutOfARoot_butNoRootIsLeftOutOfIt(String option) throws IOException {
+    write("app/A.class", "one");
+    Hash build = launched("--code=DIR/app").get();
+
+    write("app/work/B.class", "two");
+
+    assertThat(launched("--code=DIR/app", option + "=DIR/app/work", option + "=DIR").get())
+        .isEqualTo(build)
+        .isNotEqualTo(launched("--code=DIR/app").get());
   }
 
   @Test
@@ -614,52 +437,5 @@ class FingerprintTest {
 
   private static List<File> files(String paths) {
     return new ArrayList<>(Stream.of(paths.split(" ")).map(File::new).toList());
-  }
-
-  private Hash of(String classPath) {
-    return launched("-Djava.class.path=" + classPath).get();
-  }
-
-  private Fingerprint launched(String... options) {
-    Properties properties = new Properties();
-    List<String> arguments = new ArrayList<>();
-    List<File> named = new ArrayList<>();
-    for (String option : options) {
-      String[] halves = option.replace("DIR", folder.toString()).split("=", 2);
-      if (option.startsWith("-D")) {
-        properties.setProperty(halves[0].substring(2), halves[1]);
-      } else if (option.startsWith("--code")) {
-        named.add(new File(halves[1]));
-      } else {
-        arguments.add(String.join("=", halves));
-      }
-    }
-    Launch launch = new Launch(properties, variable -> "", arguments, named, startedAtMs);
-    return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"), seeds);
-  }
-
-  /** The kernel's clock for files is up to a tick behind. */
-  private void startNow() throws InterruptedException {
-    Thread.sleep(50);
-    startedAtMs = System.currentTimeMillis();
-    Thread.sleep(50);
-  }
-
-  private void write(String name, String text) throws IOException {
-    Files.createDirectories(folder.resolve(name).getParent());
-    Files.writeString(folder.resolve(name), text);
-  }
-
-  /** Takes names and contents in turn. */
-  private String jar(String name, String... files) throws IOException {
-    Path jar = folder.resolve(name);
-    Files.createDirectories(jar.getParent());
-    try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(jar)))) {
-      for (int i = 0; i < files.length; i += 2) {
-        zip.putNextEntry(new ZipEntry(files[i]));
-        zip.write(files[i + 1].getBytes(UTF_8));
-      }
-    }
-    return jar.toString();
   }
 }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.race;
 
+import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.seeder.Seeder;
@@ -40,7 +41,12 @@ public final class Races {
   private static Draft seed(Instrumentation instrumentation) throws Exception {
     OneEntryCache cache = new OneEntryCache(null);
     Launch launch =
-        new Launch(System.getProperties(), variable -> "", List.of(), List.of(), Long.MAX_VALUE);
+        new Launch(
+            System.getProperties(),
+            variable -> "",
+            List.of(),
+            new Declared(List.of(), List.of(), List.of()),
+            Long.MAX_VALUE);
     Seeder seeder =
         new Seeder(
             new Seeder.Setup(

@@ -3,7 +3,7 @@ package fleetwarm.hotspot.secrets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.hotspot.fingerprint.Region;
+import fleetwarm.hotspot.fingerprint.ClosedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ class JarTest {
         names.add(name);
       }
     }
-    Jar jar = new Jar(new Region(file.toFile()));
+    Jar jar = new Jar(new ClosedFile(file.toFile()));
     assertThat(jar.names()).isEqualTo(names);
     for (String name : names) {
       assertThat(jar.read(name)).isEqualTo(name.getBytes(UTF_8));

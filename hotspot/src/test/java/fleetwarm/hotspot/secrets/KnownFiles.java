@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.secrets;
 
 import fleetwarm.hotspot.fingerprint.Coverage;
+import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import java.io.File;
@@ -14,16 +15,14 @@ import java.security.CodeSource;
 import java.security.ProtectionDomain;
 import java.security.cert.Certificate;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
 
 /** Stands in for the VM: it knows the classes that were defined through it, and resources. */
 public final class KnownFiles implements ClassFiles {
   final List<File> agents = new ArrayList<>();
-  final Set<File> lacked = new HashSet<>();
+  final List<File> plugins = new ArrayList<>();
   private final Map<Class<?>, byte[]> defined = new WeakHashMap<>();
   private final List<File> named = new ArrayList<>();
   private Coverage coverage;
@@ -85,15 +84,15 @@ public final class KnownFiles implements ClassFiles {
   public Coverage coverage() {
     if (coverage == null) {
       Launch launch =
-          new Launch(System.getProperties(), variable -> "", List.of(), named, Long.MAX_VALUE);
+          new Launch(
+              System.getProperties(),
+              variable -> "",
+              List.of(),
+              new Declared(named, plugins, List.of()),
+              Long.MAX_VALUE);
       coverage = new Fingerprint(launch, new File("absent.jar"), Map.of(), true).coverage();
     }
     return coverage;
-  }
-
-  @Override
-  public void lacks(File root) {
-    lacked.add(root);
   }
 
   @Override

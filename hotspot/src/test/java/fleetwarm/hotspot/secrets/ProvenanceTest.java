@@ -143,7 +143,6 @@ class ProvenanceTest {
         Files.write(Files.createDirectory(folder.resolve("plug")).resolve("In.class"), PLUGIN);
     Files.setLastModifiedTime(file, FileTime.fromMillis(1_000_000));
     assertThat(runTravels(files.define(PLUGIN, folder.toUri().toURL()))).isFalse();
-    assertThat(files.lacked).containsExactly(folder.toFile());
 
     files.cover(folder);
     assertThat(runTravels(files.define(PLUGIN, folder.toUri().toURL()))).isTrue();
@@ -159,9 +158,16 @@ class ProvenanceTest {
     Class<?> type = files.define(PLUGIN, jar.toUri().toURL());
 
     assertThat(provenance.mayTravel(type)).isFalse();
-    assertThat(files.lacked).containsExactly(jar.toFile());
     assertThat(new Publicity(files, List.of("plug.*")).provenance().mayTravel(type, "run", "()V"))
         .isTrue();
+  }
+
+  @Test
+  void mayTravel_inAJarOnThePluginPath_isTrue() throws IOException {
+    Path jar = Files.write(folder.resolve("in.jar"), zip(Map.of("plug/In.class", PLUGIN)));
+    files.plugins.add(folder.toFile());
+
+    assertThat(runTravels(files.define(PLUGIN, jar.toUri().toURL()))).isTrue();
   }
 
   @Test
@@ -171,7 +177,6 @@ class ProvenanceTest {
     Path unpacked = Files.write(folder.resolve("in.jar"), library);
 
     assertThat(runTravels(files.define(PLUGIN, unpacked.toUri().toURL()))).isTrue();
-    assertThat(files.lacked).isEmpty();
   }
 
   @Test

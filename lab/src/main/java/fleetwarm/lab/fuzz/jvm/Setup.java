@@ -25,16 +25,17 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
   }
 
   /**
-   * Public classes travel from outside the build. Others must be in it, so all JVMs then name every
-   * edition of the plugins, and are of one build whichever they load.
+   * Public classes travel as plugins. Others are in the build, so all JVMs then name every edition
+   * of the plugins, and are of one build whichever they load.
    */
   List<String> options() {
-    if (isPublic) {
-      return List.of("--public", Jolts.GUESTS + "*", "--public", "*." + Host.FIRST_CLASS);
-    }
-    List<String> options = new ArrayList<>(List.of("--code", Inputs.BUILDS));
+    String kind = isPublic ? "--plugin-path" : "--code";
+    List<String> options = new ArrayList<>(List.of(kind, Inputs.BUILDS));
     for (Inputs.Past past : Inputs.Past.values()) {
-      options.addAll(List.of("--code", past.plugins()));
+      options.addAll(List.of(kind, past.plugins()));
+    }
+    if (isPublic) {
+      options.addAll(List.of("--public", Jolts.GUESTS + "*", "--public", "*." + Host.FIRST_CLASS));
     }
     return options;
   }

@@ -1,0 +1,169 @@
+package fleetwarm.hotspot.fingerprint;
+
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.zip.Content;
+import fleetwarm.codec.zip.Entries;
+import fleetwarm.codec.zip.Source;
+import fleetwarm.codec.zip.Zip;
+import fleetwarm.protocol.Hash;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The digest of the code in a jar: of the path and the bytes of each class and nested archive.
+ *
+ * <p>Inflating takes several times as long as hashing, so bytes count as they are packed. Two ways
+ * to pack one class are then two builds, which is safe. Only a small jar's classes are inflated.
+ */
+final class Archive {
+  /** Of archives that may hold code. They count in any case. */
+  private static final String[] SUFFIXES = {
+    ".jar", ".war", ".ear", ".rar", ".sar", ".nar", ".hpi", ".jpi", ".zip"
+  };
+
+  static final int SUFFIX_LENGTH = 4;
+
+  /** About a millisecond's work. */
+  private static final int MOST_INFLATED_BYTES = 64 << 10;
+
+  private static final int MOST_NAME_LENGTH = 4096;
+
+  // How an entry was hashed. Hashes.placed has the 0.
+  private static final int PACKED = 1;
+  private static final int DIGEST_OF_PACKED = 2;
+
+  /** Null if it holds no code. */
+  final @Nullable Hash digest;
+
+  final Manifest manifest;
+
+  /** Throws {@link ZipException} if the file is no jar. */
+  Archive(File path, Source file) throws IOException {
+    manifest = new Manifest(path);
+    Zip zip = new Zip(file);
+    boolean isSmall = isSmall(zip);
+    try (Digests code = new Digests();
+        Entries entry = zip.entries(Hashes.PIECE_BYTES)) {
+      while (entry.advance()) {
+        add(entry, isSmall, code);
+      }
+      Hash all = code.ofAll();
+      boolean hasVersions = manifest.attribute("Multi-Release").equalsIgnoreCase("true");
+      digest = all != null && hasVersions ? Hashes.placed("Multi-Release", all) : all;
+    }
+  }
+
+  private void add(Entries entry, boolean isSmall, Digests code) throws IOException {
+    if (isClass(entry.name())) {
+      code.add(ofEntry(entry, isSmall));
+    } else if (isArchive(entry.name()) && !isData(entry)) {
+      code.add(ofEntry(entry, /* inflates= */ false));
+    } else {
+      manifest.offer(entry);
+    }
+  }
+
+  /** Agents hide their classes from the class path by the second suffix. */
+  static boolean isClass(String name) {
+    return name.endsWith(".class") || name.endsWith(".classdata");
+  }
+
+  static boolean isArchive(String name) {
+    for (int i = 0; i < SUFFIXES.length; i++) {
+      if (hasSuffix(name, SUFFIXES[i])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isCode(String name) {
+    return isClass(name) || isArchive(name);
+  }
+
+  /** The archive that has a folder's path but for its suffix, or null. */
+  static @Nullable File beside(File folder) {
+    for (String suffix : SUFFIXES) {
+      File archive = new File(folder.getPath().concat(suffix));
+      if (archive.isFile()) {
+        return archive;
+      }
+    }
+    return null;
+  }
+
+  /** Adds the digest that each file with code has once it is unpacked, alone or in its place. */
+  static void addUnpacked(File archive, Digests files, boolean placed) throws IOException {
+    try (CodeFile file = new CodeFile(archive);
+        Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
+      while (entry.advance()) {
+        Hash content = isCode(entry.name()) ? ofContent(entry) : null;
+        if (content != null) {
+          files.add(placed ? Hashes.placed(entry.name(), content) : content);
+        }
+      }
+    }
+  }
+
+  /** Null if it is damaged, which does no harm to the other entries. */
+  private static @Nullable Hash ofContent(Entries entry) throws IOException {
+    try (Content content = new Content(entry)) {
+      return Hashes.of(content);
+    } catch (ZipException damaged) {
+      return null;
+    }
+  }
+
+  private static Hash ofEntry(Entries entry, boolean inflates) throws IOException {
+    Hash content = inflates ? ofContent(entry) : null;
+    if (content != null) {
+      return Hashes.placed(entry.name(), content);
+    }
+    boolean isShort =
+        Math.max(entry.packedSize(), entry.size() / 8) <= Hashes.PIECE_BYTES
+            && entry.name().length() <= MOST_NAME_LENGTH;
+    ByteWriter head = new ByteWriter().u8(isShort ? PACKED : DIGEST_OF_PACKED);
+    head.string(entry.name()).u8(entry.isStored() ? 0 : 1);
+    ByteBuffer bytes =
+        isShort ? entry.readPacked() : ByteBuffer.wrap(Hashes.of(entry.packed()).bytes());
+    return Hash.of(head.toByteArray(), bytes);
+  }
+
+  private static boolean isSmall(Zip zip) throws IOException {
+    long bytes = 0;
+    try (Entries entry = zip.entries(Hashes.PIECE_BYTES / 8)) {
+      while (bytes <= MOST_INFLATED_BYTES && entry.advance()) {
+        bytes += isClass(entry.name()) ? entry.size() : 0;
+      }
+    }
+    return bytes <= MOST_INFLATED_BYTES;
+  }
+
+  /** A nested .zip is often a resource, whose times differ in each build. In doubt it is code. */
+  private static boolean isData(Entries entry) throws IOException {
+    if (!hasSuffix(entry.name(), ".zip") || entry.size() > Source.MOST_BYTES) {
+      return false;
+    }
+    try (Content content = new Content(entry);
+        Entries inner = new Zip(content).entries(Hashes.PIECE_BYTES)) {
+      while (inner.advance()) {
+        if (isCode(inner.name())) {
+          return false;
+        }
+      }
+      return true;
+    } catch (ZipException noArchive) {
+      return false;
+    }
+  }
+
+  private static boolean hasSuffix(String name, String suffix) {
+    int at = name.length() - SUFFIX_LENGTH;
+    return at >= 0
+        && name.charAt(at) == '.'
+        && name.regionMatches(true, at, suffix, 0, SUFFIX_LENGTH);
+  }
+}

@@ -1,0 +1,102 @@
+package fleetwarm.hotspot.fingerprint;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the files that a seeder has loaded classes from, though no root holds them and the operator
+ * has not declared them. Two builds may differ in just such a <em>stray</em>.
+ */
+public final class Strays {
+  private static final int MOST_FOLDERS = 1000;
+  private static final String SOURCE = ".java";
+
+  private final Coverage coverage;
+
+  /** Where covered code was found. A container may delete its copies before the next look. */
+  private final Set<File> folders = new HashSet<>();
+
+  public Strays(Coverage coverage) {
+    this.coverage = coverage;
+  }
+
+  /** Returns what the operator must do about the file of a class, or null if that is no stray. */
+  public @Nullable String adviceFor(Location location, String className) {
+    File file = location.file();
+    if (file.isDirectory()) {
+      // A generated class often has the location of the one that it was made for.
+      File classFile = new File(file, className.replace('.', '/').concat(".class"));
+      return classFile.isFile() ? adviceFor(classFile, file) : null;
+    }
+    File absolute = file.getAbsoluteFile();
+    if (file.getName().endsWith(SOURCE)) {
+      // "java Main.java" gives the location of that file to all that it compiles.
+      String source = className.split("\\$", -1)[0].replace('.', '/').concat(SOURCE);
+      for (File root = absolute.getParentFile(); root != null; root = root.getParentFile()) {
+        if (new File(root, source).isFile()) {
+          return adviceFor(new File(root, source), root);
+        }
+      }
+    }
+    File folder = absolute.getParentFile();
+    return adviceFor(file, folder != null && Archive.isCode(file.getName()) ? folder : file);
+  }
+
+  private @Nullable String adviceFor(File file, File root) {
+    if (coverage.launch.declared.allows(file)) {
+      return null;
+    } else if (isCovered(file)) {
+      if (folders.size() < MOST_FOLDERS) {
+        folders.add(root);
+      }
+      return null;
+    }
+    Inode inode = Inode.of(file);
+    if (inode == null && folders.contains(root)) {
+      return null;
+    }
+    String otherwise = "declare it with --plugin-path or --not-code";
+    File archive = unpackedFrom(root);
+    if (archive != null) {
+      return "add --code " + archive + ", or " + otherwise;
+    } else if (!wasThere(file)) {
+      return (root + (inode == null ? " is no file" : " was written since the start"))
+          + (". Add --code for the archive that it came from, or " + otherwise);
+    }
+    return "add --code " + root + ", or " + otherwise;
+  }
+
+  /** The archive beside a folder on the way, unless a root holds it already; or null. */
+  private @Nullable File unpackedFrom(File folder) {
+    for (File step = folder; step != null; step = step.getParentFile()) {
+      File archive = Archive.beside(step);
+      try {
+        if (archive != null
+            && wasThere(archive)
+            && !isCovered(archive)
+            && Copy.isOfArchive(step, coverage.launch)) {
+          return archive;
+        }
+      } catch (IOException e) {
+        return null;
+      }
+    }
+    return null;
+  }
+
+  private boolean wasThere(File file) {
+    Inode inode = Inode.of(file);
+    return inode != null && !coverage.launch.start.isNew(file, inode);
+  }
+
+  private boolean isCovered(File file) {
+    try {
+      return coverage.has(file);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
