@@ -1,4 +1,4 @@
-# Links multiply the time to hash (open)
+# Links multiply the time to hash
 
 **Found by** a model tester. It came with the fix for [a second link](second-link-makes-another-build.md), which stays, as that bug takes only two links.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Each link reads the folder's classes again.
 
-**Left to try.** Keep each class's checksum and name by its inode. No fix was attempted.
+**Fix.** Links are followed last, in the order of their paths, and each target once. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/links-multiply-the-hashing`, which is expected to fail.
+**Test.** `faults/fingerprint/links-multiply-the-hashing`.

@@ -1,4 +1,4 @@
-# Many links make another build (open)
+# Many links make another build
 
 **Found by** a model tester. It came with the fix for [a second link](second-link-makes-another-build.md), which stays, as that bug takes only two links.
 
@@ -6,6 +6,6 @@
 
 **Cause.** They use up the 1,000 repeated links that a walk follows, and the order decides which count.
 
-**Left to try.** Walk a folder's links in the order of their names. No fix was attempted.
+**Fix.** Links are followed last, in the order of their paths, and each target once. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/many-links-make-another-build`, which is expected to fail.
+**Test.** `faults/fingerprint/many-links-make-another-build`.

@@ -1,4 +1,4 @@
-# A library that has moved within a web archive is one build (open)
+# A library that has moved within a web archive is one build
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Jar.scan` counts the place of a class, but not that of a nested archive.
 
-**Left to try.** Counting the folder of a nested archive. No fix was attempted.
+**Fix.** Each file counts with its relative path. See [the roots](../roots.md).
 
 **Test.** `faults/fingerprint/moved-library-of-a-war-is-one-build`, an expected failure.

@@ -1,4 +1,4 @@
-# The order of links makes another build (open)
+# The order of links makes another build
 
 **Found by** a model, from what [an earlier fix](second-link-makes-another-build.md) left.
 
@@ -8,6 +8,6 @@ In another, of `--code`, the links `current` and `v1` lead to one folder of jars
 **Cause.** `Code.followsLinkTo` follows a second link only on a class path, and only if the first led to classes. In a circle, that depends on where the walk came in.
 In other trees the first link gives a jar its place, and the order of those places counts.
 
-**Left to try.** Follow a folder's links in the order of their names, after its other children.
+**Fix.** Links are followed last, in the order of their paths, and each target once. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/order-of-links-makes-another-build`, which is expected to fail.
+**Test.** `faults/fingerprint/order-of-links-makes-another-build`.

@@ -1,4 +1,4 @@
-# A `scratchdir` hides precompiled pages (open)
+# A `scratchdir` hides precompiled pages
 
 **Found by** a model, from what [an earlier fix](precompiled-pages-are-left-out.md) left.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `CompiledPages` leaves out all of `org/apache/jsp` below a `scratchdir`, since the pages that Tomcat compiles there come and go, and may hold secrets. It cannot tell the shipped ones from them.
 
-**Left to try.** Count the classes there that `web.xml` names as servlets, or that the web archive holds. Until then, `--code` makes them all count.
+**Fix.** No page is left out unless `--not-code` names its folder. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/scratchdir-hides-precompiled-pages`, which is expected to fail.
+**Test.** `faults/fingerprint/scratchdir-hides-precompiled-pages`.

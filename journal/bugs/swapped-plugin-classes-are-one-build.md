@@ -1,4 +1,4 @@
-# A plugin's classes that have changed places are one build (open)
+# A plugin's classes that have changed places are one build
 
 **Found by** a model, while it fixed [the same on the class path](swapped-classes-are-one-build.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** In these folders a class counts without its place, since it is not known where a loader starts.
 
-**Left to try.** Counting the classes of one name in the order of their places. The whole path must not count, since renaming a folder would then make another build. No attempt was coded.
+**Fix.** Each file counts with its relative path. See [the roots](../roots.md).
 
 **Test.** `faults/fingerprint/swapped-plugin-classes-are-one-build`, an expected failure.

@@ -1,4 +1,4 @@
-# A context's path makes a restart another build (open)
+# A context's path makes a restart another build
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `TomcatContexts.readServer` neither expands `path` nor drops its last slash, so it expects the unpacked copy in another folder, and counts the real one.
 
-**Left to try.** Expanding `path`, and dropping its last slash. No fix was attempted.
+**Fix.** `--code` names the WAR, and the folder that it is unpacked to is no root. See [the roots](../roots.md).
 
 **Test.** `faults/fingerprint/tomcat-context-path-makes-another-build`, an expected failure.

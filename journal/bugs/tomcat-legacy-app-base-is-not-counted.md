@@ -1,4 +1,4 @@
-# Tomcat's `webapps-javaee` is not counted (open)
+# Tomcat's `webapps-javaee` is not counted
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `TomcatContexts.addHost` does not know `legacyAppBase`, and the fingerprint is taken before Tomcat has written the converted archive.
 
-**Left to try.** Counting its archives in place of what Tomcat converts them into. Converted classes can have other bytes than the archive's, so a seeder would still have to cover them. And Tomcat converts only an archive that is newer than its copy, so the copy may be another release's. No fix was attempted.
+**Fix.** No launcher's settings are read. A seeder gives up until `--code` names the place. See [the roots](../roots.md).
 
 **Test.** `faults/fingerprint/tomcat-legacy-app-base-is-not-counted`, an expected failure.

@@ -1,4 +1,4 @@
-# `catalina.properties` hides a variable (open)
+# `catalina.properties` hides a variable
 
 **Found by** a model tester. It came with the fix that [reads that file](tomcat-own-properties-hide-a-context.md), which stays, as that bug takes no special setting.
 
@@ -8,6 +8,6 @@
 
 **What failed.** Putting variables first if that source is named, and reading no file under that option. That passed this case but [broke three others](tomcat-config-option-hides-own-properties.md), so it was taken back.
 
-**Left to try.** Read the file that the option names, and follow the order of the sources.
+**Fix.** No launcher's settings are read. A seeder gives up until `--code` names the place. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/tomcat-own-properties-hide-a-variable`, which is expected to fail.
+**Test.** `faults/fingerprint/tomcat-own-properties-hide-a-variable`.

@@ -1,4 +1,4 @@
-# Tomcat's settings in other places are not read (open)
+# Tomcat's settings in other places are not read
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `TomcatContexts` reads only the text of `conf/server.xml`, and `conf/*/*/*.xml`. By reading, `start -config FILE` is missed as well.
 
-**Left to try.** Reading each host's `xmlBase`, the files that `server.xml` includes, and that of `-config`. No fix was attempted.
+**Fix.** No launcher's settings are read. A seeder gives up until `--code` names the place. See [the roots](../roots.md).
 
 **Test.** `faults/fingerprint/tomcat-settings-elsewhere-are-not-read`, an expected failure.

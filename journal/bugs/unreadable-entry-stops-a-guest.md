@@ -1,4 +1,4 @@
-# An unreadable entry stops a guest (open)
+# An unreadable entry stops a guest
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** All classes are read at the start, for the fingerprint. `java` could load classes from such a folder that cannot be found here.
 
-**Left to try.** Pass over the folder, and fail only when a missing class is in its package. That was not attempted.
+**Fix.** Such a folder's classes are read when they are asked for, in their place on the path. The fingerprint lacks them, so the instance runs cache-free and says so.
 
-**Test.** `faults/small/unreadable-entry-stops-a-guest`, which is expected to fail.
+**Test.** `faults/small/unreadable-entry-stops-a-guest`.

@@ -1,4 +1,4 @@
-# `user.dir` hides Jetty's base (open)
+# `user.dir` hides Jetty's base
 
 **Found by** a model, from what [an earlier fix](user-dir-hides-a-patch.md) left.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Layouts.addJetty` takes the current folder for the default base.
 
-**Left to try.** Make `user.dir` the default, and see where Jetty looks for a relative `jetty.base` or `jetty.home`.
+**Fix.** No launcher's settings are read. A seeder gives up until `--code` names the place. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/user-dir-hides-jetty-base`, which is expected to fail.
+**Test.** `faults/fingerprint/user-dir-hides-jetty-base`.

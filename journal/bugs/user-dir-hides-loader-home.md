@@ -1,4 +1,4 @@
-# `user.dir` hides Spring Boot's home (open)
+# `user.dir` hides Spring Boot's home
 
 **Found by** a model, from what [an earlier fix](user-dir-hides-a-patch.md) left.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Layouts.addLoaderPath` takes the current folder for the default home.
 
-**Left to try.** Make `user.dir` the default. A relative `loader.home` is another matter: Spring Boot 3.5.7 does not start if it exists only below `user.dir`.
+**Fix.** No launcher's settings are read. A seeder gives up until `--code` names the place. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/user-dir-hides-loader-home`, which is expected to fail.
+**Test.** `faults/fingerprint/user-dir-hides-loader-home`.

@@ -1,4 +1,4 @@
-# `user.dir` hides the sources of `java Main.java` (open)
+# `user.dir` hides the sources of `java Main.java`
 
 **Found by** a model, from what [an earlier fix](user-dir-hides-a-patch.md) left.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Layouts.addSources` looks for the file only below the current folder.
 
-**Left to try.** Resolve the path with `Launch.inUserFolder`, as for the class path.
+**Fix.** No launcher's settings are read. A seeder gives up until `--code` names the place. See [the roots](../roots.md).
 
-**Test.** `faults/fingerprint/user-dir-hides-the-sources`, which is expected to fail.
+**Test.** `faults/fingerprint/user-dir-hides-the-sources`.

@@ -13,12 +13,9 @@ seed -cp classes Rules Packed jar
 shown Packed.test 'made-up-.*" is there'
 compare "this process wrote the class to a jar"
 
+# The operator may say that the folder is part of the build.
 unset FLEETWARM_OPTIONS
 seed -cp classes Rules Loose folder
-shown Loose.test 'made-up-.*" is there'
-compare "nothing is said of the folder"
-
-# The operator may say that the folder is part of the build.
 grep -q 'add --code .*/generated/Loose,' seeder.out || broken "the seeder does not say what it lacks: $(cat seeder.out)"
 export FLEETWARM_OPTIONS='--code generated/Loose'
 seed -cp classes Rules Loose folder

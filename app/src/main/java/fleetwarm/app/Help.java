@@ -123,9 +123,15 @@ final class Help {
         --cohort NAME          The traffic mix that this instance expects. Only a hint.
         --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or
                                CLASS.FIELD ('*' is a wildcard), and share CLASS even if it is
-                               outside the fingerprint. May be repeated.
+                               generated or woven. May be repeated.
         --code PATH            A jar or folder with code that the service loads by itself, to be
                                part of the build's fingerprint and so be shared. May be repeated.
+                               A seeder gives up at a class from any other file, unless one of the
+                               next two names it.
+        --plugin-path PATH     A jar or folder that may differ between instances of the build. Its
+                               code is shared where the classes are the same. May be repeated.
+        --not-code PATH        A file or folder that is no part of the build, such as one of
+                               compiled JSPs. Its code is not shared. May be repeated.
         --aot FOLDER           Start from the AOT cache of 'fleetwarm prepare --aot', if the jars
                                and the options are still the same.
         --metrics HOST:PORT    Offer the statistics to Prometheus.

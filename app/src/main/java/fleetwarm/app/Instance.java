@@ -149,8 +149,10 @@ final class Instance extends Thread {
         boolean timed = options.statsFile != null || options.listen != null;
         var cache = options.cache.config(source, options.className);
         if (cache != null && build.unlistedFolder() != null) {
-          System.err.println(
-              "fleetwarm: running cache-free: cannot list " + build.unlistedFolder());
+          // Unless somebody watches the cache's work, the streams stay as under java.
+          if (timed || options.seed) {
+            System.err.println("fleetwarm: running cache-free: cannot list " + build.unlistedFolder());
+          }
           cache = null;
         }
         Tiering tiers = Tiering.start(guest, cache, new Waker(), System.err, timed);

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param requests a script for each connection, or one for standard input
  * @param jar changes whenever the service does. Null if none is known; then nothing is kept about
  *     this job from one command to the next.
+ * @param roots options of {@code fleetwarm java}, for code that the JVM's paths do not hold
  */
 public record Job(
-    List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar) {
+    List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar, List<String> roots) {
   /** Stands for a free port on the loopback address. */
   public static final String PORT = "{port}";
 
@@ -30,6 +31,10 @@ public record Job(
   static final String FOLDER = "{folder}";
 
   static final String TEMPLATE = "template";
+
+  public Job(List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar) {
+    this(environment, arguments, requests, jar, List.of());
+  }
 
   /**
    * A user's own service. Each file is sent over and over, and only its first answers may differ.
@@ -63,7 +68,8 @@ public record Job(
         environment,
         arguments.stream().map(word -> word.replace("" + jar, "" + other)).toList(),
         requests,
-        other);
+        other,
+        roots);
   }
 
   boolean isServer() {

@@ -46,6 +46,7 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     List<String> program = new ArrayList<>(List.of(Launcher.script(), "java"));
     program.addAll(cache.arguments());
     program.addAll(fleetwarmOptions);
+    program.addAll(work.job().roots());
     program.addAll(List.of("--stats", statistics.toString(), "--"));
     return start(program, work, statistics);
   }
@@ -77,9 +78,10 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
     command.addAll(program);
     command.addAll(TO_STANDARD_ERROR);
     command.addAll(options);
-    for (String argument : job.arguments()) {
-      String word = argument.replace(Job.PORT, port);
-      command.add(word.contains(Job.FOLDER) ? word.replace(Job.FOLDER, ownFolder(job)) : word);
+    job.arguments().forEach(argument -> command.add(argument.replace(Job.PORT, port)));
+    if (command.stream().anyMatch(word -> word.contains(Job.FOLDER))) {
+      String folder = ownFolder(job);
+      command.replaceAll(word -> word.replace(Job.FOLDER, folder));
     }
     return command;
   }

@@ -113,7 +113,8 @@ public enum StockSample {
             List.of(),
             with(odd, "-Dparcels.fuel-percent=23 -Dparcels.saturdays=true", tomcat),
             requests,
-            war);
+            war,
+            Tomcat.roots(war));
       }
       case LANTERNPAY -> {
         var sample = new Sample(Service.LANTERNPAY, size, workspace);

@@ -1,0 +1,49 @@
+# A build is what its roots hold
+
+**Problem.** The stock JVM's fingerprint imitated Tomcat's, Jetty's and Spring Boot's settings to find their code. Nine open cases gave two builds one
+fingerprint, and each earlier fix had brought new ones. A tenth was built on purpose: a class counted by its CRC-32 and size, and all code by 64 bits.
+
+**Decision.** The roots are the JVM's own paths and `--code`. Their code is hashed with SHA-256, each file with its relative path. A seeder looks at the
+`CodeSource` of every class that is loaded, and gives up at a file that no root holds. An unknown layout then costs a failed seeding with a line that names the folder.
+
+## What is hashed
+
+FIGURES
+
+| Option | Verdict |
+| --- | --- |
+| Each jar whole | The quickest, but times and resources would count. Two fixed cases forbid that. |
+| Each class inflated | The extracted sample has 124 MB of classes. At the 10 ms a megabyte of [the small runtime's reader](fingerprint.md), that is over a second. Not built. |
+| Each entry as it is packed | Chosen. Equal packed bytes give equal classes, so nothing merges. Another compressor gives another build, which is only cold. |
+| Digests that `prepare` stores | Not built. A start must notice a changed file. Inodes and change times do not survive an image's build. Size, write time and CRC do, and are just what `same-crc-is-one-build` defeats. |
+
+A jar with at most 64 KiB of classes is inflated all the same. That costs about a millisecond, and keeps `zip-resource-makes-another-build`, which compares a stored jar with
+a compressed one, as it was written.
+
+Entries' digests are sorted off the heap and hashed again. Their sum would need no memory, but sums of many chosen terms can be made to collide.
+
+## Links and unpacked archives
+
+Links to folders are followed after all real folders, in the order of their paths, and each target once. A second link counts as a name for the first. That closed
+three cases in which the order of a listing counted, or links multiplied the work.
+
+One convention is left: a folder beside an archive of its name does not count if it had exactly that archive's code at the start, or none. Without it `--code webapps`
+would be another build at each start. Tomcat's marker for a stale folder is no longer read. A stale folder counts, so the manual says to name the WAR.
+
+## Seeing each class
+
+| Option | Verdict |
+| --- | --- |
+| Only classes that C2 meets, as before | Misses a release that differs in a class that is never hot. |
+| A `ClassFileTransformer` | Sees all, but runs on the service's threads and stacks, which invariant "the service cannot tell" forbids. Not built. |
+| Reading each loader's own list of classes | Chosen. The reader does it before each entry, four times a second when idle, and over all loaded classes at the end. |
+
+It misses a loader that is unloaded between two looks, and one that gives its classes no `CodeSource`. Such classes are never shared, so no entry names them.
+During G1's marking the reader does not look, or no plugin could be unloaded. Entries of the roots' classes may go out meanwhile, but the last look still fails the run.
+
+`--public` used to be the way to declare a plugin. It does not excuse a file now: a Tomcat seeder with `--public 'shop.*'` and no `--code` for its WAR would merge all releases.
+
+## Wrong guesses
+
+- I announced an option for stored digests before I had asked what key could be trusted in a container.
+- I expected the bytes to be the cost. For extracted jars it is the work for each of 32,000 entries in a cold JVM.
