@@ -8,8 +8,6 @@ fingerprint, and each earlier fix had brought new ones. A tenth was built on pur
 
 ## What is hashed
 
-FIGURES
-
 | Option | Verdict |
 | --- | --- |
 | Each jar whole | The quickest, but times and resources would count. Two fixed cases forbid that. |

@@ -151,7 +151,8 @@ final class Instance extends Thread {
         if (cache != null && build.unlistedFolder() != null) {
           // Unless somebody watches the cache's work, the streams stay as under java.
           if (timed || options.seed) {
-            System.err.println("fleetwarm: running cache-free: cannot list " + build.unlistedFolder());
+            System.err.println(
+                "fleetwarm: running cache-free: cannot list " + build.unlistedFolder());
           }
           cache = null;
         }

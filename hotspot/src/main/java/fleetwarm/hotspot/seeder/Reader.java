@@ -156,7 +156,10 @@ final class Reader implements Runnable {
           }
           if ((finishes || draining) && isQuiet(lastNs)) {
             sweep.replaceUpTo(untraced, replacements, session.vm);
-            if (!sweep.compileHot(session.vm) && replacements.isEmpty() && !isC2Busy() && classes.lookAtAll()) {
+            if (!sweep.compileHot(session.vm)
+                && replacements.isEmpty()
+                && !isC2Busy()
+                && classes.lookAtAll()) {
               if (finishes) {
                 complete = true;
                 return;

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param roots options of {@code fleetwarm java}, for code that the JVM's paths do not hold
  */
 public record Job(
-    List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar, List<String> roots) {
+    List<String> environment,
+    List<String> arguments,
+    List<Script> requests,
+    @Nullable Path jar,
+    List<String> roots) {
   /** Stands for a free port on the loopback address. */
   public static final String PORT = "{port}";
 
@@ -32,7 +36,8 @@ public record Job(
 
   static final String TEMPLATE = "template";
 
-  public Job(List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar) {
+  public Job(
+      List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar) {
     this(environment, arguments, requests, jar, List.of());
   }
 

@@ -49,7 +49,13 @@ final class Tomcat {
 
   /** The options that name its build. A WAR that is deployed later is a plugin. */
   static List<String> roots(Path war) {
-    return List.of("--code", "" + war.resolveSibling("lib/tomcat/lib"), "--code", "" + war, "--plugin-path", Job.FOLDER + "/webapps/" + CONTEXT + "##2");
+    return List.of(
+        "--code",
+        "" + war.resolveSibling("lib/tomcat/lib"),
+        "--code",
+        "" + war,
+        "--plugin-path",
+        Job.FOLDER + "/webapps/" + CONTEXT + "##2");
   }
 
   /** What {@code catalina.sh run} gives to {@code java}. */

@@ -159,7 +159,8 @@ final class WarmStartIT {
     Script late = job.requests().get(0);
     String cycle = new String(late.cycle(), UTF_8);
     Script later = Script.of(cycle.repeat(9) + new String(late.opening(), UTF_8), cycle);
-    return check(new Job(job.environment(), job.arguments(), List.of(later), job.jar(), job.roots()));
+    return check(
+        new Job(job.environment(), job.arguments(), List.of(later), job.jar(), job.roots()));
   }
 
   private void seedInPart(Job job, String collector) throws Exception {
