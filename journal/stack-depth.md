@@ -12,14 +12,14 @@ so can be larger than the interpreter's. And the two tripwires discarded all com
 | Compile again with less inlining | Not built. The method would be slower for good, where a refused one is only late. |
 | **Refuse every frame that is larger at any call** | Chosen. Code that calls nothing is on a stack only once, so it may be as large as it likes. |
 
-A seeder of each sample got 60,000, 16,000 or 12,000 requests, and then an instance got the same. Each figure is one run with the serial collector, on three busy cores. The second
-run also had the [check of the JDK's values](clean-values.md).
+A seeder of each sample got 60,000, 16,000 or 12,000 requests, and then an instance got the same. Each figure is one run with the serial collector, on three busy cores. A seeder's
+counts vary with the load, so gaps of a few percent in the last two rows say nothing.
 
 | | payments | documents | shop |
 | --- | --- | --- | --- |
-| Compiles refused as `recursion`, before; after | 1; 45 | 2; 69 | 8; 54 |
-| `published_saved` | 4,065; 4,066 | 3,664; 3,562 | 3,027; 3,070 |
-| `installed_from_cache` | 4,119; 4,006 | 3,597; 3,560 | 3,144; 3,128 |
+| Compiles refused as `recursion`, before; with this rule; with the [check of the JDK's values](clean-values.md) too | 1; 33; 45 | 2; 71; 69 | 8; 50; 54 |
+| `published_saved` | 4,065; 3,947; 4,066 | 3,664; 3,578; 3,562 | 3,027; 2,837; 3,070 |
+| `installed_from_cache` | 4,119; 3,894; 4,006 | 3,597; 3,565; 3,560 | 3,144; 2,936; 3,128 |
 
 **Wrong guess.** One or two compiles in a hundred sounded like nothing. But they are large methods, and many are hot: Jackson's `ReaderBasedJsonParser.nextToken`, H2's `Comparison.getValue`,
 `Cursor.hasNext` and `IndexCursor.find`, `Formatter.parse`, Gson's `JsonWriter.value`, jsoup's `Tokeniser.emit`, CommonMark's `DocumentParser.parse` and the samples' own `Main.answer`
