@@ -3,13 +3,17 @@ package fleetwarm.node.cli;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.RetireException;
 import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Run;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -136,7 +140,8 @@ final class RetireCommand implements Callable<Integer> {
   private List<Build> choose(Survey survey, long cutoffMs, PrintWriter out) {
     Lineages lineages = new Lineages(keepLast == null ? 0 : keepLast);
     List<Build> chosen = new ArrayList<>();
-    for (Build build : survey.builds()) {
+    List<Build> builds = survey.builds();
+    for (Build build : builds) {
       if (build.notes().pinned()) {
         out.println("kept " + Survey.title(build) + ", which is pinned");
       } else if (!lineages.keeps(build)
@@ -145,6 +150,23 @@ final class RetireCommand implements Callable<Integer> {
         chosen.add(build);
       }
     }
+    List<Build> left = builds.stream().filter(Predicate.not(Set.copyOf(chosen)::contains)).toList();
+    chosen.removeIf(build -> build.entries() == 0 && overrules(build, left));
     return chosen;
+  }
+
+  /** Without a failed seeder's note, {@code await} would pass for the name's earlier build. */
+  private static boolean overrules(Build build, List<Build> others) {
+    return build.notes().notes().stream()
+        .map(Run::of)
+        .filter(Objects::nonNull)
+        .anyMatch(run -> run.turn() > lastTurn(run.name(), others).orElse(Long.MAX_VALUE));
+  }
+
+  private static OptionalLong lastTurn(String name, List<Build> builds) {
+    return builds.stream()
+        .flatMap(build -> build.notes().runs(name).stream())
+        .mapToLong(Run::turn)
+        .max();
   }
 }

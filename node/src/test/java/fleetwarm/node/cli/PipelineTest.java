@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.node.LocalCluster;
 import fleetwarm.node.TestInstance;
@@ -246,6 +247,19 @@ class PipelineTest {
     assertThat(run("unpin", name).status()).isZero();
     assertThat(run("retire", name).out()).contains("epoch is now 1");
     assertThat(metrics(1)).doesNotContain("pay");
+  }
+
+  @Test
+  void retire_keepLastAfterASeederFailed_leavesAwaitFailing() throws Exception {
+    cluster.startAll();
+    seed(BUILD, "main");
+    try (CacheAdmin admin = cluster.admin()) {
+      admin.save(OTHER_BUILD, new Run("main", 1, "", "", Run.State.UNABLE, "it is odd").note());
+    }
+
+    assertThat(run("retire", "--keep-last=1").out()).contains("no build");
+    assertNotSeeded("main", "it is odd");
+    assertThat(run("retire", "--keep-last=0").out()).contains(BUILD + " ", OTHER_BUILD + ";");
   }
 
   @Test
