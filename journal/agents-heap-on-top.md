@@ -12,12 +12,15 @@ A service that only just fits under plain `java` [got an `OutOfMemoryError`](bug
 | **A native agent that raises the limit once the JVM has worked out all sizes** | Chosen. It guesses nothing. |
 
 **How.** `-agentpath` libraries run after the JVM has read its options and before it makes the heap. Ours gives the collector's `GCArguments` a copy of its virtual functions, with a hook for `create_heap`.
-The hook adds 8 MB, or one region if that is larger, to `MaxHeapSize` and `MaxOldSize`, and lowers `HeapBaseMinAddress` by as much, so that the encoding stays.
+The hook adds 8 MB, or one region if that is larger, to `MaxHeapSize` and `MaxOldSize`.
 The build writes the library from Java with the agent's own assembler. The library then takes that amount off `Runtime`'s three figures, the memory beans, the flag `MaxHeapSize` and the default limit of direct buffers.
 
 **Wrong guesses.** The hooks that hide the amount were first made by the agent. That read the symbol table and loaded nine more classes before `main`, even with a dead cache, which `PlainStartIT` refused.
 We first subtracted the amount from every limit. The parallel collector never reports a limit below what it has committed, so with `-Xms` near `-Xmx` ours came out 8 MB too low.
 The serial collector's old pool reads its limit from the field that we had already lowered, so it was lowered twice. `faults/agent/added-heap-is-hidden` found both.
+
+To keep the encoding of references at `-Xmx2g`, we lowered `HeapBaseMinAddress` by the added amount. That took 8 MB of the addresses that `MAP_32BIT` needs, and so brought back [a fixed bug](bugs/heap-takes-the-low-addresses.md).
+Letting the encoding change would cost such heaps about 3% of their speed, by an earlier measurement, and make them another build than smaller ones. So they get no room.
 
 **Cost.** On a busy machine, 30 starts of a program that ends at once, with no cache. The noise is larger than the differences.
 
@@ -32,5 +35,5 @@ The serial collector's old pool reads its limit from the field that we had alrea
 **What remains.**
 - The service can use what the agent leaves of the 8 MB, so a program that fills its heap gets a little further than under plain `java`, and the process can be that much larger.
 - Logs, `jcmd GC.heap_info`, Flight Recorder and G1's derived `MaxNewSize` show the real heap. So does `Runtime` in the `premain` of an agent that comes before ours.
-- Nothing is added if that would cost the heap its compressed references, which takes a limit within the added amount of the border near 32 GB. Nothing is added either if the agent is injected without the library.
+- Nothing is added if that would change the encoding of references: at a limit of 2 GB, 30 GB or just under 32 GB, and up to the added amount below each. `faults/agent/heap-at-a-border-gets-no-room` is open. Nothing is added either if the agent is injected without the library.
 - The amount is fixed. Nothing stops the agent from taking more, though we have never measured that.

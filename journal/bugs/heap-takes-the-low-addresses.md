@@ -10,4 +10,4 @@
 
 **Cost.** Heaps on both sides of 2 GB are two builds again, and those above it have plain `java`'s encoding.
 
-**Test.** `faults/launcher/heap-takes-the-low-addresses`. It compares the heap's address with plain `java`'s, since the mapping itself sometimes failed under plain `java` too.
+**Test.** `faults/launcher/heap-takes-the-low-addresses`. It compares the heap's end, its encoding and what it takes below 2 GB with plain `java`'s, since the mapping itself sometimes failed under plain `java` too.

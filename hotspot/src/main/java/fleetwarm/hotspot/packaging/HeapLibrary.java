@@ -44,32 +44,34 @@ public final class HeapLibrary {
   /** Only the old generation grows. Sizes of regions and of the young one stay plain java's. */
   private Procedure createLargerHeap() {
     Procedure p = new Procedure();
-    Label grow = p.label();
-    Label create = p.label();
+    Label unchanged = p.label();
     Word added =
         p.add(p.or(Word.of(ADDED_BYTES - 1), p.add(symbols.valueOf(p, Needed.UNIT), -1)), 1);
     Word limit = symbols.valueOf(p, Needed.LIMIT);
-    Word most = p.call(symbols.addressOf(p, Needed.MOST_COMPRESSED));
-    p.jumpIf(most, Test.BELOW, limit, grow);
-    p.jumpIf(most, Test.NOT_BELOW, p.add(limit, added), grow);
-    p.give(p.call(library.load(p, createHeap), p.argument(0)));
+    // The heap's size and its end decide how references are encoded, and that must not change.
+    Word end = p.add(symbols.valueOf(p, Needed.LOWEST_ADDRESS), limit);
+    jumpIfCrossing(
+        p, limit, added, p.call(symbols.addressOf(p, Needed.MOST_COMPRESSED)), unchanged);
+    jumpIfCrossing(p, end, added, Word.of(1L << 32), unchanged);
+    jumpIfCrossing(p, end, added, symbols.valueOf(p, Needed.HIGHEST_WITHOUT_BASE), unchanged);
 
-    p.mark(grow);
     p.store(symbols.addressOf(p, Needed.LIMIT), 0, p.add(limit, added));
     p.store(
         symbols.addressOf(p, Needed.OLD_LIMIT),
         0,
         p.add(symbols.valueOf(p, Needed.OLD_LIMIT), added));
-    // It grows downwards, as the heap's end decides how references are encoded.
-    Word lowest = symbols.valueOf(p, Needed.LOWEST_ADDRESS);
-    p.jumpIf(added, Test.NOT_BELOW, lowest, create);
-    p.store(symbols.addressOf(p, Needed.LOWEST_ADDRESS), 0, p.subtract(lowest, added));
-
-    p.mark(create);
     Word heap = p.call(library.load(p, createHeap), p.argument(0));
     limits.note(p, heap, added);
     p.give(heap);
+    p.mark(unchanged);
+    p.give(p.call(library.load(p, createHeap), p.argument(0)));
     return p;
+  }
+
+  private static void jumpIfCrossing(
+      Procedure p, Word from, Word added, Word border, Label target) {
+    // Without a sign, the distance to a border that lies behind is huge.
+    p.jumpIf(p.subtract(border, from), Test.BELOW, added, target);
   }
 
   /** The collector's {@code GCArguments} get a copy of their virtual functions, with the hook. */

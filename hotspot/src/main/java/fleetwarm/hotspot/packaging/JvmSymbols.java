@@ -20,6 +20,7 @@ final class JvmSymbols {
     OLD_LIMIT("MaxOldSize"),
     UNIT("HeapAlignment"),
     LOWEST_ADDRESS("HeapBaseMinAddress"),
+    HIGHEST_WITHOUT_BASE("OopEncodingHeapMax"),
     MOST_COMPRESSED("_ZN9Arguments28max_heap_for_compressed_oopsEv"),
     CREATE_G1("_ZN11G1Arguments11create_heapEv"),
     CREATE_SERIAL("_ZN15SerialArguments11create_heapEv"),
