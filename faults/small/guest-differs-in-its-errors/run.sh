@@ -14,4 +14,12 @@ both control
 both message
 both missing
 both memory
+for names in -g -g:none; do
+  guest classes "$names" "$here/Messages.java"
+  "$bin/java" -cp classes Messages 0 >expected
+  for rounds in 0 20000; do
+    "$launcher" run -cp classes Messages $rounds >got 2>got.err
+    compare "javac $names, after $rounds sound rounds"
+  done
+done
 finish

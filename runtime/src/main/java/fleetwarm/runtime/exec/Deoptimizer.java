@@ -44,7 +44,11 @@ final class Deoptimizer {
         call && problem == null && returnsReference(linked, word) ? frame.refs[Op.a(word)] : null;
     Routine[] routines = rebuild(linked, frame, Op.d(word));
     Thrown thrown = null;
-    if (problem != null && (call || opcode == Op.INITIALIZE)) {
+    if (call && problem instanceof NullOperand) {
+      thrown =
+          machine.throwables.nullAt(
+              routines[routines.length - 1], linked.code.states()[Op.d(word)].pc());
+    } else if (problem != null && (call || opcode == Op.INITIALIZE)) {
       if (!(problem instanceof Thrown guests)) {
         throw Interpreter.failure(routines[routines.length - 1], problem);
       }

@@ -129,7 +129,7 @@ final class Executor {
     int depth = frame.depth + Op.c(call);
     Routine target = routine;
     if (Op.opcode(call) == Op.CALL_VIRTUAL) {
-      Object receiver = machine.throwables.nonNull(frame.refs[Op.a(words[first])]);
+      Object receiver = NullOperand.check(frame.refs[Op.a(words[first])]);
       target = machine.select(routine, machine.modules.typeOf(receiver));
     } else if (routine.isStatic()) {
       machine.initialize(routine.module, depth);
@@ -194,7 +194,7 @@ final class Executor {
         return r[a] == null || heap.isInstance(r[a], (GuestModule) links[b]);
       }
 
-      case Op.TYPE_OF -> r[a] = machine.modules.typeOf(machine.throwables.nonNull(r[b]));
+      case Op.TYPE_OF -> r[a] = machine.modules.typeOf(NullOperand.check(r[b]));
       case Op.INITIALIZE -> {
         machine.initialize((GuestModule) links[b], frame.depth + c);
         return mayGoOn(linked, frame);

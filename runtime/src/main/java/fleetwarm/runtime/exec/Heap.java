@@ -115,7 +115,7 @@ public final class Heap {
   }
 
   public int length(@Nullable Object array) {
-    return lengthOf(throwables.nonNull(array));
+    return lengthOf(NullOperand.check(array));
   }
 
   static int lengthOf(Object array) {
@@ -162,7 +162,7 @@ public final class Heap {
   }
 
   public void storeRef(@Nullable Object array, int index, @Nullable Object value) {
-    GuestArray references = (GuestArray) throwables.nonNull(array);
+    GuestArray references = (GuestArray) NullOperand.check(array);
     if (index < 0 || index >= references.elements.length) {
       throw badIndex(array, index);
     }
@@ -183,9 +183,26 @@ public final class Heap {
   }
 
   private Thrown badCast(Object value, GuestModule type) {
-    return throwables.make(
-        "ClassCastException",
-        "class " + modules.typeOf(value) + " cannot be cast to class " + type);
+    return throwables.make("ClassCastException", castMessage(modules.typeOf(value), type));
+  }
+
+  private static String castMessage(GuestModule from, GuestModule to) {
+    String where =
+        home(from).equals(home(to))
+            ? from + " and " + to + " are in " + home(to)
+            : from + " is in " + home(from) + "; " + to + " is in " + home(to);
+    return "class " + from + " cannot be cast to class " + to + " (" + where + ")";
+  }
+
+  /** Where the stock JVM has a class. */
+  private static String home(GuestModule type) {
+    GuestModule element = type.element();
+    if (element != null) {
+      return home(element);
+    }
+    return type.isLibrary() || type.isArray()
+        ? "module java.base of loader 'bootstrap'"
+        : "unnamed module of loader 'app'";
   }
 
   Thrown badIndex(@Nullable Object array, int index) {

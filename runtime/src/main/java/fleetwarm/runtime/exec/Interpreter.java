@@ -97,8 +97,10 @@ final class Interpreter {
     int opcode = Body.opcode(routine.body().instructions[frame.pc]);
     boolean array =
         (opcode >= IALOAD && opcode <= SALOAD) || (opcode >= IASTORE && opcode <= SASTORE);
-    if (e instanceof NullPointerException && (array || opcode == GETFIELD || opcode == PUTFIELD)) {
-      return machine.throwables.make("NullPointerException", null);
+    if (e instanceof NullOperand
+        || (e instanceof NullPointerException
+            && (array || opcode == GETFIELD || opcode == PUTFIELD))) {
+      return machine.throwables.nullAt(routine, frame.pc);
     }
     if (e instanceof ArrayIndexOutOfBoundsException
         && array
@@ -186,9 +188,9 @@ final class Interpreter {
         r[sp - 1] = null;
         yield sp;
       }
-      case ATHROW -> throw new Thrown((GuestObject) machine.throwables.nonNull(r[sp - 1]));
+      case ATHROW -> throw new Thrown((GuestObject) NullOperand.check(r[sp - 1]));
       case MONITORENTER, MONITOREXIT -> {
-        machine.throwables.nonNull(r[sp - 1]);
+        NullOperand.check(r[sp - 1]);
         r[sp - 1] = null;
         yield sp - 1;
       }

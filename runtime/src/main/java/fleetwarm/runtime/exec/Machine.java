@@ -141,35 +141,14 @@ public final class Machine {
     if (routine.is(Opcodes.ACC_ABSTRACT)) {
       throw throwables.make("AbstractMethodError", routine.toString());
     }
-    long result =
-        frame.refs[0] instanceof StringBuilder builder
-            ? runOnBuilder(routine, frame, builder)
-            : runNative(routine, frame);
-    Object made = frame.result();
-    if (made != null && made != frame.refs[0] && !(made instanceof GuestModule)) {
-      frame.answer(null);
-      admit(made, Sizes.ofResult(made));
-      frame.answer(made);
-    }
-    return result;
-  }
-
-  /** A builder's growth cannot be taken back, so it fails the next allocation or addition. */
-  private long runOnBuilder(Routine routine, Frame frame, StringBuilder builder) {
-    if (routine.resultKind == Kinds.REFERENCE) {
-      admit(builder, 0);
-    }
-    int capacity = builder.capacity();
-    long result = runNative(routine, frame);
-    quota.spend(builder.capacity() - capacity);
-    return result;
-  }
-
-  private long runNative(Routine routine, Frame frame) {
+    StringBuilder builder = frame.refs[0] instanceof StringBuilder text ? text : null;
+    int capacity = builder == null ? 0 : admitAddition(routine, builder);
+    long result;
     for (boolean first = true; ; first = false) {
       try {
         frame.repeatable = true;
-        return routine.nativeCode().call(frame);
+        result = routine.nativeCode().call(frame);
+        break;
       } catch (Thrown e) {
         throw e;
       } catch (LinkException e) {
@@ -182,20 +161,45 @@ public final class Machine {
         makeRoom(e, first && frame.repeatable);
       }
     }
+    if (builder != null) {
+      quota.spend(builder.capacity() - capacity);
+    }
+    Object made = frame.result();
+    if (made != null && made != frame.refs[0] && !quota.take(Sizes.ofResult(made))) {
+      admitResult(frame);
+    }
+    return result;
   }
 
   /**
-   * Throws the guest's {@code OutOfMemoryError} if a new value takes it over its limit.
-   *
-   * @param uncounted the host's bytes that the quota has not heard of
+   * A builder's growth cannot be taken back, so it fails the next addition. Returns its capacity.
    */
-  void admit(Object made, long uncounted) {
-    if (!quota.take(uncounted)) {
+  private int admitAddition(Routine routine, StringBuilder builder) {
+    if (routine.resultKind == Kinds.REFERENCE) {
+      admit(builder);
+    }
+    return builder.capacity();
+  }
+
+  private void admitResult(Frame frame) {
+    Object made = frame.takeResult();
+    if (!(made instanceof GuestModule)) {
+      admitSlowly(made);
+    }
+    frame.answer(made);
+  }
+
+  /**
+   * Throws the guest's {@code OutOfMemoryError} if a value that has just been counted takes it over
+   * its limit.
+   */
+  void admit(Object made) {
+    if (!quota.take(0)) {
       admitSlowly(made);
     }
   }
 
-  private void admitSlowly(Object made) {
+  private void admitSlowly(@Nullable Object made) {
     List<@Nullable Object[]> roots = DeadReferences.clear(frames);
     roots.add(new Object[] {made});
     if (!quota.fits(roots, 0)) {

@@ -77,7 +77,7 @@ final class PoolInstructions {
     if (opcode == INVOKESTATIC) {
       machine.initialize(resolved.module, frame.depth);
     } else if (opcode == INVOKEVIRTUAL) {
-      GuestModule type = machine.modules.typeOf(machine.throwables.nonNull(frame.refs[first]));
+      GuestModule type = machine.modules.typeOf(NullOperand.check(frame.refs[first]));
       caller.countReceiver(frame.pc, type);
       target = machine.select(resolved, type);
     }
@@ -114,7 +114,7 @@ final class PoolInstructions {
     int at = sp - dimensions;
     if (!type.hostValued) { // Otherwise the constructor makes it.
       Object made = make(type, frame, at, sp);
-      machine.admit(made, 0);
+      machine.admit(made);
       frame.refs[at] = made;
     }
     return at + 1;

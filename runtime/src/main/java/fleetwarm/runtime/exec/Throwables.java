@@ -80,6 +80,14 @@ public final class Throwables {
     return thrower.resultKind == Kinds.WIDE ? "long overflow" : "integer overflow";
   }
 
+  Thrown nullAt(Routine routine, int pc) {
+    try {
+      return make("NullPointerException", routine.nullMessage(pc));
+    } catch (IndexOutOfBoundsException | IllegalArgumentException illTyped) {
+      throw Interpreter.failure(routine, illTyped);
+    }
+  }
+
   Thrown outOfMemory() {
     return make("OutOfMemoryError", "Java heap space");
   }

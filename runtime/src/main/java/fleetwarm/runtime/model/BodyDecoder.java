@@ -6,6 +6,7 @@ import fleetwarm.runtime.code.JumpTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 
 /**
@@ -21,6 +22,7 @@ final class BodyDecoder {
   private static final int WIDE = 196;
   private static final int GOTO_W = 200;
 
+  private static final int LOCAL_VARIABLE_BYTES = 10;
   private static final int MAX_OPERAND = Integer.MAX_VALUE >> 8;
 
   /** From the order int, long, float, double, reference to the opcode that moves that size. */
@@ -39,7 +41,10 @@ final class BodyDecoder {
   private final List<JumpTable> tables = new ArrayList<>();
   private int[] out = {};
   private int size;
-  private int inserted;
+
+  /** The instruction at each offset of the bytecode, or -1. */
+  private int[] indexAt = {};
+
   private int at;
   private boolean branches;
 
@@ -52,55 +57,54 @@ final class BodyDecoder {
 
   Body decode() {
     try {
-      Body body = decode(List.of());
-      if (routine.module.isLibrary() || routine.module.needsVerification()) {
-        return body;
+      Body body = read();
+      if (!routine.module.isLibrary() && !routine.module.needsVerification()) {
+        TypeFlow.check(routine, body);
       }
-      List<Conversion> open = TypeFlow.check(routine, body);
-      return open.isEmpty() ? body : new BodyDecoder(routine, attribute).decode(open);
+      return body;
     } catch (IndexOutOfBoundsException | IllegalArgumentException | NegativeArraySizeException e) {
       throw damaged();
     }
   }
 
-  private Body decode(List<Conversion> open) {
+  /** Returns what {@code javac -g} has noted as the name of a local at an instruction. */
+  @Nullable String localName(int pc, int slot) {
+    read();
+    ConstantPool pool = routine.module.pool();
+    int table = pool.findAttribute(at, "LocalVariableTable");
+    for (int i = 0; table != 0 && i < reader.readUnsignedShort(table); i++) {
+      int row = table + 2 + LOCAL_VARIABLE_BYTES * i;
+      int from = reader.readUnsignedShort(row);
+      int to = from + reader.readUnsignedShort(row + 2);
+      if (reader.readUnsignedShort(row + 8) == slot && indexAt[from] <= pc && pc <= indexAt[to]) {
+        return pool.text(row + 4);
+      }
+    }
+    return null;
+  }
+
+  private Body read() {
     int length = routine.bytecodeSize();
     if (length > Character.MAX_VALUE) {
       throw damaged();
     }
-    out = new int[length + 2 * open.size()];
-    int[] indexAt = new int[length + 1];
+    out = new int[length];
+    indexAt = new int[length + 1];
     Arrays.fill(indexAt, -1);
-    boolean hasOpen = !open.isEmpty();
     for (at = start; at < start + length; ) {
       indexAt[at - start] = size;
-      if (hasOpen) {
-        checkConversions(open);
-      }
       instruction(at - start, u8());
     }
     indexAt[length] = size;
-    retarget(indexAt);
+    retarget();
     int locals = reader.readUnsignedShort(attribute + 2);
     return new Body(
         Arrays.copyOf(out, size),
         locals,
         locals + reader.readUnsignedShort(attribute) + SPARE_SLOTS,
         tables.toArray(new JumpTable[0]),
-        handlers(indexAt),
+        handlers(),
         branches);
-  }
-
-  /** Loads and drops a constant for each conversion that the next instruction makes. */
-  private void checkConversions(List<Conversion> open) {
-    int pc = size - inserted;
-    for (Conversion conversion : open) {
-      if (conversion.pc == pc) {
-        emit(LDC, checked(routine.module.pool().operand(conversion)));
-        emit(POP, 0);
-        inserted += 2;
-      }
-    }
   }
 
   private static int checked(int operand) {
@@ -202,34 +206,34 @@ final class BodyDecoder {
     tables.add(new JumpTable(keys, targets));
   }
 
-  private void retarget(int[] indexAt) {
+  private void retarget() {
     for (int i = 0; i < size; i++) {
       int opcode = Body.opcode(out[i]);
       if (isJump(opcode)) {
-        out[i] = opcode | target(indexAt, Body.operand(out[i])) << 8;
+        out[i] = opcode | target(Body.operand(out[i])) << 8;
       }
     }
     for (JumpTable table : tables) {
       int[] targets = table.targets();
       for (int i = 0; i < targets.length; i++) {
-        targets[i] = target(indexAt, targets[i]);
+        targets[i] = target(targets[i]);
       }
     }
   }
 
-  private int target(int[] indexAt, int offset) {
+  private int target(int offset) {
     if (indexAt[offset] < 0) {
       throw damaged();
     }
     return indexAt[offset];
   }
 
-  private Body.Handler[] handlers(int[] indexAt) {
+  private Body.Handler[] handlers() {
     Body.Handler[] handlers = new Body.Handler[u16()];
     for (int i = 0; i < handlers.length; i++) {
-      int from = target(indexAt, u16());
-      int to = target(indexAt, u16());
-      int target = target(indexAt, u16());
+      int from = target(u16());
+      int to = target(u16());
+      int target = target(u16());
       int type = u16();
       String name = type == 0 ? null : routine.module.pool().className(type);
       handlers[i] = new Body.Handler(from, to, target, name);

@@ -4,10 +4,8 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,14 +19,14 @@ import org.objectweb.asm.Opcodes;
  *
  * <p>Two kinds of instruction mean more than their entry says: a super call, and a site that makes
  * an object, as each such site has a class of its own. They get an index past the pool's end, made
- * from their offset in the class file. After those come the indexes of {@link Conversion}s.
+ * from their offset in the class file.
  */
 public final class ConstantPool {
   private static final int INTEGER = 3;
   private static final int FLOAT = 4;
   private static final int LONG = 5;
   private static final int DOUBLE = 6;
-  private static final int CLASS = 7;
+  static final int CLASS = 7;
   private static final int STRING = 8;
   private static final int FIELD = 9;
   private static final int METHOD = 10;
@@ -42,6 +40,9 @@ public final class ConstantPool {
 
   final byte[] bytes;
 
+  /** See {@link Strangers#candidates}. */
+  final int[] namingEntries;
+
   private final GuestModule module;
   private final @Nullable Object[] resolved;
 
@@ -53,8 +54,6 @@ public final class ConstantPool {
 
   private final Map<String, Set<String>> classLists = new HashMap<>();
 
-  private final List<Conversion> conversions = new ArrayList<>(0);
-
   /** The offset of the class's own attributes, after its routines. */
   int attributesOffset;
 
@@ -63,6 +62,7 @@ public final class ConstantPool {
 
   ConstantPool(GuestModule module, ClassReader reader, byte[] bytes) {
     this.bytes = bytes;
+    this.namingEntries = Strangers.candidates(reader, bytes);
     this.module = module;
     this.reader = reader;
     this.resolved = new Object[reader.getItemCount()];
@@ -89,14 +89,6 @@ public final class ConstantPool {
             ? text(nameAndType(index)).equals("<init>")
             : text(nameAndType(index) + 2).endsWith(")Ljava/lang/String;");
     return plain ? index : resolved.length + offset;
-  }
-
-  /** Returns a new index, whose entry is what the conversion resolves to. */
-  int operand(Conversion conversion) {
-    synchronized (module.modules) {
-      conversions.add(conversion);
-      return resolved.length + bytes.length + conversions.size() - 1;
-    }
   }
 
   /** Returns the index of the class file's entry that an {@link #operand} stands for. */
@@ -219,6 +211,10 @@ public final class ConstantPool {
     return utf8(descriptorIndex(index));
   }
 
+  String memberName(int index) {
+    return text(nameAndType(entryIndex(index)));
+  }
+
   int descriptorIndex(int index) {
     return reader.readUnsignedShort(nameAndType(entryIndex(index)) + 2);
   }
@@ -227,7 +223,7 @@ public final class ConstantPool {
     return tag(index) == LONG || tag(index) == DOUBLE;
   }
 
-  private int tag(int index) {
+  int tag(int index) {
     return reader.readByte(reader.getItem(index) - 1);
   }
 
@@ -246,10 +242,6 @@ public final class ConstantPool {
   }
 
   private Object link(int index) {
-    int conversion = index - resolved.length - bytes.length;
-    if (conversion >= 0) {
-      return conversions.get(conversion).resolve();
-    }
     return isSite(index) ? module.modules.library.linkSite(module, index) : superCall(index);
   }
 

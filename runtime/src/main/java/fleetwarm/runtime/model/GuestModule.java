@@ -67,6 +67,7 @@ public final class GuestModule {
   private final List<GuestModule> liveSubtypes = new ArrayList<>();
   private @Nullable Fact subtypesFact;
   private volatile @Nullable Map<String, Field> fieldsByName;
+  private volatile @Nullable Boolean needsVerification;
   private int lastField;
 
   /** The name and digest of a class file from the plugin path. */
@@ -126,9 +127,26 @@ public final class GuestModule {
     return siteHost != null ? siteHost : this;
   }
 
-  /** Tells whether this is a plugin or extends one. The rest has only {@link TypeFlow}. */
+  /**
+   * Tells whether this or a supertype is a plugin, or names {@link Strangers}. That is the same in
+   * every instance. The rest has only {@link TypeFlow}.
+   */
   public boolean needsVerification() {
-    return !plugins.isEmpty() && siteHost == null && !isArray();
+    Boolean known = needsVerification;
+    if (known == null) {
+      known = !isLibrary() && siteHost == null && !isArray() && reachesPastBuild();
+      needsVerification = known;
+    }
+    return known;
+  }
+
+  private boolean reachesPastBuild() {
+    for (GuestModule ancestor : ancestors) {
+      if (ancestor != this && ancestor.needsVerification()) {
+        return true;
+      }
+    }
+    return !plugins.isEmpty() || Strangers.areNamedBy(this);
   }
 
   /** Tells whether any of the given access flags is set. */

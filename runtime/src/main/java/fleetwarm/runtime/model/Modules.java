@@ -3,6 +3,7 @@ package fleetwarm.runtime.model;
 import fleetwarm.claims.Fact;
 import fleetwarm.runtime.ClassSource;
 import fleetwarm.runtime.model.GuestModule.Origin;
+import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
@@ -165,8 +166,24 @@ public final class Modules {
     }
   }
 
+  /** Returns a module only if it is the same in every instance of the build, at any time. */
+  @Nullable GuestModule settled(String name) {
+    try {
+      GuestModule module = peek(name);
+      return module != null && module.plugins().isEmpty() ? module : null;
+    } catch (UncheckedIOException damaged) {
+      return null; // The guest hears of it, if it ever needs the class.
+    }
+  }
+
+  /** Loads a class for the verifier. What only this runtime lacks stops no guest at that point. */
+  synchronized byte[] classFile(String name) {
+    byte[] unloadable = isUnsupported(name) ? source.buildClass(name) : null;
+    return unloadable != null ? unloadable : require(name).pool().bytes;
+  }
+
   /** Tells whether a class would stop the guest that loads it, whatever plugins there are. */
-  synchronized boolean isUnsupported(String name) {
+  private boolean isUnsupported(String name) {
     boolean wasPeeking = peeking;
     peeking = true;
     try {

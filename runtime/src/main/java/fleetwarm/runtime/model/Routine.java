@@ -1,5 +1,7 @@
 package fleetwarm.runtime.model;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 
@@ -35,6 +37,7 @@ public final class Routine {
   private final int codeOffset;
   private @Nullable Body body;
   private @Nullable Native nativeCode;
+  private @Nullable Map<Integer, String> nullMessages;
 
   /** Makes a native routine that no class file declares. */
   public Routine(GuestModule module, int access, String name, String descriptor) {
@@ -113,6 +116,27 @@ public final class Routine {
       body = new BodyDecoder(this, codeOffset).decode();
     }
     return body;
+  }
+
+  /**
+   * Returns the message for a null that an instruction has met. The stock JVM has none in the class
+   * of a site, and its library has other instructions than ours. Guest thread only.
+   */
+  public @Nullable String nullMessage(int pc) {
+    if (module.isLibrary() || module.siteHost != null) {
+      return null;
+    }
+    if (nullMessages == null) {
+      nullMessages = new HashMap<>();
+    }
+    if (!nullMessages.containsKey(pc)) {
+      nullMessages.put(pc, NullMessage.at(this, pc));
+    }
+    return nullMessages.get(pc);
+  }
+
+  @Nullable String localName(int pc, int slot) {
+    return new BodyDecoder(this, codeOffset).localName(pc, slot);
   }
 
   /** Returns the host code of a routine that is neither abstract nor has a body. */

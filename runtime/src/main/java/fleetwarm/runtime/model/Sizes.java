@@ -64,9 +64,15 @@ public final class Sizes {
 
   /** No less than what a native has allocated on the host for this result, and quick to find. */
   public static long ofResult(Object result) {
-    if (result instanceof String text) {
-      return WRAPPER + array(text.length(), 2);
-    } else if (result instanceof Number) {
+    return result instanceof String text ? atMost(text) : ofOtherResult(result);
+  }
+
+  private static long atMost(String text) {
+    return WRAPPER + ARRAY_HEADER + Long.BYTES + 2L * text.length();
+  }
+
+  private static long ofOtherResult(Object result) {
+    if (result instanceof Number) {
       return WRAPPER;
     } else if (result instanceof GuestArray array) {
       return arrayOnHost(array.module, array.elements.length) + ofLeadingStrings(array.elements);
@@ -78,7 +84,7 @@ public final class Sizes {
   private static long ofLeadingStrings(@Nullable Object[] elements) {
     long bytes = 0;
     for (int i = 0; i < elements.length && elements[i] instanceof String text; i++) {
-      bytes += WRAPPER + array(text.length(), 2);
+      bytes += atMost(text);
     }
     return bytes;
   }

@@ -2,12 +2,9 @@ package fleetwarm.runtime.model;
 
 import static org.objectweb.asm.Opcodes.*;
 
-import fleetwarm.runtime.code.Arithmetic;
 import fleetwarm.runtime.exec.OperandStack;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +22,6 @@ final class TypeFlow {
 
   private final BitSet pending = new BitSet();
   private final @Nullable DeclaredTypes[] slots;
-  private final List<Conversion> open = new ArrayList<>();
   private int pc;
   private int sp;
 
@@ -37,15 +33,14 @@ final class TypeFlow {
     this.slots = new DeclaredTypes[body.slots];
   }
 
-  /**
-   * Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes, and
-   * returns the places where that depends on a plugin. They are the same in every instance.
-   */
-  static List<Conversion> check(Routine routine, Body body) {
-    return Mentions.areSeveral(routine, body) ? new TypeFlow(routine, body).run() : List.of();
+  /** Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes. */
+  static void check(Routine routine, Body body) {
+    if (Mentions.areSeveral(routine, body)) {
+      new TypeFlow(routine, body).run();
+    }
   }
 
-  private List<Conversion> run() {
+  private void run() {
     if (!routine.isStatic()) {
       slots[sp++] = DeclaredTypes.named(routine.module.name);
     }
@@ -61,7 +56,6 @@ final class TypeFlow {
       System.arraycopy(atTargets[target], 0, slots, 0, sp);
       follow(target);
     }
-    return open;
   }
 
   /** Goes on to the end of a path, or to a target that some jump has reached before. */
@@ -114,7 +108,7 @@ final class TypeFlow {
       }
       default -> {
         if (Body.isBranch(opcode)) {
-          sp -= opcode >= IF_ICMPEQ && opcode <= IF_ACMPNE ? 2 : 1;
+          execute(opcode, operand);
           reach(operand, slots, sp);
         } else {
           execute(opcode, operand);
@@ -127,22 +121,11 @@ final class TypeFlow {
 
   private void execute(int opcode, int operand) {
     switch (opcode) {
-      case NOP, IINC -> {}
-      case ACONST_NULL, SIPUSH, FCONST_0, ILOAD -> replace(0, 1);
-      case LCONST_0, DCONST_0, LLOAD -> replace(0, 2);
-      case LDC -> replace(0, pool.isWide(operand) ? 2 : 1);
       case ALOAD -> slots[sp++] = slots[operand];
       case ASTORE -> slots[operand] = slots[--sp];
-      case ISTORE, POP, MONITORENTER, MONITOREXIT -> sp--;
-      case LSTORE, POP2 -> sp -= 2;
       case DUP, DUP_X1, DUP_X2, DUP2, DUP2_X1, DUP2_X2, SWAP ->
           sp = OperandStack.shuffle(opcode, slots, sp);
-      case IALOAD, FALOAD, BALOAD, CALOAD, SALOAD -> replace(2, 1);
-      case LALOAD, DALOAD -> replace(2, 2);
       case AALOAD -> slots[--sp - 1] = DeclaredTypes.elements(slots[sp - 1]);
-      case IASTORE, FASTORE, AASTORE, BASTORE, CASTORE, SASTORE -> sp -= 3;
-      case LASTORE, DASTORE -> sp -= 4;
-      case ARRAYLENGTH, NEWARRAY, INSTANCEOF -> replace(1, 1);
       case NEW -> slots[sp++] = DeclaredTypes.named(pool.className(operand));
       case CHECKCAST -> slots[sp - 1] = DeclaredTypes.named(pool.className(operand));
       case ANEWARRAY -> slots[sp - 1] = DeclaredTypes.arrayOf(pool.className(operand));
@@ -161,10 +144,10 @@ final class TypeFlow {
         popReceiver(operand);
       }
       case INVOKEVIRTUAL, INVOKESPECIAL, INVOKESTATIC -> call(opcode, operand);
-      default ->
-          replace(
-              Arithmetic.leftSlots(opcode) + Arithmetic.rightSlots(opcode),
-              Arithmetic.resultSlots(opcode));
+      default -> {
+        Operands operands = Operands.of(opcode, operand, pool);
+        replace(operands.popped(), operands.pushed());
+      }
     }
   }
 
@@ -230,27 +213,14 @@ final class TypeFlow {
       convert(DeclaredTypes.nameAt(given, 1), DeclaredTypes.nameAt(wanted, 1));
       return;
     }
-    GuestModule target = settled(wanted);
-    GuestModule source = target == null || target.isInterface() ? target : settled(given);
-    if (target == null || source == null) {
-      leaveOpen(new Conversion(routine, pc, given, wanted));
-    } else if (!source.isSubtypeOf(target)) {
-      throw new Conversion(routine, pc, given, wanted).refusal();
+    // A class that is not settled is one that this library lacks, or a site's host has checked it.
+    Modules modules = routine.module.modules;
+    GuestModule target = modules.settled(wanted);
+    GuestModule source = target == null || target.isInterface() ? target : modules.settled(given);
+    if (target != null && source != null && !source.isSubtypeOf(target)) {
+      String confusion = (given + " for " + wanted).replace('/', '.');
+      throw new LinkException(
+          "VerifyError", routine + " fails verification: it takes " + confusion);
     }
-  }
-
-  /** Returns a module only if it is the same in every instance of the build, at any time. */
-  private @Nullable GuestModule settled(String name) {
-    GuestModule module = routine.module.modules.peek(name);
-    return module != null && module.plugins().isEmpty() ? module : null;
-  }
-
-  private void leaveOpen(Conversion conversion) {
-    for (Conversion known : open) {
-      if (known.isSameAs(conversion)) {
-        return;
-      }
-    }
-    open.add(conversion);
   }
 }

@@ -32,7 +32,7 @@ final class Verifier extends ClassLoader {
 
   @Override
   protected Class<?> findClass(String name) {
-    byte[] bytes = modules.require(name.replace('.', '/')).pool().bytes;
+    byte[] bytes = modules.classFile(name.replace('.', '/'));
     return defineClass(name, bytes, 0, bytes.length);
   }
 
