@@ -124,7 +124,15 @@ public class Messages {
     error = new Error();
     all =
         new Object[] {
-          new long[1], new double[1], new boolean[1], new byte[1], new char[1], new short[1], new float[1], texts, new int[1]
+          new long[1],
+          new double[1],
+          new boolean[1],
+          new byte[1],
+          new char[1],
+          new short[1],
+          new float[1],
+          texts,
+          new int[1]
         };
     for (int i = Integer.parseInt(args[0]); i > 0; i--) {
       round();
