@@ -17,7 +17,8 @@ import java.util.stream.*;
 /**
  * Clients on the public library and the documented wire format. They record all that they send and
  * get, and judge nothing. Usage: {@code Clients KEY_FILE RECORD}. Each input line is "COMMAND GROUP
- * ADDRESSES ARGUMENT...", and gets one line when it is done. Loads go on until "stop".
+ * ADDRESSES ARGUMENT...", and gets one line when it is done. Loads go on until "stop". A build
+ * called SERVICE/CODE is used with the key in KEY_FILE.SERVICE.
  */
 public final class Clients {
   record Saved(String build, Hash name) {}
@@ -47,7 +48,7 @@ public final class Clients {
     }
   }
 
-  static final List<String> BUILDS = List.of("blue", "green", "doomed");
+  static final List<String> BUILDS = new ArrayList<>(List.of("blue", "green", "doomed"));
   static final int ROUTINES = 600;
   static final List<Saved> saved = Collections.synchronizedList(new ArrayList<>());
   static final List<Thread> threads = new ArrayList<>();
@@ -56,7 +57,11 @@ public final class Clients {
   static final Map<String, Double> savedAt = new ConcurrentHashMap<>();
   static volatile boolean stopping;
   static FleetKey key, readerKey;
-  static Sealer sealer;
+  static String keyFile;
+  static final Map<String, FleetKey> keys = new ConcurrentHashMap<>();
+  static final Map<FleetKey, FleetKey> readers = new ConcurrentHashMap<>();
+  static final Map<FleetKey, Sealer> sealers = new ConcurrentHashMap<>();
+  static final Map<Hash, FleetKey> owners = new ConcurrentHashMap<>();
   static PrintStream record;
 
   final String group;
@@ -70,7 +75,7 @@ public final class Clients {
   public static void main(String[] args) throws Exception {
     key = FleetKey.read(Path.of(args[0]));
     readerKey = key.forReaders();
-    sealer = new Sealer(key);
+    keyFile = args[0];
     record = new PrintStream(new BufferedOutputStream(new FileOutputStream(args[1], true)));
     for (Scanner in = new Scanner(System.in); in.hasNextLine(); ) {
       String[] word = in.nextLine().split(" ");
@@ -86,6 +91,9 @@ public final class Clients {
 
   Object obey(String command, String[] w) throws Exception {
     switch (command) {
+      case "builds" -> BUILDS.addAll(List.of(w)); // More of them for "load" and "probe"
+      case "retiring" -> repeat(() -> retireSoon(w[0]));
+      case "straying" -> repeat(this::stray);
       case "load" -> load();
       case "probe" ->
           addresses.forEach(node -> probe(node)); // One fetcher and one poller at each node.
@@ -98,7 +106,8 @@ public final class Clients {
       case "publish" -> { // BUILD ROUTINE|* COUNT BYTES [MS [COHORT]]; answers with the saved
         // digests
         try (CacheClient client =
-            CacheClient.startWithoutReceiving(config(w[0], w.length > 5 ? w[5] : "", key))) {
+            CacheClient.startWithoutReceiving(
+                config(w[0], w.length > 5 ? w[5] : "", keyOf(w[0])))) {
           return String.join(
               " ",
               publish(
@@ -199,6 +208,9 @@ public final class Clients {
       case "retire" -> {
         return retire(w[0]);
       }
+      case "fingerprint" -> {
+        return hash(w[0]);
+      }
       case "recount" -> recount();
       case "flush" -> record.flush();
       case "stop" -> {
@@ -222,14 +234,45 @@ public final class Clients {
       repeat(() -> fetchAWhile(build));
     }
     repeat(() -> publishAWhile("blue"));
-    repeat(
-        () -> {
-          if (rest(random().nextInt(6_000, 20_000))) retire("doomed");
-        });
+    repeat(() -> retireSoon("doomed"));
+  }
+
+  void retireSoon(String build) throws Exception {
+    if (rest(random().nextInt(6_000, 20_000))) retire(build);
+  }
+
+  /** One request about any build, with a derived key of any service or of none, to any node. */
+  void stray() throws Exception {
+    if (!rest(random().nextInt(60))) return;
+    String build = any(BUILDS), mine = any(BUILDS);
+    boolean reader = service(mine).equals("-") || random().nextBoolean();
+    FleetKey held = reader ? readerOf(mine) : keyOf(mine);
+    Chunk code = Chunk.of(bytes(random(), 100));
+    var entry = Entry.of(new Label(hash(build), zipf(), "", 1, 1), code.hash(), List.of());
+    Request request =
+        any(
+            List.of(
+                new Request.Status(),
+                new Request.FetchRoutine(hash(build), zipf(), "", 4),
+                new Request.Follow(hash(build), "", Cursor.START, 0),
+                new Request.Publish(hash(build), 0, List.of(entry), List.of(code)),
+                new Request.Retire(
+                    Request.Retire.Step.values()[0], hash(build), 0, 0, 1, List.of())));
+    boolean changes = request instanceof Request.Publish || request instanceof Request.Retire;
+    if (changes && held == keyOf(build)) return; // The rest of the load does that, and records it.
+    double began = now();
+    Answer answer = post(held, any(addresses), request, 1_000, new ArrayList<>());
+    Object outcome =
+        answer instanceof NodeStatus status
+            ? status.builds().stream().anyMatch(b -> b.fingerprint().equals(hash(build)))
+                ? "served"
+                : "refused"
+            : answer instanceof Answer.Refused ? "refused" : answer == null ? "failed" : "served";
+    log("stray", began, service(mine), reader, build, request.getClass().getSimpleName(), outcome);
   }
 
   void publishAWhile(String build) throws Exception {
-    try (CacheClient client = CacheClient.startWithoutReceiving(config(build, "", key))) {
+    try (CacheClient client = CacheClient.startWithoutReceiving(config(build, "", keyOf(build)))) {
       for (double end = now() + 20_000; now() < end && rest(random().nextInt(300)); ) {
         publish(client, build, random().nextInt(1, 6), "zipf", 0, 30_000);
       }
@@ -239,7 +282,7 @@ public final class Clients {
   /** Uneven load: quiet for some seconds, then hundreds of entries at once. */
   void surge(String build) throws Exception {
     if (!rest(random().nextInt(3_000, 12_000))) return;
-    try (CacheClient client = CacheClient.startWithoutReceiving(config(build, "", key))) {
+    try (CacheClient client = CacheClient.startWithoutReceiving(config(build, "", keyOf(build)))) {
       publish(client, build, random().nextInt(100, 400), "zipf", 0, 30_000);
     }
   }
@@ -280,7 +323,7 @@ public final class Clients {
 
   int fill(String build, int count, int size, int claims) throws Exception {
     int done = 0;
-    try (CacheClient client = CacheClient.startWithoutReceiving(config(build, "", key))) {
+    try (CacheClient client = CacheClient.startWithoutReceiving(config(build, "", keyOf(build)))) {
       for (int batch = Math.max(1, 8_000_000 / (size + 200 + 20 * claims)); done < count; ) {
         List<Publication> sent = new ArrayList<>();
         while (sent.size() < Math.min(batch, count - done)) {
@@ -306,7 +349,8 @@ public final class Clients {
     for (int i = 0; i < count; i++) {
       repeat(
           () -> {
-            try (CacheClient client = CacheClient.startWithoutReceiving(config(build, "", key))) {
+            try (CacheClient client =
+                CacheClient.startWithoutReceiving(config(build, "", keyOf(build)))) {
               Publication last = null;
               for (int j = 0; j < entries; j++) {
                 byte[] code = bytes(random(), size);
@@ -366,11 +410,17 @@ public final class Clients {
   }
 
   void fetchAWhile(String build) throws Exception {
-    try (CacheAdmin admin = new CacheAdmin(addresses, anyKey(), Duration.ofSeconds(8))) {
+    try (CacheAdmin admin = new CacheAdmin(addresses, anyKey(build), Duration.ofSeconds(8));
+        CacheAdmin operator = new CacheAdmin(addresses, key, Duration.ofSeconds(8))) {
       for (double end = now() + 20_000; now() < end && rest(random().nextInt(100)); ) {
         Saved one = random().nextInt(3) == 0 ? null : someSaved();
         if (one == null) fetch(admin, build, zipf(), null);
-        else fetch(admin, one.build, name(one.name), one.name);
+        else
+          fetch(
+              service(one.build).equals(service(build)) ? admin : operator,
+              one.build,
+              name(one.name),
+              one.name);
       }
     }
   }
@@ -443,7 +493,12 @@ public final class Clients {
    * One request on the wire. Null if no answer came. The frames after the first go to `segments`.
    */
   static Answer post(Address node, Request request, int ms, List<Segment> segments) {
-    Outgoing outgoing = new Outgoing(sealer, 0, request);
+    FleetKey owner = owners.get(((Request.OfBuild) request).fingerprint());
+    return post(owner, node, request, ms, segments);
+  }
+
+  static Answer post(FleetKey held, Address node, Request request, int ms, List<Segment> segments) {
+    Outgoing outgoing = new Outgoing(sealers.computeIfAbsent(held, Sealer::new), 0, request);
     try {
       var http =
           (HttpURLConnection)
@@ -480,8 +535,7 @@ public final class Clients {
         });
     repeat(
         () -> {
-          String id = Long.toHexString(random().nextLong()),
-              build = BUILDS.get(random().nextInt(3));
+          String id = Long.toHexString(random().nextLong()), build = any(BUILDS);
           SegmentReader reader = new SegmentReader(hash(build));
           byte[] position = {};
           Address at = node;
@@ -505,7 +559,9 @@ public final class Clients {
                   id,
                   at.port(),
                   build,
-                  position.length > 0 ? "feed" : isWhole ? "boot" : "part",
+                  position.length > 0
+                      ? "feed"
+                      : isWhole ? "boot" : isPartial(head) ? "partial" : "part",
                   got);
               position = head.position();
               if (random().nextInt(20) > 0) continue;
@@ -524,7 +580,7 @@ public final class Clients {
     Watcher watcher = new Watcher();
     watcher.quiet = quiet;
     if (!quiet) log("follow", now(), watcher.id, group, build);
-    watcher.client = CacheClient.start(config(build, cohort, anyKey()), watcher);
+    watcher.client = CacheClient.start(config(build, cohort, anyKey(build)), watcher);
     return watcher;
   }
 
@@ -555,7 +611,7 @@ public final class Clients {
                     };
                 double began = now();
                 try (CacheClient client =
-                    CacheClient.start(config(build, "", anyKey()), receiver)) {
+                    CacheClient.start(config(build, "", anyKey(build)), receiver)) {
                   boolean done = booted.await(ms, TimeUnit.MILLISECONDS);
                   log("herd", began, now(), group, build, done, routines.size());
                 } catch (InterruptedException e) {
@@ -569,7 +625,7 @@ public final class Clients {
   Object retire(String build) throws Exception {
     double began = now();
     Object outcome = "failed";
-    try (CacheAdmin admin = new CacheAdmin(addresses, key, Duration.ofSeconds(8))) {
+    try (CacheAdmin admin = new CacheAdmin(addresses, keyOf(build), Duration.ofSeconds(8))) {
       outcome = admin.retire(hash(build));
     } catch (IOException e) {
     }
@@ -601,8 +657,32 @@ public final class Clients {
     return new CacheClient.Config(addresses, key, hash(build), cohort);
   }
 
-  static FleetKey anyKey() {
-    return random().nextBoolean() ? readerKey : key;
+  static FleetKey anyKey(String build) {
+    return random().nextBoolean() ? readerOf(build) : keyOf(build);
+  }
+
+  static FleetKey readerOf(String build) {
+    return readers.computeIfAbsent(keyOf(build), FleetKey::forReaders);
+  }
+
+  static FleetKey keyOf(String build) {
+    return keys.computeIfAbsent(
+        service(build),
+        service -> {
+          try {
+            return service.equals("-") ? key : FleetKey.read(Path.of(keyFile + "." + service));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  static String service(String build) {
+    return build.contains("/") ? build.substring(0, build.indexOf('/')) : "-";
+  }
+
+  static <T> T any(List<T> all) {
+    return all.get(random().nextInt(all.size()));
   }
 
   static String digest(Received entry) {
@@ -655,7 +735,13 @@ public final class Clients {
   }
 
   static Hash hash(String build) {
-    return Hash.of(build.getBytes(UTF_8));
+    Hash code = Hash.of(build.substring(build.indexOf('/') + 1).getBytes(UTF_8));
+    // A config puts the code into the key's service, and calls nobody.
+    Hash placed =
+        new CacheClient.Config(Address.parseList("127.0.0.1:1"), keyOf(build), code, "")
+            .fingerprint();
+    owners.put(placed, keyOf(build));
+    return placed;
   }
 
   static String name(Hash hash) {

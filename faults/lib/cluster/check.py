@@ -61,7 +61,7 @@ class Record:
             self.counts["retires"] += r.epoch is not None
             if r.epoch and (self.within("minority", r.a, r.b, r.group) or self.within("doubt", r.a, r.b)):
                 self.breach("O11 a retire needs every member", r.a, r.build)
-        for check in self.publishes, self.fetches, self.polls, self.feeds, self.readiness, self.processes:
+        for check in self.publishes, self.fetches, self.polls, self.feeds, self.keys, self.readiness, self.processes:
             check()
 
     def during(self, at):
@@ -143,7 +143,11 @@ class Record:
                 self.breach("C12 a minority refuses reads", began, f"a poll at {port}")
             if kind != "feed":
                 p.boot = float(ended)
-            if kind == "part":
+            if kind == "partial" and not (self.meets("maybe", began, p.boot) or self.meets("outage", began, p.boot)):
+                self.breach("C8 a confirmed majority gives whole packs", began, f"{who} at {port}")
+            if kind == "boot" and self.within("doubt", began, p.boot):
+                self.breach("C10 unconfirmed nodes call no pack whole", began, f"{who} at {port}")
+            if kind in ("part", "partial"):
                 continue
             saves = self.saves[build]
             while p.checked < len(saves) and (e := saves[p.checked]).saved < began:
@@ -163,8 +167,10 @@ class Record:
         for began, who, group, build in self.rows["follow"]:
             self.counts["followers"] += 1
             boot, routines = booted.get(who, math.inf), {}
+            if self.within("minority", began, boot, group):
+                self.breach("C12 a minority refuses reads", began, f"the boot of {who}")
             for digest, at in got[who].items():
-                self.returned(build, digest, 0)
+                self.returned(build, digest, began)
                 if digest in self.entries:
                     routines.setdefault(self.entries[digest].routine, at)
             for e in self.saves[build]:
@@ -183,8 +189,21 @@ class Record:
         for began, ended, group, build, done, count in self.rows["herd"]:
             self.counts["boots in herds"] += 1
             self.waits["boot"].append(float(ended) - began)
+            if done == "true" and self.within("minority", began, float(ended), group):
+                self.breach("C12 a minority refuses reads", began, "a boot in a herd")
             if done != "true" or int(count) != len({e.routine for e in self.saves[build]}):
                 self.breach("B11/C8 a herd gets its pack", began, f"booted {done}, {count} routines")
+
+    def keys(self):
+        for at, service, reader, build, request, outcome in self.rows["stray"]:
+            foreign = service != (build.rpartition("/")[0] or "-")
+            if foreign or reader == "true" and request in ("Publish", "Retire"):
+                self.counts["requests with a wrong key " + outcome] += 1
+                if outcome == "served":
+                    rule = "S10 a key reaches only its service" if foreign else "S2 a reader changes nothing"
+                    self.breach(rule, at, f"{request} of {build} with a key of {service}")
+            else:
+                self.counts["requests with a right key served"] += outcome == "served"
 
     def readiness(self):
         answered, probes = defaultdict(list), defaultdict(list)
@@ -245,6 +264,11 @@ def blind_spots():
         "C4/C7 a poll brings every saved": ["poll 30 40 p 1 b boot"],
         "C10": ["doubt 25 45 -", "fetch 30 40 near b q whole"],
         "C12": ["minority 25 45 1", "ask 30 40 1 b n whole d"],
+        "C8": ["poll 30 40 p 1 b partial d"],
+        "C10 unconfirmed nodes call no": ["doubt 25 45 -", "poll 30 40 p 1 b boot d"],
+        "C12 a": ["minority 25 45 near", "herd 30 40 near b true 1"],
+        "S10": ["stray 30 shop false pay/b Status served"],
+        "S2": ["stray 30 pay true pay/b Publish served"],
         "C6": ["minority 25 9000 1", "ready 4000 4001 1 200"],
         "B11": ["herd 30 40 near b true 0"],
         "B1/": ["instance 30 small a b 0"],

@@ -26,7 +26,11 @@ GROUPS = {NEAR: "near", FAR: "far"}
 class Trial(Rig):
     def __init__(self, count):
         self.notes, self.done = [], threading.Event()
+        self.herds = itertools.cycle(["seeded", "pay/seeded"])
         super().__init__(count, proxies=True, disks=True)
+        for service in "pay", "shop", "idle":
+            self.tool("keygen", "--key-file", self.key, "--service", service, f"{self.key}.{service}", check=True)
+        self.tool("keygen", "--key-file", f"{self.key}.pay", "--reader", f"{self.key}.pay-reader", check=True)
         self.clients = Clients(self, "1500m")
 
     def note(self, *fields):
@@ -54,7 +58,7 @@ class Trial(Rig):
         return order[: len(order) // 2], order[len(order) // 2 :]
 
     def herd(self):
-        self.clients("herd", "seeded", 60, 30_000)
+        self.clients("herd", next(self.herds), 60, 30_000)
 
 
 def kill(t, few, most):
@@ -253,6 +257,32 @@ def twin(t, few, most):
     t.restart(slot)
 
 
+def lost_files(t, few, most):
+    """Every node loses a file that it must write anew. What is saved after that must outlast a power cut."""
+    for slot in t.members:
+        for file in (t.data(slot) / "store").glob(random.choice(["MANIFEST-*", "CURRENT", "*.log"])):
+            with contextlib.suppress(FileNotFoundError):
+                file.unlink() if random.random() < 0.5 else os.truncate(file, file.stat().st_size // 2)
+    sleep(2)
+    power_cut(t, few, most)
+
+
+def lost_tables(t, few, most):
+    for slot in few:
+        t.kill(slot, how=SIGTERM)  # The next start writes a table.
+        t.restart(slot)
+    for slot in few:
+        for table in (t.data(slot) / "store").glob("*.sst"):
+            table.unlink(missing_ok=True)
+    sleep(3)
+    for slot in few:
+        t.expect("C26", not t.is_ready(slot), "a node that lacks a table is not ready")
+    t.kill(*few)
+    t.restart(*few)
+    for slot in few:
+        shutil.rmtree(t.data(slot) / "damaged", ignore_errors=True)
+
+
 FAULTS = [
     kill,
     pause,
@@ -274,6 +304,8 @@ FAULTS = [
     full_disks,
     damage,
     twin,
+    lost_files,
+    lost_tables,
 ]
 
 
@@ -293,7 +325,9 @@ def instances(t, service):
             "Replay",
             "lanternpay.Lanternpay",
         ]
-        cache = ["--cache", t.cache(random.choice([NEAR, FAR])), "--key-file", t.key, "--stats", stats]
+        cache = ["--cache", t.cache(random.choice([NEAR, FAR])), "--stats", stats]
+        key = t.key if build == 1 else f"{t.key}.pay"
+        consumer = key if build == 1 or turn < 2 else f"{key}-reader"
         small = [
             t.cli,
             "replay",
@@ -303,6 +337,8 @@ def instances(t, service):
             service / "plugins",
             f"-Dshard={shard}",
             *cache,
+            "--key-file",
+            key,
             java[-1],
         ]
 
@@ -317,7 +353,7 @@ def instances(t, service):
             right[build, mix] = run([JAVA, *java])
         for kind, command in ("small", small), (
             "stock",
-            [t.cli, "java", *cache, *["--seed"] * (turn < 2), "--", *java],
+            [t.cli, "java", *cache, "--key-file", consumer, *["--seed"] * (turn < 2), "--", *java],
         ):
             if t.done.wait(1):
                 return
@@ -332,6 +368,17 @@ def instances(t, service):
                 got,
                 counts.get("installed_from_cache", counts.get("installed", 0)),
             )
+
+
+def operator(t):
+    """None of this may drop anything, so the record goes on asking for those builds' entries."""
+    commands = [["--service", "idle", "--keep-last", 1], ["--service", "pay", t.pinned]]
+    for words in itertools.cycle(commands):
+        if t.done.wait(8):
+            return
+        result = t.admin("retire", *words)
+        if "pay" in words:
+            t.expect("O11", result.returncode == 1, "a pinned build is not retired:", *result.stderr.split())
 
 
 def watch_readiness(t, slot):
@@ -357,14 +404,21 @@ def main(count="3", seed=None, *names):
     faults = [globals()[name] for name in names] or random.sample(FAULTS, len(FAULTS))
     t, service = Trial(int(count)), WORK / "service"
     t.tool("lab", "generate", "--size", "small", "--late-changes", "--work", WORK / "lab", service, check=True)
-    t.clients("publish", "seeded", "*", 1500, 600)
-    jobs = [(instances, service), (control,), *((watch_readiness, slot) for slot in t.members)]
+    for build, entries in ("seeded", 1500), ("pay/seeded", 1500), ("pay/blue", 1), ("idle/blue", 50):
+        t.clients("publish", build, "*", entries, 600)
+    (t.pinned,) = t.clients("fingerprint", "pay/blue")
+    pinned = t.admin("pin", "--service", "pay", t.pinned)
+    assert pinned.returncode == 0, pinned.stderr
+    t.clients("builds", "pay/blue", "shop/blue")  # The same code as "blue".
+    jobs = [(instances, service), (control,), (operator,), *((watch_readiness, slot) for slot in t.members)]
     threads = [threading.Thread(target=job, args=[t, *more], daemon=True) for job, *more in jobs]
     for thread in threads:
         thread.start()
     for group in GROUPS:
         t.clients("load", group=group)
     t.clients("probe")
+    t.clients("straying")
+    t.clients("retiring", "shop/blue")
     t.clients("surge", "blue")
     sleep(8)
     try:
@@ -395,6 +449,7 @@ def main(count="3", seed=None, *names):
     record = Record(lines)
     wrong = record.report()
     assert record.counts["saved"] and record.counts["polls"] and record.counts["small installs"], "the run was idle"
+    assert record.counts["requests with a right key served"], "no derived key was served"
     return wrong
 
 
