@@ -1,5 +1,7 @@
 # Running out of memory alike in every tier
 
+The host's heap [no longer decides](guest-heap.md) when a guest runs out. What follows is now the backstop.
+
 **Problem.** Frames are reused, and kept their objects. A service that holds one 4 MB buffer at a time filled 256 MB.
 Registers and slots kept different dead objects, so a request could fail only when warm. And when small objects filled
 the heap, the runtime had no room to make the guest's error.

@@ -59,6 +59,21 @@ The interpreter, the optimizer and the claims needed no change: an unresolved co
 Only routines with such a place are decoded twice, and optimized code drops the constant. Which places get one depends on the build alone, since
 frame states name instructions by index. So a class that this library cannot load gets its constant too, and passes when that is resolved.
 
+### Verifying classes that name strangers
+
+`Conversion` is gone. It failed at the instruction, where `java` fails the whole class. A *stranger* is a class that is neither the JDK's nor, with all its supertypes, the build's.
+A class whose pool names one now goes to the host's verifier before it is initialized, as plugins do. That depends on the build alone, so all instances agree.
+
+It is not free. Lanternpay has no stranger, but its pools have 842,000 entries, of which 110,000 name classes. Thread CPU time, on a machine with a load of 60:
+
+| Search | Timed alone | Start and 200 requests: median and best of 21 to 45, against ad5bf258 beside it |
+| --- | --- | --- |
+| All entries, at initialization | 45 to 84 ms | 1,152 and 807 ms, against 1,009 and 726 |
+| The same, on the raw bytes | 41 to 53 ms | 1,035 and 802, against 946 and 744 |
+| Entries listed while the file is in the processor's cache (chosen) | 5 ms, and 37 to 41 ms | 1,143 and 852, against 999 and 755 |
+
+We took the walk for the cost, twice. It is decoding and looking up the names. We accepted a start that is about a tenth slower, since the other choice was a wrong answer. `prepare -cp` stores the result, so a prepared build pays only the 5 ms.
+
 ### Other checks
 
 The other checks (supertypes, access, kinds of member) run on every class. In 25 alternating runs of the same start they

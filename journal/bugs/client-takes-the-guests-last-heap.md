@@ -1,4 +1,4 @@
-# The client takes a guest's last heap (open)
+# The client takes a guest's last heap
 
 **Found by** a model developer, as the limit of [an earlier fix](cached-code-takes-the-guests-heap.md).
 
@@ -11,6 +11,6 @@ In the case's guest, 10.7 MB were live after the failure with a seeded cache, an
 Closing the client at a full heap as well left the same. That narrows the gap to half a megabyte of classes, names and threads, and does not close it. It is not in: its memory was never freed,
 and would lie outside the heap's limit in a container.
 
-**Left to try.** A limit on the guest's own objects that the runtime counts, so that the host's heap never decides.
+**Fix.** [The runtime counts the guest's own objects](../guest-heap.md), and the host has room beside them.
 
-**Test.** `faults/small/client-takes-the-guests-last-heap`, which is expected to fail.
+**Test.** `faults/small/client-takes-the-guests-last-heap`, and `MemoryIT`.

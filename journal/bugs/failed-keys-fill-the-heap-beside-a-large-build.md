@@ -1,4 +1,4 @@
-# Failed keys fill the heap beside a large build (open)
+# Failed keys fill the heap beside a large build
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `mayBeCached` is true for any key whose 20-bit hash is that of an entry which was left out. The key is then wanted, so its item stays.
 
-**Left to try.** Forget a wanted key once its fetch has found nothing. No fix was attempted.
+**Fix.** A key is wanted only once the cache has named it or it has compiled. The early want gained little: `get` never waited for the fetch that it started. Keys that fail while the pack is awaited are now forgotten too.
 
-**Test.** `faults/client/failed-keys-fill-the-heap-beside-a-large-build`, which is expected to fail.
+**Test.** `faults/client/failed-keys-fill-the-heap-beside-a-large-build`.

@@ -1,4 +1,4 @@
-# A guest differs from `java` in its errors (open)
+# A guest differs from `java` in its errors
 
 **Found by** an earlier review (K15).
 
@@ -6,10 +6,10 @@
 
 **Cause.** The small runtime makes its own exceptions, does not verify the build's classes, and keeps an object's fields in arrays.
 
-**Why it stays.** Its promise is the output of a cache-free run of the same runtime, and these are the same in every tier. The last cannot be fixed, as it differs between two collectors of one JVM.
-The first is a text that no specification gives: `java -XX:-ShowCodeDetailsInExceptionMessages` has none either. It would take HotSpot's analysis of where a null came from, in both tiers, which was not tried.
+**Fix.** Objects [count by HotSpot's sizes](../guest-heap.md). A class that [names an absent one](../linking.md#verifying-classes-that-name-strangers) is verified before it is initialized.
+The messages of a null and of a bad cast are built as HotSpot builds them, once for each failing instruction; 34 kinds are compared with `java`'s, cold and hot.
+We first guessed that HotSpot calls a parameter `<local1>`. The comparison showed `<parameter1>`, unless it has been written.
 
-**Tried for the second.** `GuestModule.needsVerification` was made true for every class of the build. The missing class then showed as under `java`, and seven programs of the corpus printed the same.
-It is not in: it makes every class's initialization one that may load plugins and fail, and was not run against the fuzzer, a warm start or a large guest.
+**What is left.** The messages of linkage errors and of failures inside the library, and [a stale jar's `VerifyError`](stale-jar-stops-one-method.md).
 
-**Test.** `faults/small/guest-differs-in-its-errors`, which is expected to fail.
+**Test.** `faults/small/guest-differs-in-its-errors`.

@@ -30,6 +30,11 @@ final class InstanceClasses implements ClassSource, Supplier<Hash> {
   }
 
   @Override
+  public boolean isSelfContained(String internalName) {
+    return build.isSelfContained(internalName);
+  }
+
+  @Override
   public byte @Nullable [] pluginClass(String internalName) {
     return plugins.classBytes(internalName);
   }

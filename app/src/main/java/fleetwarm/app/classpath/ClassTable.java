@@ -10,6 +10,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * A build in one file, as a hash table of which nothing is kept in memory.
  *
  * <p>The file is a row of blocks, then a slot for each block with its offset, length and CRC, then
- * the number of blocks. Block 0 has the fingerprint and the {@link Sources}. Each other block has
- * the names and bytes of the classes that hash to it, and its CRC covers the fingerprint too. So
- * damage is noticed, and so is another build's table that was copied over this one.
+ * the number of blocks. Block 0 has the fingerprint, the {@link Sources} and the names {@link
+ * ToVerify}. Each other block has the names and bytes of the classes that hash to it, and its CRC
+ * covers the fingerprint too. So damage is noticed, and so is another build's table that was copied
+ * over this one.
  */
 final class ClassTable implements Closeable {
   private static final int SLOT_BYTES = Long.BYTES + 2 * Integer.BYTES;
@@ -31,6 +33,7 @@ final class ClassTable implements Closeable {
 
   final byte[] fingerprint;
   final byte[] sources;
+  final Set<String> toVerify = new HashSet<>();
 
   private final RandomAccessFile file;
   private final int blocks;
@@ -44,6 +47,9 @@ final class ClassTable implements Closeable {
     ByteReader head = readBlock(0, NO_FINGERPRINT);
     fingerprint = head.bytes();
     sources = head.bytes();
+    while (head.remaining() > 0) {
+      toVerify.add(head.string());
+    }
   }
 
   /** The file stays open, so that it may be replaced or deleted under a running instance. */
@@ -71,6 +77,7 @@ final class ClassTable implements Closeable {
       ByteWriter block = new ByteWriter();
       if (index == 0) {
         block.bytes(fingerprint).bytes(sources);
+        ToVerify.in(build).forEach(block::string);
       }
       for (String name : namesByBlock.getOrDefault(index, List.of())) {
         block.string(name).bytes(Objects.requireNonNull(build.classBytes(name)));

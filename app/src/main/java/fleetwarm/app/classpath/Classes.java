@@ -9,6 +9,11 @@ public interface Classes {
   /** Returns a class file, which the caller must not change. */
   byte @Nullable [] classBytes(String internalName) throws IOException;
 
+  /** See {@link fleetwarm.runtime.ClassSource#isSelfContained}. */
+  default boolean isSelfContained(String internalName) {
+    return false;
+  }
+
   /** Returns the SHA-256 that identifies this build as run by this engine on this Java release. */
   byte[] fingerprint();
 

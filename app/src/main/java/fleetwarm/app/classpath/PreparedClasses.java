@@ -34,6 +34,11 @@ final class PreparedClasses implements Classes {
   }
 
   @Override
+  public boolean isSelfContained(String internalName) {
+    return !table.toVerify.contains(internalName);
+  }
+
+  @Override
   public byte[] fingerprint() {
     return table.fingerprint.clone();
   }

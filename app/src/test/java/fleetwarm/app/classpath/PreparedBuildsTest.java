@@ -49,6 +49,21 @@ class PreparedBuildsTest {
     assertThat(log.size()).isZero();
   }
 
+  @Test
+  void open_classThatNamesAnAbsentOne_isNotSelfContained() throws IOException {
+    String prefix = "fleetwarm/app/classpath/";
+    Path folder = Files.createDirectories(temp.resolve("classes").resolve(prefix));
+    for (String file : List.of("Jars.class", "PreparedBuildsTest.class")) {
+      try (var in = getClass().getResourceAsStream(file)) {
+        Files.copy(in, folder.resolve(file));
+      }
+    }
+    builds.prepare(path);
+
+    assertThat(open().isSelfContained(prefix + "Jars")).isTrue();
+    assertThat(open().isSelfContained(prefix + "PreparedBuildsTest")).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"lib/app.jar", "x.jar", "y.jar", "lib/new.jar", "classes/D.class"})
   void open_fileChangedAtSameSizeAndTime_isTheNewBuild(String changed) throws IOException {

@@ -61,7 +61,9 @@ class GateTrapsTest {
           /** The optimizer loads this class between its two questions about the flag. */
           @Override
           public byte[] buildClass(String name) {
-            if (name.endsWith("Unused") && loads.add(name)) {
+            if (name.endsWith("Unused") && compiles.isEmpty()) {
+              return null; // Or the initialization of the service would load it.
+            } else if (name.endsWith("Unused") && loads.add(name)) {
               flip();
             }
             return classes.buildClass(name);

@@ -146,7 +146,8 @@ public final class GuestModule {
         return true;
       }
     }
-    return !plugins.isEmpty() || Strangers.areNamedBy(this);
+    return !plugins.isEmpty()
+        || (!modules.source.isSelfContained(name) && Strangers.areNamedBy(this));
   }
 
   /** Tells whether any of the given access flags is set. */

@@ -36,7 +36,8 @@ public final class Modules {
   /** Numbers each {@link Census}. */
   int censuses;
 
-  private final ClassSource source;
+  final ClassSource source;
+
   private final Map<String, GuestModule> loaded = new ConcurrentHashMap<>();
   private final Set<String> loading = new HashSet<>();
   private final Map<String, @Nullable Routine> bridged = new HashMap<>();
