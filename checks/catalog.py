@@ -32,7 +32,7 @@ def suites() -> list[Job]:
     return [
         Job("scripts", "lint", [str(ROOT / "checks/lint")]),
         Job("scripts", "runner", ["python3", "-B", "-m", "unittest", "checks.test_runner"]),
-        maven("unit", "package"),
+        maven("unit", "--fail-at-end", "package"),
         maven("integration", "-Dquick", "-Psamples,integration-only", "verify"),
     ]
 
