@@ -31,7 +31,7 @@ public class Limits {
     try {
       ByteBuffer.allocateDirect((int) limit + (2 << 20));
     } catch (OutOfMemoryError refused) {
-      System.out.println("direct buffers have that limit too");
+      System.out.println(refused.getMessage().replaceFirst("allocated: [0-9]*, ", ""));
     }
     try {
       while (true) held = new Object[] {held, new byte[1 << 14]};

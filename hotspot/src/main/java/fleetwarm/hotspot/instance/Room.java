@@ -55,8 +55,8 @@ final class Room {
     }
     VmFlags.showAs("MaxHeapSize", VmFlags.get("MaxHeapSize") - added);
     if (!VmFlags.isGiven("MaxDirectMemorySize")) {
-      Raw.UNSAFE.getAndAddLong(
-          VM.class, Raw.UNSAFE.objectFieldOffset(VM.class, "directMemory"), -added);
+      long directLimit = Raw.UNSAFE.objectFieldOffset(VM.class, "directMemory");
+      Raw.UNSAFE.putLongVolatile(VM.class, directLimit, Runtime.getRuntime().maxMemory());
     }
   }
 
