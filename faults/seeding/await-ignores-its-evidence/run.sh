@@ -39,6 +39,10 @@ until_said told 'no source of evidence'
 "$launcher" vouch --name told >vouch.out 2>&1 || broken "$(cat vouch.out)"
 passes told operator
 
+serve failing --while "$send 'http://$web/order?[1-100]' >/dev/null; kill -KILL \$PPID"
+wait $seeder
+gate "the seeder dies before its command ends with 0" 1 'waits for|no seeder' --name failing --timeout 2s
+
 serve refused --while "$send 'http://$web/order?[1-100]' >/dev/null; exit 3"
 gate "the command fails" 1 'ended with the status 3' --name refused --timeout 1h
 kill $seeder

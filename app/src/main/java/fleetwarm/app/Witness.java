@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the evidence for a named instance's traffic, which {@code await} needs. */
 final class Witness implements Runnable {
+  private static final int LAST_WORD_MS = 1_000;
+
+  private final Thread listener = new Thread(this, "fleetwarm-witness");
   private final Evidence evidence;
   private final Seeding seeding;
   private volatile @Nullable Process command;
@@ -24,7 +27,6 @@ final class Witness implements Runnable {
       // Standard input and output are the guest's.
       String script = "exec </dev/null >&2\n" + evidence.command();
       command = new ProcessBuilder("/bin/sh", "-c", script).inheritIO().start();
-      Thread listener = new Thread(this, "fleetwarm-witness");
       listener.setDaemon(true);
       listener.start();
     }
@@ -63,8 +65,13 @@ final class Witness implements Runnable {
     }
   }
 
-  /** For a seeder's exit, before its code is saved. */
+  /** For a seeder's exit, before its code is saved. The command may have caused that exit. */
   void end(boolean hasFailed) {
+    try {
+      listener.join(LAST_WORD_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     if (!seeding.isVouchedFor()) {
       seeding.report(State.ENDED, evidence.source());
     } else if (hasFailed) {
