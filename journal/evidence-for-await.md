@@ -27,9 +27,10 @@ No option was timed; they differ in what can go wrong.
 ## Wrong guesses
 
 - We meant to delete every wait. But in `seeder & await` under a name that is used again, `await` often looks before the seeder has reported, and finds the last run's answer. That would have brought back
-  `await-passes-for-old-fingerprint` and `await-fails-for-mended-seeder`. So an answer that is older than `await` is held for 5 s, unless `--run` names the run. A fresh answer is never held.
+  `await-passes-for-old-fingerprint` and `await-fails-for-mended-seeder`. So an answer that is older than `await` is held for 5 s, or 10 s if a seeder failed, unless `--run` names the run. A fresh answer is never held.
 - We hoped that a token would close `await-passes-before-a-late-seeder` by default. It cannot: `await` must be told the token. [The proof](bugs/await-passes-before-a-late-seeder.md) stands for the short form.
   Letting each final note pass only once does not help, since a reader's key cannot mark it, and the first deploy may have had no `await`.
+- At first any two seeders of one build and name were twins. A model reviewer showed that one cohort then passed for another that had failed. Each cohort is now judged by itself.
 - Rounds could not go entirely. During an upgrade, old seeders and an old `await` meet on new nodes, and that `await` would pass on a withdrawn share. So nodes still order old shares by their round.
 
 ## What remains

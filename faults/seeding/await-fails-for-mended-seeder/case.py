@@ -1,4 +1,3 @@
-import signal
 import sys
 import time
 
@@ -15,9 +14,7 @@ refused or broken("the control failed")
 time.sleep(1)  # Notes bear their second.
 gate = r.spawn("await", "await", "--name", "v1", "--timeout", "120s")
 time.sleep(3)  # The mended seeder's container takes a moment.
-gate.send_signal(signal.SIGSTOP)  # So the time of the seeder's own start, which load can stretch, does not count.
 r.seed(1, "v1", "--batch")
-gate.send_signal(signal.SIGCONT)
 code = gate.wait()
 print("== its flag is mended\nexpected: await gives 0\ngot:      await gives %d: %s" % (code, r.log("await")))
 sys.exit(int(code != 0))

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AnnouncerTest extends Fixture {
-  private static final Run BEGUN = new Run("main", 1, "", "", State.WAITING, "a test");
+  private static final Run BEGUN = new Run("main", "", 1, "", "", State.WAITING, "a test");
 
   @Test
   void reportRun_feedHasNotToldOfALaterTwin_finalNoteSpeaksForItToo() throws Exception {

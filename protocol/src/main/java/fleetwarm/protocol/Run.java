@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * How far one run of a seeder has got, as a {@link Note} tells it.
  *
  * @param name the seeder's {@code --name}
+ * @param cohort the traffic mix that it seeds
  * @param turn orders the runs of a name. It is the millisecond of the start, raised past the runs
  *     that came before, or 0 for an instance that is no seeder.
  * @param id the seeder's {@code --run}, or the empty string
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *     seeder's options, which may be a probe or a build step
  * @param detail words for the user, which every reader of the build can see
  */
-public record Run(String name, long turn, String id, String program, State state, String detail) {
+public record Run(
+    String name, String cohort, long turn, String id, String program, State state, String detail) {
   private static final int DETAIL_CHARS = 400;
-  private static final int FIELDS = 5;
+  private static final int FIELDS = 6;
 
   /** Within a turn, each outranks those after it. Their order is part of the format. */
   public enum State {
@@ -38,21 +40,22 @@ public record Run(String name, long turn, String id, String program, State state
   }
 
   public Run {
+    cohort = oneLine(cohort);
     program = oneLine(program);
     detail = oneLine(detail);
   }
 
   /** The run of an instance that is no seeder. Any seeder of its name outranks it. */
   public static Run ofInstance(String name) {
-    return new Run(name, 0, "", "", State.WAITING, "");
+    return new Run(name, "", 0, "", "", State.WAITING, "");
   }
 
   public Run with(State next, String words) {
-    return new Run(name, turn, id, program, next, words);
+    return new Run(name, cohort, turn, id, program, next, words);
   }
 
   public Run inTurn(long other) {
-    return new Run(name, other, id, program, state, detail);
+    return new Run(name, cohort, other, id, program, state, detail);
   }
 
   /** Whether its final note may still come. */
@@ -62,11 +65,14 @@ public record Run(String name, long turn, String id, String program, State state
 
   /** Whether the two were started alike, as the seeders of one deploy are. */
   public boolean isTwinOf(Run other) {
-    return name.equals(other.name) && id.equals(other.id) && program.equals(other.program);
+    return name.equals(other.name)
+        && cohort.equals(other.cohort)
+        && id.equals(other.id)
+        && program.equals(other.program);
   }
 
   public Note note() {
-    String text = String.join("\t", "" + state.ordinal(), id, program, detail, name);
+    String text = String.join("\t", "" + state.ordinal(), id, program, detail, name, cohort);
     return new Note(Note.Kind.RUN, text, turn);
   }
 
@@ -76,7 +82,8 @@ public record Run(String name, long turn, String id, String program, State state
     if (note.kind() == Note.Kind.RUN && fields.length == FIELDS) {
       for (State state : State.values()) {
         if (fields[0].equals("" + state.ordinal())) {
-          return new Run(fields[4], note.number(), fields[1], fields[2], state, fields[3]);
+          return new Run(
+              fields[4], fields[5], note.number(), fields[1], fields[2], state, fields[3]);
         }
       }
     }

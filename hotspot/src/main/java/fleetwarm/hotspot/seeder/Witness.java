@@ -51,6 +51,8 @@ final class Witness {
       if (status == 0 || sharing.isVouchedFor()) {
         heard = status == 0 ? evidence.source() : Evidence.OPERATOR;
         sharing.reportRun(State.SAVING, heard);
+      } else if (status == Child.UNKNOWN) {
+        fail("ended with an unknown status, as when the seeder ignores SIGCHLD");
       } else if (status != Child.RUNNING) {
         fail("ended with the status " + status);
       }

@@ -33,8 +33,8 @@ public final class Child implements Runnable {
   /** In place of a {@link #status}. */
   public static final int RUNNING = -1;
 
-  /** The status of a child that somebody else has waited for. */
-  private static final int UNKNOWN = 255;
+  /** In place of the status of a child that the kernel or the service has reaped. */
+  public static final int UNKNOWN = -2;
 
   private final int pid;
 

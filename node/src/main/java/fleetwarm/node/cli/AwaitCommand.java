@@ -33,6 +33,9 @@ final class AwaitCommand implements Callable<Integer> {
   /** The time that a seeder which was started with this command has to replace an older answer. */
   private static final int HOLD_S = 5;
 
+  /** After a failure, a mended seeder is likely to be on its way. */
+  private static final int FAILURE_HOLD_S = 10;
+
   @Mixin CacheOptions cache = new CacheOptions();
   @Mixin RunOptions run = new RunOptions();
 
@@ -58,7 +61,8 @@ final class AwaitCommand implements Callable<Integer> {
         Survey survey = new Survey(admin.status());
         Verdict verdict = run.in(survey).verdict();
         boolean isOpen = verdict.outcome() == Outcome.OPEN;
-        mayBeOld &= !(survey.isServing() && isOpen) && waited.toSeconds() < HOLD_S;
+        int holdS = verdict.outcome() == Outcome.FAILED ? FAILURE_HOLD_S : HOLD_S;
+        mayBeOld &= !(survey.isServing() && isOpen) && waited.toSeconds() < holdS;
         if (isLate || (survey.isServing() && !isOpen && !mayBeOld)) {
           if (!survey.isServing() || verdict.outcome() != Outcome.SEEDED) {
             throw new IOException(reason(survey, verdict));

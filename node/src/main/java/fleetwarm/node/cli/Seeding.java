@@ -5,8 +5,10 @@ import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Run.State;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,10 +21,12 @@ final class Seeding {
   private static final String ADD_PROGRAM =
       "add --program, with the service's main class or jar, to the seeder's options";
 
+  /** Of several cohorts' outcomes, the first in this order is that of them all. */
   enum Outcome {
-    SEEDED,
     FAILED,
-    OPEN
+    NO_SOURCE,
+    OPEN,
+    SEEDED
   }
 
   record Verdict(Outcome outcome, String words) {}
@@ -33,8 +37,8 @@ final class Seeding {
   private final String name;
   private final String id;
 
-  /** The latest of each program, the latest first. Those before the declared service's are out. */
-  private final List<Report> reports;
+  /** The reports of each cohort, the latest first. */
+  private final Collection<List<Report>> cohorts;
 
   /** With an empty {@code id}, any run of that name may count. */
   Seeding(Survey survey, String name, String id) throws IOException {
@@ -43,8 +47,7 @@ final class Seeding {
     List<Build> builds =
         survey.builds().stream().filter(build -> !build.notes().runs(name).isEmpty()).toList();
     NodeStatus.checkOneService(builds, name);
-    Set<String> programs = new HashSet<>();
-    reports =
+    List<Report> all =
         builds.stream()
             .flatMap(build -> build.notes().runs(name).stream().map(run -> new Report(run, build)))
             .filter(report -> id.isEmpty() || report.run.id().equals(id))
@@ -52,30 +55,56 @@ final class Seeding {
                 Comparator.comparingLong((Report report) -> -report.run.turn())
                     .thenComparingLong(report -> -report.build.notes().namedAtS(name))
                     .thenComparing(report -> report.run.state()))
-            .filter(report -> !programs.contains("") && programs.add(report.run.program()))
             .toList();
+    cohorts =
+        all.stream()
+            .filter(report -> report.run.turn() != 0 || all.get(0).run.turn() == 0)
+            .collect(
+                Collectors.groupingBy(
+                    report -> report.run.cohort(), LinkedHashMap::new, Collectors.toList()))
+            .values();
   }
 
-  /** The runs that may be the service's. A probe or a build step is out once it has exited well. */
+  /** The runs that may be the service's. */
   List<Report> candidates() {
-    return reports.stream().filter(report -> report.run.state() != State.LEFT).toList();
+    return cohorts.stream().flatMap(reports -> candidates(reports).stream()).toList();
+  }
+
+  /**
+   * The latest of each program, back to the declared service's. A probe or a build step is out once
+   * it has exited well.
+   */
+  private static List<Report> candidates(List<Report> reports) {
+    Set<String> programs = new HashSet<>();
+    return reports.stream()
+        .filter(report -> !programs.contains("") && programs.add(report.run.program()))
+        .filter(report -> report.run.state() != State.LEFT)
+        .toList();
   }
 
   Verdict verdict() {
-    List<Report> candidates = candidates();
-    if (reports.isEmpty()) {
-      return new Verdict(
-          Outcome.OPEN,
-          "no seeder named '%s'%s has reported; start one with this cache and a key that may publish"
-              .formatted(name, id.isEmpty() ? "" : " with --run " + id));
-    } else if (candidates.size() <= 1) {
-      return verdict((candidates.isEmpty() ? reports : candidates).get(0));
+    String nobody =
+        "no seeder named '%s'%s has reported; start one with this cache and a key that may publish"
+            .formatted(name, id.isEmpty() ? "" : " with --run " + id);
+    return cohorts.stream()
+        .map(this::verdict)
+        .min(Comparator.comparing(Verdict::outcome))
+        .orElse(open(nobody));
+  }
+
+  private Verdict verdict(List<Report> cohort) {
+    List<Verdict> verdicts = candidates(cohort).stream().map(this::verdict).toList();
+    if (verdicts.isEmpty()) {
+      return verdict(cohort.get(0));
+    } else if (verdicts.size() == 1
+        || verdicts.stream().allMatch(one -> one.outcome == Outcome.SEEDED)) {
+      return verdicts.get(0);
     }
-    boolean isOver = candidates.stream().allMatch(each -> verdict(each).outcome == Outcome.FAILED);
+    boolean isOver = verdicts.stream().allMatch(one -> one.outcome.compareTo(Outcome.OPEN) < 0);
     return new Verdict(
         isOver ? Outcome.FAILED : Outcome.OPEN,
-        candidates.stream()
-            .map(each -> verdict(each).words)
+        verdicts.stream()
+            .map(Verdict::words)
             .collect(
                 Collectors.joining(
                     "; ", "several programs seed under this name, so " + ADD_PROGRAM + ": ", "")));
@@ -84,11 +113,14 @@ final class Seeding {
   private Verdict verdict(Report report) {
     Run run = report.run;
     String seeder = "the seeder of '" + name + "'";
+    seeder += run.cohort().isEmpty() ? "" : " for the cohort '" + run.cohort() + "'";
     seeder += run.program().isEmpty() ? " " : " (" + run.program() + ") ";
     String saved = report.build.entries() + " entries are saved";
     boolean hasSource = !run.detail().isEmpty();
     Verdict noSource =
-        failed(seeder + "has no source of evidence for its traffic; " + ADD_EVIDENCE);
+        new Verdict(
+            Outcome.NO_SOURCE,
+            seeder + "has no source of evidence for its traffic; " + ADD_EVIDENCE);
     return switch (run.state()) {
       case UNABLE -> failed(seeder + "cannot seed: " + run.detail());
       case FAILED -> failed(seeder + "has failed: " + run.detail());

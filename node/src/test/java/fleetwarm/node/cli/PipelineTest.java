@@ -33,7 +33,7 @@ class PipelineTest {
 
   /** Its clock is ahead of ours, so each seeder takes its turn after the last. */
   private static final Run BEGUN =
-      new Run("main", Long.MAX_VALUE / 1_000_000, "", "", State.WAITING, "a test");
+      new Run("main", "", Long.MAX_VALUE / 1_000_000, "", "", State.WAITING, "a test");
 
   @TempDir Path folder;
   private LocalCluster cluster;
@@ -162,9 +162,32 @@ class PipelineTest {
   }
 
   @Test
+  void await_severalCohorts_needsAFinalNoteOfEach() throws Exception {
+    cluster.startAll();
+    Run travel = new Run("main", "travel", BEGUN.turn(), "", "", State.WAITING, "a test");
+    try (CacheClient other = startSeeder(BUILD, BEGUN)) {
+      ran(BUILD, travel, State.FAILED);
+      work(other, State.SEEDED);
+    }
+    assertNotSeeded("main", "for the cohort 'travel' has failed");
+
+    ran(BUILD, travel, State.SEEDED);
+    assertSeeded("--name=main");
+  }
+
+  @Test
+  void await_programRenamedAndBothSeeded_passesForTheLater() throws Exception {
+    cluster.startAll();
+    ran(OTHER_BUILD, new Run("main", "", 1, "", "shop-1.jar/0", State.WAITING, ""), State.SEEDED);
+    ran(BUILD, new Run("main", "", 1, "", "shop-2.jar/0", State.WAITING, ""), State.SEEDED);
+
+    assertSeeded("--name=main");
+  }
+
+  @Test
   void await_runId_ignoresEveryOtherRun() throws Exception {
     cluster.startAll();
-    ran(BUILD, new Run("main", 1, "7", "", State.WAITING, "a test"), State.SEEDED);
+    ran(BUILD, new Run("main", "", 1, "7", "", State.WAITING, "a test"), State.SEEDED);
     assertThat(run("await", "--name=main", "--run=8", "--timeout=0s").err())
         .contains("no seeder named 'main' with --run 8");
 
@@ -175,11 +198,12 @@ class PipelineTest {
   @Test
   void await_programsThatInheritedTheOptions_passesOnlyIfOneRemains() throws Exception {
     cluster.startAll();
-    Run probe = new Run("main", BEGUN.turn(), "", "Probe/0", State.WAITING, "a test");
+    Run probe = new Run("main", "", BEGUN.turn(), "", "Probe/0", State.WAITING, "a test");
     ran(OTHER_BUILD, probe, State.SEEDED, State.LEFT);
     assertNotSeeded("main", "may be a probe or build step");
     try (CacheClient service =
-        startSeeder(BUILD, new Run("main", BEGUN.turn(), "", "Shop/0", State.WAITING, "a test"))) {
+        startSeeder(
+            BUILD, new Run("main", "", BEGUN.turn(), "", "Shop/0", State.WAITING, "a test"))) {
       try (CacheClient sidecar = startSeeder(OTHER_BUILD, probe)) {
         work(sidecar, State.SEEDED);
         assertNotSeeded("main", "add --program");
@@ -254,7 +278,7 @@ class PipelineTest {
     cluster.startAll();
     seed(BUILD, "main");
     try (CacheAdmin admin = cluster.admin()) {
-      admin.save(OTHER_BUILD, new Run("main", 1, "", "", Run.State.UNABLE, "it is odd").note());
+      admin.save(OTHER_BUILD, new Run("main", "", 1, "", "", Run.State.UNABLE, "it is odd").note());
     }
 
     assertThat(run("retire", "--keep-last=1").out()).contains("no build");

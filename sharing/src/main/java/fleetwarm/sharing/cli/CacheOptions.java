@@ -85,7 +85,7 @@ public final class CacheOptions {
 
   /** For an instance's {@code --seed}: from now on the name means this build. */
   public void startSeeding(Evidence evidence, String program) {
-    seeding = evidence.begin(name, program, System.currentTimeMillis());
+    seeding = evidence.begin(name, cohort, program, System.currentTimeMillis());
   }
 
   private Run run() {

@@ -143,9 +143,9 @@ public final class Evidence {
   }
 
   /** The run of a seeder with this line. Its arguments may be secret, so it only counts them. */
-  public Run begin(String name, String line, long startedAtMs) {
+  public Run begin(String name, String cohort, String line, long startedAtMs) {
     String[] words = withoutFolder(line).split(" ", -1);
     String program = mayBeAnotherProgram() ? words[0] + "/" + (words.length - 1) : "";
-    return new Run(name, startedAtMs, id, program, Run.State.WAITING, source());
+    return new Run(name, cohort, startedAtMs, id, program, Run.State.WAITING, source());
   }
 }
