@@ -36,8 +36,9 @@ final class Window {
     return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8;
   }
 
+  /** A leaf, since calls are most of what a directory costs before this is compiled. */
   long u4(int at) {
-    return u2(at) | (long) u2(at + 2) << 16;
+    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8 | (bytes[at + 2] & 0xFF) << 16 | (bytes[at + 3] & 0xFFL) << 24;
   }
 
   long u8(int at) {

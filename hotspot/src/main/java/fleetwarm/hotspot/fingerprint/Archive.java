@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.fingerprint;
 
-import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.zip.Content;
 import fleetwarm.codec.zip.Entries;
 import fleetwarm.codec.zip.Source;
@@ -29,11 +28,10 @@ final class Archive {
   /** About a millisecond's work. */
   private static final int MOST_INFLATED_BYTES = 64 << 10;
 
-  private static final int MOST_NAME_LENGTH = 4096;
-
-  // How an entry was hashed. Hashes.placed has the 0.
-  private static final int PACKED = 1;
-  private static final int DIGEST_OF_PACKED = 2;
+  // Bits that tell how an entry was hashed.
+  private static final int STORED = 1;
+  private static final int DEFLATED = 2;
+  private static final int BY_DIGEST = 4;
 
   /** Null if it holds no code. */
   final @Nullable Hash digest;
@@ -122,14 +120,12 @@ final class Archive {
     if (content != null) {
       return Hashes.placed(entry.name(), content);
     }
-    boolean isShort =
-        Math.max(entry.packedSize(), entry.size() / 8) <= Hashes.PIECE_BYTES
-            && entry.name().length() <= MOST_NAME_LENGTH;
-    ByteWriter head = new ByteWriter().u8(isShort ? PACKED : DIGEST_OF_PACKED);
-    head.string(entry.name()).u8(entry.isStored() ? 0 : 1);
-    ByteBuffer bytes =
-        isShort ? entry.readPacked() : ByteBuffer.wrap(Hashes.of(entry.packed()).bytes());
-    return Hash.of(head.toByteArray(), bytes);
+    int form = entry.isStored() ? STORED : DEFLATED;
+    if (entry.packedSize() <= Hashes.PIECE_BYTES && entry.size() <= Source.MOST_BYTES) {
+      return Hashes.placed(form, entry.name(), entry.readPacked());
+    }
+    byte[] digest = Hashes.of(entry.packed()).bytes();
+    return Hashes.placed(form | BY_DIGEST, entry.name(), ByteBuffer.wrap(digest));
   }
 
   private static boolean isSmall(Zip zip) throws IOException {

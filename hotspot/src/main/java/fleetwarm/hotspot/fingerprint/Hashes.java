@@ -1,16 +1,19 @@
 package fleetwarm.hotspot.fingerprint;
 
-import fleetwarm.codec.ByteWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.codec.zip.Source;
 import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 
 /** The SHA-256 of a file, alone and in its place. */
 final class Hashes {
   static final int PIECE_BYTES = 32 << 10;
+  private static final int MOST_NAME_BYTES = 254;
 
   private Hashes() {}
 
@@ -30,9 +33,20 @@ final class Hashes {
 
   /** The place is a path below a root, or within an archive. */
   static Hash placed(String place, Hash content) {
-    ByteWriter out = new ByteWriter().u8(0).string(place);
-    content.write(out);
-    return Hash.of(out.toByteArray());
+    return placed(0, place, ByteBuffer.wrap(content.bytes()));
+  }
+
+  /** The same for bytes that stand for the content. The form, which is not 0, tells how. */
+  static Hash placed(int form, String place, ByteBuffer bytes) {
+    // ByteWriter would look at each letter, which is slow in a cold JVM.
+    byte[] name = place.getBytes(UTF_8);
+    boolean isLong = name.length > MOST_NAME_BYTES;
+    name = isLong ? Hash.of(name).bytes() : name;
+    byte[] head = new byte[2 + name.length];
+    head[0] = (byte) form;
+    head[1] = (byte) (isLong ? MOST_NAME_BYTES + 1 : name.length);
+    System.arraycopy(name, 0, head, 2, name.length);
+    return Hash.of(head, bytes);
   }
 
   /** Each piece is overwritten by the next. */
