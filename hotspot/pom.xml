@@ -172,7 +172,15 @@
                   <tool classname="fleetwarm.hotspot.packaging.PrivateNames">
                     <arg file="${marked}"/>
                   </tool>
-                  <zip destfile="${lib}/hotspot.jar" compress="false" basedir="${marked}"/>
+                  <!-- The first entry stands for all others in a fingerprint. -->
+                  <checksum algorithm="SHA-256" totalproperty="engine.digest" todir="${marked}-digests" forceoverwrite="true">
+                    <fileset dir="${marked}"/>
+                  </checksum>
+                  <echo file="${project.build.directory}/digest" message="${engine.digest}"/>
+                  <zip destfile="${lib}/hotspot.jar" compress="false">
+                    <fileset file="${project.build.directory}/digest"/>
+                    <fileset dir="${marked}"/>
+                  </zip>
                   <tool classname="fleetwarm.hotspot.packaging.HeapLibrary">
                     <jvmarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
                     <arg file="${lib}/heap.so"/>

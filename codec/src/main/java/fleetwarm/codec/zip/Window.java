@@ -38,7 +38,10 @@ final class Window {
 
   /** A leaf, since calls are most of what a directory costs before this is compiled. */
   long u4(int at) {
-    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8 | (bytes[at + 2] & 0xFF) << 16 | (bytes[at + 3] & 0xFFL) << 24;
+    return (bytes[at] & 0xFF)
+        | (bytes[at + 1] & 0xFF) << 8
+        | (bytes[at + 2] & 0xFF) << 16
+        | (bytes[at + 3] & 0xFFL) << 24;
   }
 
   long u8(int at) {

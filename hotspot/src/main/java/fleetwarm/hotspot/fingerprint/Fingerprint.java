@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.fingerprint;
 
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.codec.zip.Entries;
+import fleetwarm.codec.zip.Zip;
 import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
@@ -93,15 +95,13 @@ public final class Fingerprint implements Supplier<Hash> {
     if (JdkModules.haveOthersInImage()) {
       code.addImage(new File(launch.property("java.home"), "lib/modules"));
     }
-    Code own = new Code(launch, null);
-    own.addEntry(engine);
 
     Map<String, String> parts = new LinkedHashMap<>();
     File moved = launch.start.movedRoot();
     parts.put("code", moved == null ? describe(code) : changed(moved));
     parts.put("module path", launch.hasModulePath() ? "given" : "none");
     parts.put("agents", agents());
-    parts.put("fleetwarm", describe(own));
+    parts.put("fleetwarm", describeEngine());
     parts.putAll(machine);
 
     // Not a part: a load test's main class may seed the service's code.
@@ -133,11 +133,30 @@ public final class Fingerprint implements Supplier<Hash> {
     return agents.isEmpty() ? "none" : agents.substring(2);
   }
 
-  /** People get the start of its digest, and the fingerprint all of it. */
+  /** Maven has hashed our classes, and put the result first in their jar. */
+  private String describeEngine() throws IOException {
+    Inode inode = Inode.of(engine);
+    if (inode == null) {
+      return "absent";
+    } else if (launch.start.isNew(engine, inode)) {
+      return changed(engine);
+    }
+    try (CodeFile jar = new CodeFile(engine);
+        Entries entry = new Zip(jar).entries(0)) {
+      entry.moveTo(0);
+      return describe(Hash.of(entry.read()));
+    }
+  }
+
   private String describe(Code code) {
-    code.digest().write(hashed);
     File file = code.changedFile();
-    return file != null ? changed(file) : Long.toHexString(code.digest().prefix());
+    return file != null ? changed(file) : describe(code.digest());
+  }
+
+  /** People get the start of a digest, and the fingerprint all of it. */
+  private String describe(Hash digest) {
+    digest.write(hashed);
+    return Long.toHexString(digest.prefix());
   }
 
   /** Nobody can tell any more which code runs, so this is a build of its own. */
