@@ -9,7 +9,6 @@ import fleetwarm.hotspot.capture.Refusal;
 import fleetwarm.hotspot.claims.ConstantValue;
 import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.Installation;
-import fleetwarm.hotspot.machine.Marked;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Compilation;
@@ -18,6 +17,7 @@ import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.List;
@@ -79,14 +79,7 @@ final class Probe {
   private static void tryOnce(Tap tap, Session session, long deadlineNs) throws Refusal {
     session.capturer.steerAhead();
     int expected = answers();
-    VmMethod method =
-        Objects.requireNonNull(
-            session
-                .vm
-                .classOf(Subject.class)
-                .method(
-                    "answer" + Marked.MARK,
-                    "(L" + Subject.class.getName().replace('.', '/') + ";Ljava/lang/Object;I)I"));
+    VmMethod method = answerIn(session.vm.classOf(Subject.class));
     Discards.discard(method, Integer.MAX_VALUE);
     Compilation compilation = compile(tap, method, session.vm, deadlineNs);
     if (compilation == null) {
@@ -103,7 +96,8 @@ final class Probe {
       requireHolds(claim, world);
       hasNumber |=
           claim instanceof ConstantValue
-              && claim.describe().endsWith(".NUMBER" + Marked.MARK + " is " + Subject.NUMBER);
+              && claim.describe().contains(".NUMBER")
+              && claim.describe().endsWith(" is " + Subject.NUMBER);
     }
     require(hasNumber, "its compiler's record lacks a value that was folded");
     Installation.Outcome outcome = Installation.install(entry.image(), method, world).outcome();
@@ -113,6 +107,15 @@ final class Probe {
     require(
         outcome == Installation.Outcome.INSTALLED, "its probe's code does not go in: " + outcome);
     require(answers() == expected, "its probe's code gives a wrong answer");
+  }
+
+  /** The names of our members have a mark at their end, but only in the agent's jar. */
+  private static VmMethod answerIn(VmClass subject) {
+    int index = 0;
+    while (!subject.method(index).name().startsWith("answer")) {
+      index++;
+    }
+    return subject.method(index);
   }
 
   private static int answers() {
