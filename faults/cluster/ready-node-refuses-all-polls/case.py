@@ -15,7 +15,7 @@ def lies(r, title):
     c("stop")
     polls = [line.split()[6] for line in c.lines() if line.startswith("poll ")]
     c.close()
-    if not {"boot", "part"} & set(polls):
+    if not {"boot", "part", "partial"} & set(polls):
         could_not_run("no pack came")
     print(f"{title}: /ready said {said}; polls answered in 8 s: {polls.count('feed')}")
     return "feed" not in polls and any(status == 200 and "unconfirmed" not in text for status, text in said)
