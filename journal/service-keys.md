@@ -46,6 +46,9 @@ Clients of revision 0 get only the four oldest kinds of note. Leaving out `CANNO
 | Group by name | Services that name builds by their commit are one. |
 | **Group only if both agree, and never by a container's main class alone** | Chosen. A wrong split only keeps more. |
 
+The reviewing model broke the first version in four ways. A probe's build displaced the server's under one key, so the main class counts there too. `team-7-pay` lost `7-pay` as its version, so a version must end the name.
+Builds with no main class agreed with each other, and the list of containers was short. That list is a guess, and can only lessen the loss.
+
 What is left cannot be told apart: two services with one main class and names such as `v1` and `v2` leave exactly the records of two releases of one service, of which the older must go.
 
 ## What stays open

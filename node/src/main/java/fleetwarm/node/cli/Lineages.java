@@ -3,6 +3,7 @@ package fleetwarm.node.cli;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,25 +11,29 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Hands out the places of {@code --keep-last}, so many to each service. A service's key says which
- * builds are its own. Builds of no such key share places only if all that they tell of themselves
- * agrees: the main class, and the name without its version. An error then keeps too much.
+ * Hands out the places of {@code --keep-last}. Builds share places only if all that they tell of
+ * themselves agrees, so an error keeps too much: the service, the main class, and without a
+ * service's key the name but for its version.
  */
 final class Lineages {
-  /** A number, or a commit's hash, and whatever follows that. */
-  private static final String VERSION = "(?:[vV]?\\d+|\\p{XDigit}{7,})\\b.*";
+  private static final String VERSION =
+      "(?:v?\\d+(?:\\.\\d+)*|\\p{XDigit}{7,})(?:[-.](?:rc\\d*|snapshot))?";
+  private static final Pattern STEM_AND_VERSION =
+      Pattern.compile("(?:(.*)[-_:@/ ])?" + VERSION, Pattern.CASE_INSENSITIVE);
 
-  private static final Pattern STEM_AND_VERSION = Pattern.compile("(?:(.*)[-_:@/ ])?" + VERSION);
-
-  /** These run anybody's code, so they say nothing of the service. */
+  /** Main classes that run anybody's code, and so say nothing of the service. */
   private static final Pattern CONTAINER =
       Pattern.compile(
-          "(org\\.(apache|eclipse|jboss|springframework)|io\\.(quarkus|vertx|ktor)|play|clojure)\\..*");
+          "(org\\.(apache|eclipse|jboss|wildfly|glassfish|springframework|codehaus|jruby|python)"
+              + "|io\\.(quarkus|vertx|ktor|helidon)|com\\.(sun|ibm)|fish\\.payara|weblogic|executable"
+              + "|jdk|groovy|scala|play|clojure)\\..*");
 
   private record Lineage(String owner, String program, String stem) {}
 
   private final int places;
-  private final Map<Lineage, Integer> seen = new HashMap<>();
+
+  private final Map<Lineage, List<Build>> kept = new HashMap<>();
+
   private final Map<String, Integer> seenByOwner = new HashMap<>();
 
   Lineages(int places) {
@@ -45,26 +50,37 @@ final class Lineages {
       return seenByOwner.getOrDefault(owner, 0) < places;
     }
     seenByOwner.merge(owner, 1, Integer::sum);
+    String program = build.notes().textOf(Note.Kind.PROGRAM);
+    List<String> names = build.notes().names();
+    if (!owner.isEmpty() || names.isEmpty()) {
+      boolean isAnybodys = owner.isEmpty() && CONTAINER.matcher(program).matches();
+      return isAnybodys ? places > 0 : take(new Lineage(owner, program, ""), build, "");
+    }
+    // Services that run the same code with the fleet key share a build.
     boolean hasPlace = false;
-    for (Lineage lineage : lineagesOf(build, owner)) {
-      hasPlace |= seen.merge(lineage, 1, Integer::sum) <= places;
-      hasPlace |=
-          places > 0 && lineage.stem.isEmpty() && CONTAINER.matcher(lineage.program).matches();
+    for (String name : names) {
+      hasPlace |= keepsUnder(name, program, build);
     }
     return hasPlace;
   }
 
-  /** Services that run the same code with the fleet key share a build. */
-  private static List<Lineage> lineagesOf(Build build, String owner) {
-    if (!owner.isEmpty()) {
-      return List.of(new Lineage(owner, "", ""));
+  private boolean keepsUnder(String name, String program, Build build) {
+    String stem = stemOf(name);
+    if (stem.isEmpty() && (program.isEmpty() || CONTAINER.matcher(program).matches())) {
+      return places > 0;
     }
-    String program = build.notes().textOf(Note.Kind.PROGRAM);
-    List<String> names = build.notes().names().isEmpty() ? List.of("") : build.notes().names();
-    return names.stream().map(name -> new Lineage("", program, stemOf(name))).distinct().toList();
+    return take(new Lineage("", program, stem), build, stem.equals(name) ? "" : name);
   }
 
-  /** What stands before the name's last version; all of a name that has none. */
+  /** Builds that have one versioned name are no successors of each other, and share a place. */
+  private boolean take(Lineage lineage, Build build, String release) {
+    List<Build> holders = kept.computeIfAbsent(lineage, first -> new ArrayList<>());
+    return holders.contains(build)
+        || holders.stream().anyMatch(holder -> holder.notes().names().contains(release))
+        || (holders.size() < places && holders.add(build));
+  }
+
+  /** What stands before the version at the name's end; all of a name that has none. */
   static String stemOf(String name) {
     Matcher matcher = STEM_AND_VERSION.matcher(name);
     return matcher.matches() ? name.substring(0, Math.max(0, matcher.end(1))) : name;

@@ -29,6 +29,8 @@ class LineagesTest {
     "3ds, 3ds",
     "pay-3ds, pay-3ds",
     "s3, s3",
+    "team-7-pay, team-7-pay",
+    "1.4.0-pay, 1.4.0-pay",
     "main, main",
     "v1, ''",
     "1.4.0, ''",
@@ -39,11 +41,12 @@ class LineagesTest {
   }
 
   @Test
-  void keeps_withServicesKeys_countsByKeyAlone() {
+  void keeps_withServicesKeys_countsByKeyAndProgram() {
     assertThat(keeps("pay", 1, "Main", "app-2")).isTrue();
     assertThat(keeps("shop", 1, "Main", "app-1")).isTrue();
     assertThat(keeps("", 1, "Main", "app-1")).isTrue();
-    assertThat(keeps("pay", 1, "Renamed", "other")).isFalse();
+    assertThat(keeps("pay", 1, "Worker", "app-1")).isTrue();
+    assertThat(keeps("pay", 1, "Main", "other")).isFalse();
   }
 
   @Test
@@ -60,6 +63,21 @@ class LineagesTest {
   void keeps_containersWhoseNamesAreOnlyVersions_sparesAll() {
     assertThat(keeps("", 1, "org.apache.catalina.startup.Bootstrap", "v2")).isTrue();
     assertThat(keeps("", 1, "org.apache.catalina.startup.Bootstrap", "v1")).isTrue();
+  }
+
+  @Test
+  void keeps_unknownProgramsWhoseNamesAreOnlyVersions_sparesAll() {
+    assertThat(keeps("", 1, "", "v7")).isTrue();
+    assertThat(keeps("", 1, "", "v5")).isTrue();
+  }
+
+  @Test
+  void keeps_buildsOfOneName_shareAPlaceOnlyIfItHasAVersion() {
+    assertThat(keeps("", 1, "Main", "v42")).isTrue();
+    assertThat(keeps("", 1, "Main", "v42")).isTrue();
+    assertThat(keeps("", 1, "Main", "v41")).isFalse();
+    assertThat(keeps("", 1, "Main", "main")).isTrue();
+    assertThat(keeps("", 1, "Main", "main")).isFalse();
   }
 
   @Test

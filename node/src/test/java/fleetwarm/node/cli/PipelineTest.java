@@ -371,7 +371,8 @@ class PipelineTest {
   }
 
   private CacheClient start(List<Address> addresses, Hash build, String name) {
-    var config = new CacheClient.Config(addresses, cluster.key, build, "", name);
+    Traits traits = Traits.parse(Traits.MAIN_CLASS + "\tShop");
+    var config = new CacheClient.Config(addresses, cluster.key, build, "", name, traits);
     return CacheClient.start(config, entries -> {});
   }
 
