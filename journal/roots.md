@@ -8,6 +8,18 @@ fingerprint, and each earlier fix had brought new ones. A tenth was built on pur
 
 ## What is hashed
 
+CPU time of a start whose `main` only sleeps, with a live node, on one core of a busy shared AMD EPYC. Each figure is the median (range) of eleven alternating runs.
+The two commits differ in other ways too.
+
+| On the class path | ad5bf258, by CRC | SHA-256 |
+| --- | --- | --- |
+| One class | 292 ms (233-316) | 278 ms (212-310) |
+| The Spring Boot sample, 55 MB | 290 ms (227-327) | 373 ms (306-392) |
+| The same, extracted: 59 jars, 32,000 classes | 468 ms (398-561) | 607 ms (541-765) |
+
+`openssl sha256` takes 54 ms of CPU for the packed jar. Nothing is hashed before a node has answered, so a dead cache costs what it did. Hashing the agent's own jar took 28 to 48 ms of
+wall time at first, mostly in the interpreter. Maven does that now.
+
 | Option | Verdict |
 | --- | --- |
 | Each jar whole | The quickest, but times and resources would count. Two fixed cases forbid that. |
@@ -34,14 +46,21 @@ would be another build at each start. Tomcat's marker for a stale folder is no l
 | --- | --- |
 | Only classes that C2 meets, as before | Misses a release that differs in a class that is never hot. |
 | A `ClassFileTransformer` | Sees all, but runs on the service's threads and stacks, which invariant "the service cannot tell" forbids. Not built. |
-| Reading each loader's own list of classes | Chosen. The reader does it before each entry, four times a second when idle, and over all loaded classes at the end. |
+| Reading each loader's own list of classes, four times a second | Built first. A model reviewer's service loaded a plugin, dropped it and called `System.gc()`. `await` passed, and the next release installed 109 entries. |
+| A note in native code at each `defineClass` | Chosen. It copies the name and the location to a list, which the reader empties before each entry and before the final note. It is set before `main`. |
 
-It misses a loader that is unloaded between two looks, and one that gives its classes no `CodeSource`. Such classes are never shared, so no entry names them.
-During G1's marking the reader does not look, or no plugin could be unloaded. Entries of the roots' classes may go out meanwhile, but the last look still fails the run.
+If a JDK lacks the function that is hooked, the seeder looks at the classes that are loaded at its start and its end.
+
+**What no check can see.** A loader may read a file by itself, and define the class with no location or with its own. The JVM then gets exactly what it gets for a
+proxy or a compiled expression: a name and bytes. A seeder that refused those would refuse every Spring service. Watching reads would not tell either, since generators
+read class files too, and the bytes may be inflated or changed on the way. Such a class is never shared, so no entry names it. The case
+`class-without-a-location-passes-await` stays open.
 
 `--public` used to be the way to declare a plugin. It does not excuse a file now: a Tomcat seeder with `--public 'shop.*'` and no `--code` for its WAR would merge all releases.
 
 ## Wrong guesses
 
 - I announced an option for stored digests before I had asked what key could be trusted in a container.
+- I took a jar that our reader refuses for one without code. The JDK runs some of those, so such a file now counts whole.
+- I left out how a root is used, so a patch of `java.base` equalled a class path. And of two entries with one name, the last wins, so their order counts.
 - I expected the bytes to be the cost. For extracted jars it is the work for each of 32,000 entries in a cold JVM.

@@ -3,15 +3,29 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
 cat >Host.java <<'END'
+import java.net.*;
+import java.nio.file.*;
 public class Host {
   static int mix(int x) { return (x * 31 + 7) ^ (x >>> 3); }
 
+  static void load(Path folder) throws Exception {
+    System.out.println(new URLClassLoader(new URL[] {folder.toUri().toURL()}).loadClass("Rule"));
+  }
+
   public static void main(String[] a) throws Exception {
+    Path rules = Path.of("my rules");
+    if (a[0].equals("unloaded")) {
+      load(rules);
+      System.gc();
+    } else if (a[0].equals("deleted")) {
+      Path copy = Files.copy(rules.resolve("Rule.class"), Files.createDirectory(Path.of("copy")).resolve("Rule.class"));
+      load(copy.getParent());
+      Files.delete(copy);
+    }
     long sum = 0;
     for (int i = 0; i < 3_000_000; i++) sum += mix(i) & 1;
-    // It comes last of all, and is never hot.
-    var loader = new java.net.URLClassLoader(new java.net.URL[] {new java.io.File("my rules").toURI().toURL()});
-    System.out.println(sum + " " + loader.loadClass("Rule"));
+    if (!a[0].matches("unloaded|deleted")) load(rules);
+    System.out.println(sum);
   }
 }
 END
@@ -23,9 +37,9 @@ compile 'my rules' Rule.java
 run() {
   name=$1 status=$2 pattern=$3
   shift 3
-  start_seeder "$name" --batch "$@" -- $jvm -cp classes Host
+  start_seeder "$name" --batch "$@" -- $jvm -cp classes Host "$name"
   wait $seeder && grep -q 'class Rule' "$name.log" || broken "$(cat "$name.log")"
-  gate "$*" "$status" "$pattern" --name "$name" --timeout 5m
+  gate "$name" "$status" "$pattern" --name "$name" --timeout 5m
 }
 run root 0 'is seeded' --code 'my rules'
 [ "$wrong" = 0 ] || broken "the control failed: $(cat report)"
@@ -33,4 +47,6 @@ run plugin 0 'is seeded' --plugin-path 'my rules'
 run data 0 'is seeded' --not-code 'my rules'
 run nothing 1 'add --code /.*/my rules,'
 run public 1 'add --code /.*/my rules,' --public '*'
+run unloaded 1 'add --code /.*/my rules,'
+run deleted 1 'outside its build: /.*/copy '
 finish

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A cursor over an archive's directory, of which it holds one piece at a time. */
 public final class Entries implements AutoCloseable {
   private static final long SIGNATURE = 0x02014b50;
-  private static final int HEADER_BYTES = 46;
+  static final int HEADER_BYTES = 46;
   private static final int LOCAL_HEADER_BYTES = 30;
   private static final int WIDE_FIELD = 1;
   private static final long SEE_WIDE_FIELD = 0xFFFFFFFFL;

@@ -1,5 +1,7 @@
 package fleetwarm.codec.zip;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.util.zip.ZipException;
 
@@ -42,7 +44,7 @@ public final class Zip {
         end = wideEnd;
       }
     }
-    if (size < 0 || size > MOST_DIRECTORY_BYTES || size > end) {
+    if (size < 0 || (size == 0 && end > 0) || size > MOST_DIRECTORY_BYTES || size > end) {
       throw new ZipException("the jar's directory is damaged");
     }
     directory = file.part(end - size, size);
@@ -52,6 +54,12 @@ public final class Zip {
   /** Tells whether a file has an archive's last record. */
   public static boolean hasEnd(Source file) throws IOException {
     return findEnd(file, new Window(file, 0)) >= 0;
+  }
+
+  /** Without that record's first bytes near its end, no reader takes a file for an archive. */
+  public static boolean hasEndSignature(Source file) throws IOException {
+    long length = Math.min(file.length(), 2L * MOST_COMMENT_BYTES);
+    return new String(file.read(file.length() - length, length), ISO_8859_1).contains("PK\5\6");
   }
 
   /** If bytes follow that record, it may be that of a jar within one that is half copied. */
@@ -64,6 +72,11 @@ public final class Zip {
   /** The list of the entries, as it is stored. It has each one's checksum. */
   public Source directory() {
     return directory;
+  }
+
+  /** As many as its directory has room for. */
+  public long mostEntries() {
+    return directory.length() / Entries.HEADER_BYTES;
   }
 
   /** A cursor before the first entry, which reads at least so many bytes at a time. */

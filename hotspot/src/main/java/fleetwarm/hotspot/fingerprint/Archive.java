@@ -38,29 +38,40 @@ final class Archive {
 
   final Manifest manifest;
 
-  /** Throws {@link ZipException} if the file is no jar. */
+  /** Throws {@link ZipException} if no JDK would take the file for a jar. */
   Archive(File path, Source file) throws IOException {
     manifest = new Manifest(path);
-    Zip zip = new Zip(file);
+    Hash found;
+    try {
+      found = ofCode(new Zip(file));
+    } catch (ZipException odd) {
+      if (!Zip.hasEndSignature(file)) {
+        throw odd;
+      }
+      found = Hashes.of(file); // The JDK may run what we cannot parse, so all of it counts.
+    }
+    digest = found;
+  }
+
+  private @Nullable Hash ofCode(Zip zip) throws IOException {
     boolean isSmall = isSmall(zip);
     try (Digests code = new Digests();
+        Repeats names = new Repeats(zip.mostEntries());
         Entries entry = zip.entries(Hashes.PIECE_BYTES)) {
       while (entry.advance()) {
-        add(entry, isSmall, code);
+        boolean isClass = isClass(entry.name());
+        if (isClass || (isArchive(entry.name()) && !isData(entry))) {
+          Hash one = ofEntry(entry, isClass && isSmall);
+          // Of two entries with one name the JDK takes the last, so their order counts.
+          int earlier = names.add(entry.name());
+          code.add(earlier == 0 ? one : Hashes.placed(Integer.toString(earlier), one));
+        } else {
+          manifest.offer(entry);
+        }
       }
       Hash all = code.ofAll();
       boolean hasVersions = manifest.attribute("Multi-Release").equalsIgnoreCase("true");
-      digest = all != null && hasVersions ? Hashes.placed("Multi-Release", all) : all;
-    }
-  }
-
-  private void add(Entries entry, boolean isSmall, Digests code) throws IOException {
-    if (isClass(entry.name())) {
-      code.add(ofEntry(entry, isSmall));
-    } else if (isArchive(entry.name()) && !isData(entry)) {
-      code.add(ofEntry(entry, /* inflates= */ false));
-    } else {
-      manifest.offer(entry);
+      return all != null && hasVersions ? Hashes.placed("Multi-Release", all) : all;
     }
   }
 

@@ -26,6 +26,7 @@ final class Code implements Roots {
   private final Set<Inode> entries = new HashSet<>();
   private final Set<Inode> trees = new HashSet<>();
   private final Set<Inode> jarsInTrees = new HashSet<>();
+  private String kind = "";
   private boolean followsTree;
   private int keptJars;
   private @Nullable File changed;
@@ -48,6 +49,14 @@ final class Code implements Roots {
   /** Code that is newer than the JVM, and so may not be what it runs; or null. */
   @Nullable File changedFile() {
     return changed;
+  }
+
+  /** A root counts again in each of its uses. */
+  @Override
+  public void beginKind(String next) {
+    kind = next;
+    entries.clear();
+    trees.clear();
   }
 
   @Override
@@ -137,7 +146,7 @@ final class Code implements Roots {
 
   private void add(@Nullable Hash root) {
     if (root != null) {
-      root.write(digests);
+      root.write(digests.string(kind));
     }
   }
 

@@ -90,6 +90,7 @@ public final class Fingerprint implements Supplier<Hash> {
     launch.addRootsTo(code, launch.sortedClassPath());
     Manifest mainJar = launch.mainJar();
     if (mainJar != null && !mainJar.attribute("Launcher-Agent-Class").isEmpty()) {
+      code.beginKind("boot");
       code.addNamed(mainJar, "Boot-Class-Path");
     }
     if (JdkModules.haveOthersInImage()) {
@@ -122,6 +123,7 @@ public final class Fingerprint implements Supplier<Hash> {
       if (!name.startsWith("fleetwarm.")) {
         Code code = new Code(launch, coverage);
         code.addEntry(file);
+        code.beginKind("boot");
         code.addNamed(jar, "Boot-Class-Path");
         agents.append(", ").append(name, name.lastIndexOf('.') + 1, name.length());
         agents.append(' ').append(describe(code));

@@ -51,21 +51,27 @@ public final class Launch {
 
   /** The JVM's own paths, and then those of {@code --code}. */
   void addRootsTo(Roots roots, List<File> classPath) throws IOException {
+    roots.beginKind("boot");
     for (String path : values("-Xbootclasspath/a:")) {
       addPath(path, roots);
     }
     for (String patch : values("--patch-module=")) {
+      roots.beginKind("patch of ".concat(patch.substring(0, patch.indexOf('=') + 1)));
       for (String entry : patch.substring(patch.indexOf('=') + 1).split(File.pathSeparator)) {
         // The VM reads the patches of the boot loader's modules, and Java code those of the rest.
         roots.addEntry(new File(entry));
         roots.addEntry(inUserFolder(new File(entry)));
       }
     }
+    roots.beginKind("class path");
     for (File entry : classPath) {
       roots.addEntry(inUserFolder(entry));
     }
+    roots.beginKind("upgrade");
     addTrees(property("jdk.module.upgrade.path"), roots);
+    roots.beginKind("module path");
     addTrees(property("jdk.module.path"), roots);
+    roots.beginKind("code");
     for (File root : declared.code()) {
       roots.addTree(inCurrentFolder(root));
     }

@@ -17,26 +17,38 @@ import org.jspecify.annotations.Nullable;
  */
 public record Location(File file, String inner) {
   /** Null for a class of the runtime image, and if the loader has not said. */
-  public static @Nullable URL urlOf(Class<?> type) {
+  public static @Nullable String urlOf(Class<?> type) {
     // Asking the boot loader's classes for their domain would set up permissions.
     CodeSource source =
         type.getClassLoader() == null ? null : type.getProtectionDomain().getCodeSource();
     URL url = source == null ? null : source.getLocation();
-    return url == null || url.getProtocol().equals("jrt") ? null : url;
+    return url == null || url.getProtocol().equals("jrt") ? null : url.getFile();
   }
 
   /**
    * A URL may wrap others, and go on within an archive, as {@code jar:nested:/app.jar/!lib/a.jar!/}
    * does. A loader may or may not have escaped the path.
    */
-  public static Location of(URL url) {
-    String path = String.valueOf(url.getFile());
+  public static Location of(String url) {
+    String path = url;
     while (path.indexOf(':') > 0 && Manifest.isScheme(path.substring(0, path.indexOf(':')))) {
       path = path.substring(path.indexOf(':') + 1);
+    }
+    if (path.startsWith("//") && path.indexOf('/', 2) > 0 && existing(path) == null) {
+      path = path.substring(path.indexOf('/', 2)); // It began with a host.
     }
     Location found = existing(unescape(path));
     found = found == null ? existing(path) : found;
     return found == null ? new Location(new File(unescape(path).split("!", -1)[0]), "") : found;
+  }
+
+  /** Tells whether it is a folder without the file of a class. */
+  public boolean lacks(String className) {
+    return file.isDirectory() && !classFile(className).isFile();
+  }
+
+  File classFile(String className) {
+    return new File(file, className.replace('.', '/').concat(".class"));
   }
 
   public boolean isArchive() {
@@ -48,7 +60,7 @@ public record Location(File file, String inner) {
       return new Location(new File(path), "");
     }
     for (int at = 0; at < path.length(); at++) {
-      boolean isBorder = path.charAt(at) == '!' || path.charAt(at) == '*';
+      boolean isBorder = "!*#".indexOf(path.charAt(at)) >= 0;
       if (isBorder && new File(path.substring(0, at)).isFile()) {
         String inner = new File("/", path.substring(at + 1).split("!", -1)[0]).getPath();
         return new Location(new File(path.substring(0, at)), inner.substring(1));

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** The main section of a jar's manifest, as the JDK reads it. */
@@ -34,6 +35,8 @@ final class Manifest {
       while (entry.advance()) {
         manifest.offer(entry);
       }
+    } catch (ZipException odd) {
+      // What it names is then no root, as a seeder will say.
     }
     return manifest;
   }

@@ -5,6 +5,9 @@ import java.io.IOException;
 
 /** Takes the places where a service's code lies. Their order counts. */
 interface Roots {
+  /** Says how the JVM uses the next ones. */
+  default void beginKind(String kind) {}
+
   /** An entry of a class path: a folder of classes, or a jar and all that its manifest names. */
   void addEntry(File entry) throws IOException;
 

@@ -16,7 +16,10 @@ public final class Strays {
 
   private final Coverage coverage;
 
-  /** Where covered code was found. A container may delete its copies before the next look. */
+  /**
+   * Where covered code was found. A class with no file there passes: a generated one often has the
+   * location of another, and a container may delete its copies before the next look.
+   */
   private final Set<File> folders = new HashSet<>();
 
   public Strays(Coverage coverage) {
@@ -27,9 +30,7 @@ public final class Strays {
   public @Nullable String adviceFor(Location location, String className) {
     File file = location.file();
     if (file.isDirectory()) {
-      // A generated class often has the location of the one that it was made for.
-      File classFile = new File(file, className.replace('.', '/').concat(".class"));
-      return classFile.isFile() ? adviceFor(classFile, file) : null;
+      return adviceFor(location.classFile(className), file);
     }
     File absolute = file.getAbsoluteFile();
     if (file.getName().endsWith(SOURCE)) {
@@ -63,7 +64,10 @@ public final class Strays {
     if (archive != null) {
       return "add --code " + archive + ", or " + otherwise;
     } else if (!wasThere(file)) {
-      return (root + (inode == null ? " is no file" : " was written since the start"))
+      return (root
+              + (inode == null
+                  ? " no longer holds it, or never did"
+                  : " was written since the start"))
           + (". Add --code for the archive that it came from, or " + otherwise);
     }
     return "add --code " + root + ", or " + otherwise;

@@ -8,6 +8,7 @@ import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.install.OwnRequests;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.role.Role.Exit;
+import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.VmSettings;
 import fleetwarm.hotspot.vm.VmThread;
 import fleetwarm.hotspot.wire.Child;
@@ -119,6 +120,9 @@ public final class Instance implements Runnable {
       Ancestry.mark(words);
       JdkClasses.start();
       Wire.startEngines(instrumentation);
+      if (isToldToSeed()) {
+        Definitions.start();
+      }
     } catch (RuntimeException | LinkageError e) {
       if (runsPlainFor(e)) {
         return;

@@ -7,7 +7,6 @@ import fleetwarm.hotspot.fingerprint.JdkImage;
 import fleetwarm.hotspot.fingerprint.Location;
 import java.io.File;
 import java.io.IOException;
-import java.net.URL;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +63,7 @@ final class Originals {
     try {
       String entry = name + ".class";
       boolean isPublic = declaredPublic.cover(type);
-      URL url = Location.urlOf(type);
+      String url = Location.urlOf(type);
       if (url != null) {
         return named(name, read(Location.of(url), entry, isPublic));
       }

@@ -2,19 +2,14 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.fingerprint.Location;
 import fleetwarm.hotspot.fingerprint.Strays;
+import fleetwarm.hotspot.vm.Definitions;
+import fleetwarm.hotspot.vm.Definitions.Definition;
 import fleetwarm.hotspot.vm.LoadedClasses;
-import fleetwarm.hotspot.vm.Loaders;
-import fleetwarm.hotspot.vm.Marking;
-import fleetwarm.hotspot.vm.VmLoader;
-import java.net.URL;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Set;
 
 /**
- * Looks once at the file of each class that the service loads. At the first that is no part of the
+ * Looks at the file of each class that the service loads. At the first that is no part of the
  * build, it makes the seeder fail. It names further ones on standard error.
  */
 final class ClassWatch {
@@ -23,71 +18,60 @@ final class ClassWatch {
 
   private final Seeder.Setup setup;
   private final Strays strays;
-  private final Loaders loaders = new Loaders();
-
-  /** How many classes of each loader have been looked at. */
-  private final Map<VmLoader, Integer> seen = new LinkedHashMap<>();
-
   private final Set<String> told = new HashSet<>();
+  private boolean sawUnnamed;
 
   ClassWatch(Seeder.Setup setup) {
     this.setup = setup;
     strays = new Strays(setup.build().coverage());
+    lookAtLoaded();
   }
 
-  /**
-   * Tells whether all is well, by the newest loaders and the known ones. It waits out G1's marking,
-   * during which a look would keep each of them loaded.
-   */
+  /** Tells whether all is well, by the classes that have been defined so far. */
   boolean glance() {
-    if (!Marking.isUnderWay()) {
-      for (VmLoader loader : loaders.discover()) {
-        seen.putIfAbsent(loader, 0);
-      }
-      lookAtNewClasses();
-    }
-    return told.isEmpty();
-  }
-
-  /** The same, but by all classes that are loaded. */
-  boolean lookAtAll() {
-    for (Class<?> type : LoadedClasses.all()) {
-      seen.putIfAbsent(loaders.of(type), 0);
-    }
-    lookAtNewClasses();
-    return told.isEmpty();
-  }
-
-  private void lookAtNewClasses() {
     Set<String> judged = new HashSet<>();
-    for (Iterator<Map.Entry<VmLoader, Integer>> all = seen.entrySet().iterator(); all.hasNext(); ) {
-      Map.Entry<VmLoader, Integer> next = all.next();
-      ClassLoader loader = next.getKey().get();
-      if (loader == null) {
-        all.remove();
-        continue;
+    Definitions.Batch batch = Definitions.take();
+    for (Definition next = batch.next(); next != null; next = batch.next()) {
+      if (next.name().isEmpty() && Location.of(next.url()).file().isDirectory()) {
+        sawUnnamed = true;
+      } else {
+        lookAt(next.name(), next.url(), judged);
       }
-      int count = next.getValue();
-      for (Class<?> type;
-          (type = VmLoader.classAt(loader, count)) != null;
-          next.setValue(++count)) {
-        URL url = Location.urlOf(type);
-        if (url != null && !judged.contains(url.getFile())) {
-          lookAt(type, url, judged);
-        }
+    }
+    return told.isEmpty();
+  }
+
+  /** The same, and by the loaded classes too if any may have been missed. */
+  boolean lookAtAll() {
+    if (glance() && (sawUnnamed || !Definitions.areAllNoted())) {
+      lookAtLoaded();
+    }
+    return told.isEmpty();
+  }
+
+  private void lookAtLoaded() {
+    Set<String> judged = new HashSet<>();
+    for (Class<?> type : LoadedClasses.all()) {
+      String url = type.isArray() || type.isHidden() ? null : Location.urlOf(type);
+      // The order is lost here, so a class without a file cannot be told from a generated one.
+      if (url != null && !judged.contains(url) && !Location.of(url).lacks(type.getName())) {
+        lookAt(type.getName(), url, judged);
       }
     }
   }
 
   /** One verdict holds for all classes of an archive, and one stray for its folder. */
-  private void lookAt(Class<?> type, URL url, Set<String> judged) {
-    if (type.getName().startsWith(OUR_AGENT) || told.size() == MOST_TOLD) {
+  private void lookAt(String name, String url, Set<String> judged) {
+    if (judged.contains(url)
+        || url.startsWith("jrt:")
+        || name.startsWith(OUR_AGENT)
+        || told.size() == MOST_TOLD) {
       return;
     }
     Location location = Location.of(url);
-    String advice = strays.adviceFor(location, type.getName());
+    String advice = strays.adviceFor(location, name);
     if (advice != null || location.isArchive()) {
-      judged.add(url.getFile());
+      judged.add(url);
     }
     if (advice != null && told.add(advice)) {
       String why = "it has loaded a class from outside its build: ".concat(advice);

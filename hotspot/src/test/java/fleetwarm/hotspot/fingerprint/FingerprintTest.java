@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.fingerprint;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -258,10 +259,40 @@ class FingerprintTest extends Builds {
   }
 
   @Test
-  void sameJar_asAModule_isAnotherBuild() throws IOException {
+  void sameJar_inAnotherUse_isAnotherBuild() throws IOException {
     String jar = jar("a.jar", "A.class", "one");
 
-    assertThat(launched("-Djdk.module.path=" + jar).get()).isNotEqualTo(of(jar));
+    assertThat(
+            Stream.of(
+                    "-Djava.class.path=",
+                    "-Djdk.module.path=",
+                    "-Djdk.module.upgrade.path=",
+                    "-Xbootclasspath/a:",
+                    "--patch-module=java.base=",
+                    "--patch-module=java.sql=",
+                    "--code=")
+                .map(option -> launched(option + jar).get()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void entriesOfOneName_countInTheirOrder() throws IOException {
+    assertThat(of(edited(jar("a.jar", "A.class", "one", "B.class", "two"), "B.class", "A.class")))
+        .isNotEqualTo(
+            of(edited(jar("b.jar", "A.class", "two", "B.class", "one"), "B.class", "A.class")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {0, 1, 'x'})
+  void jarWhoseCommentLooksLikeItsEnd_counts(char filling) throws IOException {
+    String comment = "PK\5\6" + String.valueOf(filling).repeat(16) + "\0\0 and more";
+    List<Hash> builds = new ArrayList<>();
+    for (String content : List.of("one", "two")) {
+      String jar = jar("a.jar", "A.class", content);
+      builds.add(of(edited(jar, "\0\0\\z", (char) comment.length() + "\0" + comment)));
+    }
+
+    assertThat(builds).doesNotHaveDuplicates();
   }
 
   @Test
@@ -433,6 +464,12 @@ class FingerprintTest extends Builds {
     assertThat(traits).containsEntry("main class", "shop.Main").containsEntry("collector", "G1");
     assertThat(traits.get("agents")).matches("Spy \\p{XDigit}+, libprobe.so");
     assertThat(traits.toString()).doesNotContain("secret", folder.toString());
+  }
+
+  private static String edited(String file, String pattern, String replacement) throws IOException {
+    String bytes = Files.readString(Path.of(file), ISO_8859_1);
+    Files.writeString(Path.of(file), bytes.replaceAll(pattern, replacement), ISO_8859_1);
+    return file;
   }
 
   private static List<File> files(String paths) {

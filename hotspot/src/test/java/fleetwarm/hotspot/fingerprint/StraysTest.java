@@ -3,7 +3,6 @@ package fleetwarm.hotspot.fingerprint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,9 +14,10 @@ class StraysTest extends Builds {
   @CsvSource({
     "file:DIR/my%20lib/a.jar, my lib",
     "jar:file:DIR/my%20lib/a.jar!/, my lib",
-    "file:DIR/my%20lib/a.jar/!BOOT-INF/lib/b.jar!/, my lib",
-    "file:DIR/my%20lib/a.jar*/WEB-INF/classes/, my lib",
+    "jar:nested:DIR/my%20lib/a.jar/!BOOT-INF/lib/b.jar!/, my lib",
+    "war:file:DIR/my%20lib/a.jar*/WEB-INF/classes/, my lib",
     "file:DIR/classes/, classes",
+    "file://localhostDIR/classes/, classes",
     "file:DIR/src/main/Main.java, src",
     "file:DIR/rules.groovy, rules.groovy"
   })
@@ -77,7 +77,7 @@ class StraysTest extends Builds {
 
   @Test
   void locationThatIsNoFile_mustBeDeclared() throws IOException {
-    assertThat(advice(strays(), "file:DIR/groovy/script")).contains("script is no file");
+    assertThat(advice(strays(), "file:DIR/groovy/script")).contains("script no longer holds it");
     assertThat(advice(strays("--not-code=DIR/groovy"), "file:DIR/groovy/script")).isNull();
     assertThat(advice(strays("--not-code=DIR/groovy"), "file:DIR/groovy/../a")).isNotNull();
   }
@@ -86,8 +86,7 @@ class StraysTest extends Builds {
     return new Strays(launched(options).coverage());
   }
 
-  private String advice(Strays strays, String url) throws IOException {
-    URI uri = URI.create(url.replace("DIR", folder.toString()));
-    return strays.adviceFor(Location.of(uri.toURL()), "shop.A$B");
+  private String advice(Strays strays, String url) {
+    return strays.adviceFor(Location.of(url.replace("DIR", folder.toString())), "shop.A$B");
   }
 }
