@@ -63,4 +63,5 @@ read class files too, and the bytes may be inflated or changed on the way. Such 
 - I announced an option for stored digests before I had asked what key could be trusted in a container.
 - I took a jar that our reader refuses for one without code. The JDK runs some of those, so such a file now counts whole.
 - I left out how a root is used, so a patch of `java.base` equalled a class path. And of two entries with one name, the last wins, so their order counts.
+- I took each source that the JVM is given for a URL. A proxy has `__dynamic_proxy__`, so the first hook refused every Spring service. Only a run of the real sample showed it.
 - I expected the bytes to be the cost. For extracted jars it is the work for each of 32,000 entries in a cold JVM.

@@ -22,6 +22,8 @@ public class Host {
       load(copy.getParent());
       Files.delete(copy);
     }
+    // A proxy comes from no file.
+    java.lang.reflect.Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Runnable.class}, (p, m, x) -> null);
     long sum = 0;
     for (int i = 0; i < 3_000_000; i++) sum += mix(i) & 1;
     if (!a[0].matches("unloaded|deleted")) load(rules);

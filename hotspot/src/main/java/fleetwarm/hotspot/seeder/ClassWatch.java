@@ -60,10 +60,15 @@ final class ClassWatch {
     }
   }
 
+  /** In place of a URL, the JDK gives a word such as {@code __dynamic_proxy__} to what it makes. */
+  private static boolean isJdks(String url) {
+    return url.startsWith("jrt:") || !url.contains(":");
+  }
+
   /** One verdict holds for all classes of an archive, and one stray for its folder. */
   private void lookAt(String name, String url, Set<String> judged) {
     if (judged.contains(url)
-        || url.startsWith("jrt:")
+        || isJdks(url)
         || name.startsWith(OUR_AGENT)
         || told.size() == MOST_TOLD) {
       return;
