@@ -27,9 +27,9 @@ In one run each on a busy machine, a sum over a `MemorySegment` took 507 ns in a
 
 **Wrong guesses.** I removed the seeder's tripwires, since privacy no longer needs them. `UnclaimedIT` then got no code: `sun.misc.Unsafe` asks where one of its own statics lies, so
 no instance trusts that class, and a seeder must know it. And I took the objects at a call site to be out of a service's reach. But `"text" + ""` returns a string that shares its bytes with the site's own.
+I still trusted the length that a concatenation keeps, until a model reviewer reached that object through a live stack walk.
 
-**What still shows.** An object's class, and which member a handle reaches. A service that swaps one handle for another shows that choice, as its profile would. The length of a
-concatenation's texts is taken on trust, since nothing hands that object out.
+**What still shows.** An object's class, and which member a handle reaches. A service that swaps one handle for another shows that choice, as its profile would.
 
 ## Libraries' handles
 

@@ -29,7 +29,7 @@ In payments and documents the worst call was always one of the compiled method's
 
 **What the rule does not cover.** An interpreted caller keeps its arguments on the stack while a compiled callee runs, where an interpreted callee would take them for its locals. So a
 recursion that alternates between the two can need more than the interpreter alone. With eight parameters, `-Xint` served 2,140 levels and not 2,200. A warm instance served 2,080 and not
-2,140. Plain `java` overflowed in two of six runs at those two depths, so this is a matter of when methods are compiled. The rule leaves out the interpreter's operands and monitors, which
+2,140. Plain `java` overflowed in two of six runs at those two depths, and in two of ten at 2,200 levels of a reviewer's program with 20 parameters, where `-Xint` served 2,500. So this is a matter of when methods are compiled. The rule leaves out the interpreter's operands and monitors, which
 makes up for a part of it.
 
 ## What a tripwire discards

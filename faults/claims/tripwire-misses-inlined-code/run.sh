@@ -2,6 +2,7 @@
 # A hook that discards only the code which relies on a class misses code that has inlined the reliance from another class.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+export FLEETWARM_OPTIONS='--plugin-path plugin'
 export=--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
 compile classes "$export" "$here/Limits.java" "$here/Prices.java" "$here/../failed-resolution-is-forgotten/Late.java"
 mkdir plugin

@@ -13,7 +13,7 @@ try() {
   grep -q signed expected || broken "the interpreter overflows too"
   seed -cp classes Chain 3000000 10
   shared=$walk
-  if grep -q not_shared_recursion seeder.json; then shared=Chain.sign; fi
+  has_entry "$shared" || shared=Chain.sign
   plain -cp classes Chain 3 7700
   warm "$shared" -cp classes Chain 3 7700
 }

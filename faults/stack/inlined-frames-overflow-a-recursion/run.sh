@@ -11,7 +11,7 @@ control "with an empty cache"
 seed -cp classes Chain 3000000 10
 # If the recursion's code was refused, its callee's still comes.
 shared=Chain.walk
-if grep -q not_shared_recursion seeder.json; then shared=Chain.sign; fi
+has_entry "$shared" || shared=Chain.sign
 
 plain -cp classes Chain 3 2000
 warm $shared -cp classes Chain 3 2000

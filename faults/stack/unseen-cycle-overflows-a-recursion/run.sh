@@ -12,7 +12,7 @@ control "with an empty cache"
 seed -cp classes Relay 3000000 10
 # If the recursion's code was refused, its callee's still comes.
 shared=Relay.walk
-if grep -q not_shared_recursion seeder.json; then shared=Chain.sign; fi
+has_entry "$shared" || shared=Chain.sign
 
 warm $shared -cp classes Relay 3 4000
 compare "the fourth request has a chain of 4,000"

@@ -355,7 +355,7 @@ final class Constants {
     if (field.isStatic()) {
       foldedFrom.add(naming.of(type));
     }
-    Level level = privacy.of(field, object, holder.level, read);
+    Level level = privacy.of(field, object, holder.level, read, recipes);
     // Hiding a field of the JDK's would cost every other object of its class too.
     VmField culprit =
         field.isStatic()

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation.Constant;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Steering;
@@ -72,7 +73,7 @@ final class Privacy {
   }
 
   /** How much may be published of a value that C2 has read from a field of an object or class. */
-  Level of(VmField field, Object holder, Level ofHolder, Read read) {
+  Level of(VmField field, Object holder, Level ofHolder, Read read, Recipes recipes) {
     Class<?> type = field.holder.mirror();
     if (field.isStatic()) {
       return ofStatic(field, ofHolder, read);
@@ -94,7 +95,7 @@ final class Privacy {
     if (!read.isReference()) {
       return shownIf(
           layouts.agreesWith(holder, field, read.bits())
-              || (ofHolder == Level.LINKED && isOfItsSite(type, read.bits())));
+              || (ofHolder == Level.LINKED && isOfItsSite(field, holder, read.bits(), recipes)));
     }
     Object value = objectOf(read);
     if (type == Class.class) {
@@ -148,13 +149,15 @@ final class Privacy {
         || (value instanceof Class<?> type && type.isPrimitive() && field.name().equals("TYPE"));
   }
 
-  /**
-   * A concatenation keeps the length of its texts in an object that nothing hands out. A record's
-   * methods are bound to zero, true and false.
-   */
-  private static boolean isOfItsSite(Class<?> holder, long number) {
-    return holder.getName().equals("java.lang.StringConcatHelper$StringConcatBase")
-        || (holdsArguments(holder) && (number == 0 || number == 1));
+  /** A concatenation keeps the length of its texts. A record's methods are bound to 0 or 1. */
+  private static boolean isOfItsSite(VmField field, Object holder, long number, Recipes recipes) {
+    if (field.toString().equals("java.lang.StringConcatHelper$StringConcatBase.length")) {
+      VmField texts = field.holder.field("constants");
+      return texts != null
+          && Raw.UNSAFE.getReference(holder, texts.offset) instanceof String[] pieces
+          && recipes.spell(pieces, number);
+    }
+    return holdsArguments(field.holder.mirror()) && (number == 0 || number == 1);
   }
 
   private static boolean isAmong(String cleanValues, Read read) {

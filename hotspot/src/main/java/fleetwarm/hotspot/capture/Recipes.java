@@ -2,6 +2,7 @@ package fleetwarm.hotspot.capture;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The texts from which the JDK has built the call sites of one compile, as their classes have them.
@@ -28,6 +29,17 @@ final class Recipes {
       }
     }
     return true;
+  }
+
+  /** The same for several, which must have this length in all. */
+  boolean spell(@Nullable String[] pieces, long length) {
+    for (String piece : pieces) {
+      if (piece == null || !spell(piece)) {
+        return false;
+      }
+      length -= piece.length();
+    }
+    return length == 0;
   }
 
   private boolean contain(String piece) {

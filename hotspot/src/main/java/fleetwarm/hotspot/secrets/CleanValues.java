@@ -19,6 +19,7 @@ public final class CleanValues {
       *.$assertionsDisabled 1
       java.lang.Math.negativeZeroDoubleBits -9223372036854775808
       java.lang.Math.negativeZeroFloatBits -2147483648
+      java.lang.StringConcatHelper$StringConcatBase.coder 0,1
       java.lang.foreign.ValueLayout.* jdk.internal.foreign.layout.ValueLayouts$Of*
       java.lang.invoke.*ViewVarHandle.be 0,1
       java.lang.invoke.DirectMethodHandle.crackable 0,1

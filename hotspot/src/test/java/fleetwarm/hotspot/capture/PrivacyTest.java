@@ -3,6 +3,7 @@ package fleetwarm.hotspot.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation.Constant;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.secrets.KnownFiles;
@@ -138,6 +139,19 @@ class PrivacyTest {
   }
 
   @Test
+  void lengthOfAConcatenation_isShown_onlyIfItsTextsHaveIt() throws Exception {
+    Object site =
+        Raw.UNSAFE.allocateInstance(Class.forName("java.lang.StringConcatHelper$Concat1"));
+    VmField length = fieldOf(site.getClass(), "length");
+    String[] texts = {"total: ", " EUR"};
+    Raw.UNSAFE.putReference(site, fieldOf(site.getClass(), "constants").offset, texts);
+    recipes.addAll(List.of("total: \u0001 EUR"));
+
+    assertThat(isShown(site, length, Level.LINKED, new VmField.Bits(11))).isTrue();
+    assertThat(isShown(site, length, Level.LINKED, new VmField.Bits(PIN))).isFalse();
+  }
+
+  @Test
   void numberInAnArray_isShown_onlyIfTheOperatorSaysSo() {
     Read element = readOf(new VmField.Bits(PIN));
 
@@ -156,7 +170,7 @@ class PrivacyTest {
   }
 
   private boolean isShown(Object holder, VmField field, Level ofHolder, Object value) {
-    Level level = privacy.of(field, holder, ofHolder, readOf(value));
+    Level level = privacy.of(field, holder, ofHolder, readOf(value), recipes);
     return value instanceof VmField.Bits
         ? level.isShown()
         : Privacy.mayBeConstant(value, level, recipes);
@@ -164,7 +178,7 @@ class PrivacyTest {
 
   private Level levelOfStatic(Class<?> holder, String name) {
     VmField field = vm.classOf(holder).field(name);
-    return privacy.of(field, holder, Level.VALUE, readOf(field.read(holder)));
+    return privacy.of(field, holder, Level.VALUE, readOf(field.read(holder)), recipes);
   }
 
   private VmField fieldOf(Class<?> type, String name) {
