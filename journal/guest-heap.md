@@ -37,4 +37,9 @@ No difference shows through the noise but the last. We take that for the old hos
 
 - The runtime's part of the host's heap is a fixed share, not a count. A build that outgrows it makes the host decide again.
 - `-Xmx` no longer bounds the process. `-XX:MaxHeapSize` does.
-- A builder's growth cannot be undone, so it fails the next addition, one step later than under `java`.
+- A builder counts one byte for each character of its capacity, even once it holds wider ones. Noticing that moment would take a look at every addition.
+- An exact census needs up to 32 bytes for each string, box and primitive array. If the host lacks those, the rough count stands, and may be too high.
+
+## A wrong guess
+
+We let a builder's growth pass, and failed the next addition. A model reviewer showed that a guest which caught that error then stayed over its limit for good. The addition is now taken back.

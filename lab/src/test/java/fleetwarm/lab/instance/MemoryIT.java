@@ -70,6 +70,14 @@ class MemoryIT {
           } catch (OutOfMemoryError e) { return count; }
           return count;
         }
+        static StringBuilder text = new StringBuilder("ab");
+        static String grow(int size) {
+          String large = "x".repeat(size), got = "";
+          try { text.append(large); } catch (OutOfMemoryError e) { got += text; }
+          try { text.insert(1, large); } catch (OutOfMemoryError e) { got += text; }
+          try { text.setLength(size); } catch (OutOfMemoryError e) { got += text; }
+          return got + large.length();
+        }
         static int intern(int count) {
           String padding = "x".repeat(10_000);
           for (int i = 0; i < count; i++) (padding + i).intern();
@@ -88,6 +96,7 @@ class MemoryIT {
             case "intern": return "" + intern(size);
             case "count": return "" + count(size);
             case "links": return "" + links(size);
+            case "grow": return grow(size);
             case "list": return "" + list();
             default: try { return "" + list(); } catch (OutOfMemoryError e) { return "too big"; }
           }
@@ -130,6 +139,12 @@ class MemoryIT {
   }
 
   @Test
+  void replay_builderOutgrowsTheHeap_staysAsItWas() throws Exception {
+    assertThat(replay("-Xmx8m", "-Dtier=optimized", "grow 5000000\n"))
+        .containsExactly("ababab5000000");
+  }
+
+  @Test
   void replay_anyTierAndCollector_runsOutAtTheSameObject() throws Exception {
     String requests = "count 100\n".repeat(2000) + "count 9999999\n".repeat(2);
 
@@ -143,10 +158,10 @@ class MemoryIT {
 
   @Test
   void replay_smallObjects_takeWhatTheyDoOnTheStockJvm() throws Exception {
-    int sharedString = 104;
+    int statics = 104 + 64; // A string and a builder.
 
     assertThat(replay("-Xmx8m", "-Dtier=optimized", "links 9999999\n"))
-        .containsExactly("" + ((8 << 20) - sharedString) / 16);
+        .containsExactly("" + ((8 << 20) - statics) / 16);
   }
 
   @Test

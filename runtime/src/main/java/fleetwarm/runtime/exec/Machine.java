@@ -3,7 +3,6 @@ package fleetwarm.runtime.exec;
 import fleetwarm.runtime.HeapLimit;
 import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
-import fleetwarm.runtime.model.Kinds;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.LinkedCode;
 import fleetwarm.runtime.model.Modules;
@@ -142,7 +141,8 @@ public final class Machine {
       throw throwables.make("AbstractMethodError", routine.toString());
     }
     StringBuilder builder = frame.refs[0] instanceof StringBuilder text ? text : null;
-    int capacity = builder == null ? 0 : admitAddition(routine, builder);
+    int capacity = builder == null ? 0 : builder.capacity();
+    int length = builder == null ? 0 : builder.length();
     long result;
     for (boolean first = true; ; first = false) {
       try {
@@ -161,8 +161,10 @@ public final class Machine {
         makeRoom(e, first && frame.repeatable);
       }
     }
-    if (builder != null) {
-      quota.spend(builder.capacity() - capacity);
+    if (builder != null
+        && builder.capacity() > capacity
+        && !quota.take(builder.capacity() - capacity)) {
+      admitGrowth(builder, routine.name.equals("insert") ? (int) frame.prims[1] : length, length);
     }
     Object made = frame.result();
     if (made != null && made != frame.refs[0] && !quota.take(Sizes.ofResult(made))) {
@@ -171,14 +173,14 @@ public final class Machine {
     return result;
   }
 
-  /**
-   * A builder's growth cannot be taken back, so it fails the next addition. Returns its capacity.
-   */
-  private int admitAddition(Routine routine, StringBuilder builder) {
-    if (routine.resultKind == Kinds.REFERENCE) {
-      admit(builder);
+  /** Takes back what was added at {@code at}, if that has made the builder too large. */
+  private void admitGrowth(StringBuilder builder, int at, int oldLength) {
+    try {
+      admitSlowly(builder);
+    } catch (Thrown outOfMemory) {
+      builder.delete(at, at + builder.length() - oldLength).trimToSize();
+      throw outOfMemory;
     }
-    return builder.capacity();
   }
 
   private void admitResult(Frame frame) {

@@ -83,7 +83,7 @@ final class Quota {
       try {
         adopt(new Census(modules, roots, /* exact= */ true));
       } catch (OutOfMemoryError tooManyValues) {
-        // The rough count stands.
+        // The runtime has outgrown its part of the host's heap, so the rough count stands.
       }
     }
     return room() + excess >= 0;
