@@ -1,5 +1,6 @@
 # A JVM service from deploy/service.Dockerfile, beside the nodes of deploy/kubernetes.yaml.
 # docs/deploys.md has the commands for a rollout and a rollback. "v42" stands for the version.
+# "run-0" must be new each time, so that no earlier seeder or Job answers for this one.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -54,7 +55,7 @@ spec:
             - name: FLEETWARM_OPTIONS
               # The build is seeded once the service's own metric has counted so many requests.
               value: >-
-                --seed --name v42 --program service.jar --metrics 0.0.0.0:9404 --requests 20000
+                --seed --name v42 --run run-0 --program service.jar --metrics 0.0.0.0:9404 --requests 20000
                 --counter http://127.0.0.1:8080/actuator/prometheus#http_server_requests_seconds_count{uri="/"}
           ports:
             - {name: http, containerPort: 8080}
@@ -86,7 +87,7 @@ spec:
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: shop-await-v42
+  name: shop-await-run-0
   labels: {stage: seed}
 spec:
   backoffLimit: 0
@@ -105,7 +106,7 @@ spec:
       containers:
         - name: await
           image: fleetwarm:0.1.0
-          args: [await, --name, v42, --timeout, 10m]
+          args: [await, --name, v42, --run, run-0, --timeout, 10m]
           envFrom:
             - configMapRef: {name: shop-fleetwarm}
           securityContext:

@@ -36,6 +36,7 @@ No option was timed; they differ in what can go wrong.
 ## What remains
 
 Evidence is only as good as who gives it. `--while true` vouches for an idle service. With inherited options and no `--program`, a command such as `sleep 30` vouches for a build step that is still running alone.
+That step leaves the notes that a lone service does, so the only cure is to demand `--program` of every image with `FLEETWARM_OPTIONS`. We did not, as a command that really sends traffic cannot end with 0 before the service runs.
 
 ## For seeders that choose themselves
 
@@ -43,5 +44,5 @@ A run with no source of evidence publishes as any other, and one with no name wr
 
 ## The cases
 
-Seven cases showed that some shape of traffic went unseen, and eight that some idle work passed for traffic. With no sensor they all test the same two lines. Four of the first kind and one of the second remain,
-with `--while`. `await-ignores-its-evidence` and `await-ignores-a-guests-evidence` try each source, and its failure, on both runtimes.
+Seven cases showed that some shape of traffic went unseen, and eight that some idle work passed for traffic. With no sensor they all test the same two lines, so we first deleted them. The reviewer objected that a user still meets those programs.
+Jetty's case is back, and most of the others are rows of `await-fails-for-some-traffic` and `await-passes-for-idle-seeder`. An idle row lasts 10 s, where a sensor needed minutes to be fooled. `await-ignores-its-evidence` and `await-ignores-a-guests-evidence` try each source, and its failure, on both runtimes.

@@ -41,6 +41,7 @@ gate() {
 under_load() {
   name=$1 load=$2
   shift 2
+  rm -f answers enough
   start_seeder "$name" --while "$load >answers & $(until_file enough); kill \$!" -- $jvm "$@"
   until [ -s answers ]; do
     kill -0 $seeder || broken "$(cat "$name.log")"
@@ -49,4 +50,6 @@ under_load() {
   until_said "$name" 'waits for .*: [1-9][0-9]* entries'
   : >enough
   gate "after its traffic" 0 'is seeded' --name "$name" --timeout 5m
+  { kill $seeder && wait $seeder; } 2>/dev/null
+  started=${started% *}
 }

@@ -25,6 +25,6 @@ In each, `retire --keep-last 1 --dry-run` chose a service's only build.
 | `deployment-files-run` | As strict, and it now covers a service's keys. |
 | `lib/operator/rig.py` | It only gains a mode and a function. |
 | `SimFollower` | It checks the same, and the pack's key too. The added choice changes each seed's schedule. |
-| `key-reaches-another-service`, `rolling-upgrade-under-load` | New, and they passed. |
+| `key-reaches-another-service`, `rolling-upgrade-under-load` | New, and they passed. The second later got bursts in place of a steady load. Its checks are the same, and publishes are in flight at each stop, but only a trickle meets a node that is slow to start. |
 | `keep-last-spans-all-services` | Unchanged. It passes, and is wrong on ad5bf258. |
 | `rotation-doubles-the-packs` | Unchanged. It passes. It could not run on ad5bf258 from this checkout, and the reason was not looked into. |

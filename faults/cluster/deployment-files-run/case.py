@@ -121,7 +121,7 @@ def roll_out():
 
     seeder = start_pod(("Deployment", "shop-seeder"), "seeder", "seeder")
     wait_for_probes(seeder)
-    job = start_pod(("Job", "shop-await-v42"), "await", "await")
+    job = start_pod(("Job", "shop-await-run-0"), "await", "await")
     while job.process.poll() is None:
         answer = get(seeder, seeder.ports["http"], "/")
     assert job.process.returncode == 0, "the job failed"

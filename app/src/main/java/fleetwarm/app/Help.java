@@ -150,7 +150,7 @@ final class Help {
       More options may stand in FLEETWARM_OPTIONS, with quotes around a value that has spaces.
 
       Examples:
-        fleetwarm java --seed --name v42 --while ./load.sh -- -XX:+UseG1GC -jar shop.jar
+        fleetwarm java --seed --name v42 --run 1187 --while ./load.sh -- -XX:+UseG1GC -jar shop.jar
         fleetwarm java -- -XX:+UseG1GC -jar shop.jar
       """;
 

@@ -23,10 +23,11 @@ import picocli.CommandLine.Spec;
           + "has saved its code.",
       "The seeder's --while, --requests or --batch says who vouches, or else 'fleetwarm vouch' does. "
           + "The exit status is 0 once the build is seeded, and otherwise 1, with the reason.",
-      "If a name is used again, give the seeder and this command a new --run each time."
+      "Give the seeder and this command a new --run each time. Without it, an earlier seeder of that name can answer for one that is late."
     },
     footerHeading = "%nExample:%n",
-    footer = "  fleetwarm await --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --timeout 10m")
+    footer =
+        "  fleetwarm await --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --run 1187 --timeout 10m")
 final class AwaitCommand implements Callable<Integer> {
   private static final int POLL_MS = 250;
 

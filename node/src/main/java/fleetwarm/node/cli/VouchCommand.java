@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
           + "count for a seeder that starts later, and needs a key that may publish."
     },
     footerHeading = "%nExample:%n",
-    footer = "  fleetwarm vouch --cache a:7400,b:7400,c:7400 --name pay-1.4.2")
+    footer = "  fleetwarm vouch --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --run 1187")
 final class VouchCommand implements Callable<Integer> {
   @Mixin CacheOptions cache = new CacheOptions();
   @Mixin RunOptions run = new RunOptions();
