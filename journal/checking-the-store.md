@@ -44,10 +44,18 @@ If that matters, larger tables are the first thing to try.
 All tables being open takes descriptors. Refusing to start without enough for the whole quota would have stopped every node under `ulimit -n 4096`, however small its store.
 So a node lowers its quota to what fits, and refuses to start only if the tables that it has do not fit.
 
+## A table that is deleted while it is written
+
+RocksDB opens a new table by its name once it has written it. If that failed, it refused all commits, so the node stopped and closed the deleted tables that its peers needed.
+`faults/disk/table-deleted-while-it-is-written` lost every entry that way. A node cannot just serve on without commits, since it must store a restarted peer's incarnation.
+
+The Java library can neither resume nor overrule the error. Without `paranoid_checks` RocksDB goes on, but it would then also skip a log that it cannot read at a start, and the option cannot be changed while the store is open.
+So a start opens the store twice: with the checks to recover it, and without them to run. The node hears of each background failure and stops as before, unless it lacks files.
+The second opening costs a start its syncs again. With syncs of 13 s, `faults/disk/slow-disk-never-opens` takes 204 s.
+
 ## What is left
 
 - Damage inside a table that keeps its size is found by the next read of that block, or by the scrubber after a start. Reading every table for each commit is not possible.
-- A table that is deleted while RocksDB is writing it fails the write, and the node stops. If that happens to a majority together, entries are lost.
 
 ## Wrong guesses
 

@@ -1,9 +1,8 @@
 import os
 import signal
 import subprocess
-from pathlib import Path
 
-from rig import WORK, Clients, Rig, case, could_not_run
+from rig import HERE, WORK, Clients, Rig, case, could_not_run
 
 HOLD = WORK / "hold"
 
@@ -39,7 +38,7 @@ def loses(title, fault):
 
 
 def main():
-    source = Path(__file__).with_name("hold.c")
+    source = HERE / "hold.c"
     subprocess.run(["gcc", "-O1", "-shared", "-fPIC", "-o", WORK / "disk.so", source], check=True)
     os.environ["HOLD"] = str(HOLD)
     if loses("control, no fault", lambda file: None):

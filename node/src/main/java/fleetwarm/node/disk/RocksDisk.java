@@ -147,19 +147,25 @@ public final class RocksDisk implements Disk, AutoCloseable {
         throw e;
       }
       Path aside = folder.setStoreAside();
+      tuning.backgroundFailure.forget();
       log.accept("the store is damaged (" + e.getMessage() + "); moved it to " + aside);
       return open(options, scrubMs);
     }
   }
 
+  /**
+   * With its paranoid checks, RocksDB takes no commit after a failed flush or compaction, and
+   * {@link #takeStock} must decide that. Without them it would skip a log that it cannot read. They
+   * cannot be switched, so the store is recovered with them, and then opened again.
+   */
   private Opened open(Options options, long scrubMs) throws RocksDBException, IOException {
-    RocksDB db;
-    waits.beginSteps();
+    boolean lacksRoom = options.disableAutoCompactions();
     try {
-      db = RocksDB.open(options, folder.store().toString());
+      open(options.setParanoidChecks(true).setDisableAutoCompactions(true)).close();
     } finally {
-      waits.endSteps();
+      options.setParanoidChecks(false).setDisableAutoCompactions(lacksRoom);
     }
+    RocksDB db = open(options);
     try {
       Scrubber scrubber = new Scrubber(db, options, folder.store(), waits);
       scrubber.readAtStart(scrubMs);
@@ -172,12 +178,25 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
   }
 
+  private RocksDB open(Options options) throws RocksDBException {
+    waits.beginSteps();
+    try {
+      return RocksDB.open(options, folder.store().toString());
+    } finally {
+      waits.endSteps();
+    }
+  }
+
   private void keepUp(long delayNs, Chore chore) {
     Runnable task =
         () -> {
           try {
             chore.run();
-          } catch (RocksDBException | IOException e) {
+          } catch (RocksDBException e) {
+            if (!upkeep.isShutdown()) {
+              tuning.backgroundFailure.note(e);
+            }
+          } catch (IOException e) {
             if (!upkeep.isShutdown()) {
               stop(failure("upkeep of the store failed", e));
             }
@@ -368,6 +387,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     if (!mark.isInPlace()) {
       throw new DiskException("the store has been deleted or replaced in " + folder.store());
     }
+    RocksDBException failed = tuning.backgroundFailure.first();
     Inventory.Flaw flaw = inventory.findFlaw(hasWritten);
     if (flaw != null && flaw.isMendable()) {
       log.accept("mending the store: " + flaw.words());
@@ -378,6 +398,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
       log.accept("the next start would set the store aside: " + flaw.words());
     }
     lacksFiles = flaw != null;
+    // To stop would close tables that may have no other copy.
+    if (failed != null && !lacksFiles) {
+      throw failure("upkeep of the store failed", failed);
+    }
   }
 
   /** Makes a table of what the logs should hold, and a new log, manifest and {@code CURRENT}. */

@@ -1,5 +1,6 @@
 package fleetwarm.node.disk;
 
+import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -19,9 +20,12 @@ final class Tuning implements AutoCloseable {
   private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(10);
 
+  final BackgroundFailure backgroundFailure = new BackgroundFailure();
+
   final Options options =
       withSmallCompactions(withUnchangingManifests())
           .setCreateIfMissing(true)
+          .setListeners(List.of(backgroundFailure))
           // A torn last write is normal after a power loss, so recovery stops at the first bad
           // record. The commit mark shows if that lost anything that had been synced.
           .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
@@ -75,6 +79,7 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    backgroundFailure.close();
     filter.close();
     cache.close();
   }
