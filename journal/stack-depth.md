@@ -9,7 +9,8 @@ so can be larger than the interpreter's. And the two tripwires discarded all com
 | --- | --- |
 | Look for a cycle within one compile | The design so far. It was mended twice, and cannot see a cycle through a call that is not inlined. |
 | Give threads 8 MB | A model reviewer tried it. One method reached 59,026 levels compiled in 1 MB, and 23,012 interpreted in 8 MB. Threads with their own size ignore it. |
-| Compile again with less inlining | Not built. The method would be slower for good, where a refused one is only late. |
+| Compile again with less inlining | Not built, as the method would be slower for good. So is a refused one, as it turned out. |
+| Allow frames of twice the size, and double each thread's stack in a hook | Not built. No refused frame of payments or documents was that large. The main thread exists before the agent, so the launcher would have to size its stack. |
 | **Refuse every frame that is larger at any call** | Chosen. Code that calls nothing is on a stack only once, so it may be as large as it likes. |
 
 A seeder of each sample got 60,000, 16,000 or 12,000 requests, and then an instance got the same. Each figure is one run with the serial collector, on three busy cores. A seeder's
@@ -23,7 +24,8 @@ counts vary with the load, so gaps of a few percent in the last two rows say not
 
 **Wrong guess.** One or two compiles in a hundred sounded like nothing. But they are large methods, and many are hot: Jackson's `ReaderBasedJsonParser.nextToken`, H2's `Comparison.getValue`,
 `Cursor.hasNext` and `IndexCursor.find`, `Formatter.parse`, Gson's `JsonWriter.value`, jsoup's `Tokeniser.emit`, CommonMark's `DocumentParser.parse` and the samples' own `Main.answer`
-and `Main.handle`. Each instance's C2 compiles them, so the cost should fall on the start and not on steady speed. Neither was timed.
+and `Main.handle`. I also guessed that this would cost only the start, as each instance's C2 compiles them. But it compiles them worse than the seeder did, since their callees' shared code
+collects no profile, and is not inlined if it has over 35 bytes. After 240,000 requests to payments, 20 of 40 refused methods had C2's code, 10 had C1's and 10 had none of their own.
 
 In payments and documents the worst call was always one of the compiled method's own, and the frame was 1 to 15 words too large. In 30 of 101 methods it was one word.
 

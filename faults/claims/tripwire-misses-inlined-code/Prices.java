@@ -2,12 +2,12 @@
 public class Prices implements java.util.function.IntFunction<String> {
   @Override
   public String apply(int coupons) {
-    return Coupons.apply(coupons);
+    return Coupons.redeem(coupons);
   }
 }
 
 class Coupons {
-  static String apply(int coupons) {
+  static String redeem(int coupons) {
     try {
       return coupons == 0 ? "full price" : Discount.name();
     } catch (NoClassDefFoundError e) {
