@@ -16,6 +16,6 @@ Taking back the service's own option would change what it does.
 
 An agent in C would be free of the second refusal, and the JVM refuses that too when it writes an archive.
 
-**Fix.** The variable for an unchanged command is now `LD_PRELOAD`, which [leads to the launcher](../compiled-launcher.md#a-variable-for-an-unchanged-command) and its checks. The case uses that. An agent that is named by hand still stops such a JVM, as an empty one does: `JDK_JAVA_OPTIONS=-javaagent:empty.jar java -XX:ArchiveClassesAtExit=new.jsa -jar app.jar` ends with 1.
+**Fix.** The variable for an unchanged command is now `LD_PRELOAD`, which [leads to the launcher](../compiled-launcher.md#a-variable-for-an-unchanged-command) and its checks. The case uses that. An agent that is named by hand still stops such a JVM, as an empty one does: `JDK_JAVA_OPTIONS=-javaagent:empty.jar java -XX:ArchiveClassesAtExit=new.jsa -jar app.jar` ends with 1. `named-agent-stops-the-start` keeps that open.
 
 **Test.** `faults/launcher/variable-stops-the-start`.

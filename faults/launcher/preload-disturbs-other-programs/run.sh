@@ -33,5 +33,24 @@ done
 
 mkdir lib && cp "$ours" lib
 other='' preload=$work/lib/libfleetwarm.so
-both 'without the rest of the installation' 0 "$bin/java" $jvm -jar app.jar
+both 'without the rest of the installation' 1 "$bin/java" $jvm -jar app.jar
+cp -R "$installed/conf" "$installed"/lib/portable/* .
+both 'beside the portable scripts' 1 "$bin/java" $jvm -jar app.jar
+
+cp "$installed/fleetwarm" . && cp -R "$installed/lib/hotspot" lib
+for file in conf/java.options lib/hotspot/boot/agent.jar; do
+  mv $file away
+  both "without $file" 1 "$bin/java" $jvm -cp app.jar Hello
+  mv away $file
+done
+mkdir a:b && mv fleetwarm conf lib a:b && ln -s a:b/lib/libfleetwarm.so .
+preload=$work/libfleetwarm.so
+both 'through a link to a path with a colon' 1 "$bin/java" $jvm -cp app.jar Hello
+grep -qF "':'" got.err || { echo "the link did not lead to the launcher" >>report && wrong=1; }
+
+echo 'void main() throws Exception { IO.print(Files.readString(Path.of("/proc/self/comm"))); }' >Name.java
+compile classes Name.java
+ln -s "$bin/java" shopd
+preload=$ours
+both "the name of a process that a link has started" 0 FLEETWARM_CACHE= ./shopd $jvm -cp classes Name
 finish

@@ -71,8 +71,8 @@ static bool locale_is_utf8(void) {
 static Obstacle obstacle_in_path(const char *agent) {
   if (!is_readable_file(agent)) {
     return OBSTACLE("fleetwarm was not built, or was built without a JDK 25");
-  } else if (strchr(agent, '=')) {
-    return OBSTACLE("the JVM takes no agent from a path with '='", agent);
+  } else if (strpbrk(agent, "=:")) {
+    return OBSTACLE("the JVM takes no agent from a path with '=' or ':'", agent);
   } else if (!is_utf8(agent, 3)) {  // The JVM reads it as modified UTF-8.
     return OBSTACLE("the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path",
                     agent);
@@ -82,9 +82,21 @@ static Obstacle obstacle_in_path(const char *agent) {
   return NO_OBSTACLE;
 }
 
+// The JVM would stop for any of these.
+static Obstacle missing_file(const char *home) {
+  const char *const *name =
+      ITEMS("conf/java.options", "conf/seeder.options", "lib/hotspot/boot/agent.jar");
+  for (; *name; name++) {
+    const char *path = format("%s/%s", home, *name);
+    if (!is_readable_file(path)) return OBSTACLE("the installation lacks a file", path);
+  }
+  return NO_OBSTACLE;
+}
+
 Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm) {
   Obstacle obstacle = obstacle_in_jdk(jdk);
   if (!obstacle.why) obstacle = obstacle_in_path(agent_in(home));
+  if (!obstacle.why) obstacle = missing_file(home);
   if (obstacle.why) return obstacle;
   if (jdk->is_linked) note_built_in_options(jdk, jvm);
   return obstacle_in(jvm);

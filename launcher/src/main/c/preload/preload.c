@@ -4,15 +4,19 @@
 #include "preload.h"
 
 #include <dlfcn.h>
+#include <elf.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
-// Only the JDK's commands have the first, and before glibc 2.34 few programs had the second.
+// Only the JDK's commands have the first, and an old glibc may lack the others.
 extern int JLI_Launch(void) __attribute__((weak));
 #pragma weak dladdr
+#pragma weak getauxval
 
 enum { OWN_WORDS = 3 };
 
@@ -50,18 +54,38 @@ static void hand_over(char *launcher, char *java) {
   free(line);
 }
 
-__attribute__((constructor)) static void start(void) {
-  if (!JLI_Launch || !dladdr) return;
-  // The launcher takes us out of this variable. Loaded in another way, we would loop for ever.
-  const char *all = getenv("LD_PRELOAD");
-  char java[PATH_MAX] = "", launcher[PATH_MAX];
+// Fills in PATH_MAX bytes at most. The script of lib/portable will not do.
+static int find_launcher(char *launcher) {
+  char library[PATH_MAX], start[SELFMAG];
   Dl_info own;
-  if (!all || !end_of_preload(all) || !dladdr(PRELOADED, &own)) return;
+  if (!dladdr(PRELOADED, &own) || !realpath(own.dli_fname, library)) return 0;
+  int folder = (int)(strrchr(library, '/') - library);
+  if (snprintf(launcher, PATH_MAX, "%.*s/../fleetwarm", folder, library) >= PATH_MAX) return 0;
+  int descriptor = open(launcher, O_RDONLY);
+  if (descriptor < 0) return 0;
+  ssize_t length = read(descriptor, start, SELFMAG);
+  close(descriptor);
+  return length == SELFMAG && memcmp(start, ELFMAG, SELFMAG) == 0;
+}
+
+// A process is named after the path by which it was started, and that may be a link's.
+static char *as_started(char *java) {
+  char real[PATH_MAX], *path = (char *)getauxval(AT_EXECFN);
+  return path && strchr(path, '/') && realpath(path, real) && strcmp(real, java) == 0 ? path : java;
+}
+
+__attribute__((constructor)) static void start(void) {
+  char java[PATH_MAX] = "", launcher[PATH_MAX];
+  if (!JLI_Launch || !dladdr || !getauxval) return;
   if (readlink("/proc/self/exe", java, sizeof java - 1) <= 0) return;
-  const char *command = strrchr(java, '/'), *name = strrchr(own.dli_fname, '/');
-  if (!command || !name || strcmp(command, "/java") != 0) return;
-  int folder = (int)(name - own.dli_fname);
-  if (snprintf(launcher, PATH_MAX, "%.*s/../fleetwarm", folder, own.dli_fname) < PATH_MAX) {
-    hand_over(launcher, java);
-  }
+  const char *command = strrchr(java, '/'), *all = getenv("LD_PRELOAD");
+  if (!command || strcmp(command, "/java") != 0) return;
+  // The launcher takes us out of this variable. Loaded in another way, we would loop for ever.
+  if (all && end_of_preload(all) && find_launcher(launcher)) hand_over(launcher, as_started(java));
+  sighandler_t on_pipe = signal(SIGPIPE, SIG_IGN), on_size = signal(SIGXFSZ, SIG_IGN);
+  dprintf(STDERR_FILENO,
+          "fleetwarm: running as plain java: LD_PRELOAD must hold the path of lib" PRELOAD_NAME
+          " in an installation with a compiled launcher\n");
+  signal(SIGPIPE, on_pipe);
+  signal(SIGXFSZ, on_size);
 }
