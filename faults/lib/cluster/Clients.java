@@ -61,7 +61,6 @@ public final class Clients {
   static final Map<String, FleetKey> keys = new ConcurrentHashMap<>();
   static final Map<FleetKey, FleetKey> readers = new ConcurrentHashMap<>();
   static final Map<FleetKey, Sealer> sealers = new ConcurrentHashMap<>();
-  static final Map<Hash, FleetKey> owners = new ConcurrentHashMap<>();
   static PrintStream record;
 
   final String group;
@@ -469,7 +468,8 @@ public final class Clients {
         name == null
             ? new Request.FetchRoutine(hash(build), what, "", 1_024)
             : new Request.FetchName(hash(build), name);
-    return outcome("ask", began, node.port(), build, what, post(node, request, ms, null));
+    return outcome(
+        "ask", began, node.port(), build, what, post(keyOf(build), node, request, ms, null));
   }
 
   static String outcome(
@@ -493,8 +493,7 @@ public final class Clients {
    * One request on the wire. Null if no answer came. The frames after the first go to `segments`.
    */
   static Answer post(Address node, Request request, int ms, List<Segment> segments) {
-    FleetKey owner = owners.get(((Request.OfBuild) request).fingerprint());
-    return post(owner, node, request, ms, segments);
+    return post(key, node, request, ms, segments);
   }
 
   static Answer post(FleetKey held, Address node, Request request, int ms, List<Segment> segments) {
@@ -544,7 +543,7 @@ public final class Clients {
             double began = now();
             var follow =
                 new Request.Follow(hash(build), "", new Cursor(reader.chain(), position), 0);
-            if (post(at, follow, 3_000, segments) instanceof Answer.Segments head) {
+            if (post(keyOf(build), at, follow, 3_000, segments) instanceof Answer.Segments head) {
               String got =
                   segments.stream()
                       .flatMap(s -> reader.read(s).stream())
@@ -737,11 +736,8 @@ public final class Clients {
   static Hash hash(String build) {
     Hash code = Hash.of(build.substring(build.indexOf('/') + 1).getBytes(UTF_8));
     // A config puts the code into the key's service, and calls nobody.
-    Hash placed =
-        new CacheClient.Config(Address.parseList("127.0.0.1:1"), keyOf(build), code, "")
-            .fingerprint();
-    owners.put(placed, keyOf(build));
-    return placed;
+    return new CacheClient.Config(Address.parseList("127.0.0.1:1"), keyOf(build), code, "")
+        .fingerprint();
   }
 
   static String name(Hash hash) {
