@@ -3,8 +3,9 @@
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/../agent-takes-the-last-of-the-heap/Brim.java"
 
+# A full heap may or may not use its second survivor space, so that is smaller than what the agent takes.
 fill() {
-  jvm="-XX:+UseSerialGC -Xms$1 -Xmx$1 -Xmn8m -XX:MarkSweepDeadRatio=0 -cp classes"
+  jvm="-XX:+UseSerialGC -Xms$1 -Xmx$1 -Xmn8m -XX:SurvivorRatio=126 -XX:MarkSweepDeadRatio=0 -cp classes"
   plain Brim 10000000
   most=$(head -1 expected)
   printf '%s\nexit 0\n' $((most - 100)) >expected

@@ -2,7 +2,7 @@
 # conda-forge's openjdk 25.0.2 has its symbol table, but cannot seed, as it has no DirectiveSet::matches_inline.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
-other=${OTHER_JDK-}
+other=${OTHER_JDK:-/none}
 [ -x "$other/bin/java" ] || broken "run 'micromamba create -y -p DIR -c conda-forge openjdk=25.0.2' and set OTHER_JDK=DIR/lib/jvm"
 service Main
 seed -jar Main.jar

@@ -130,8 +130,6 @@ final class JdkClasses {
       java.util.LinkedHashMap$LinkedValueIterator
       java.util.LinkedHashMap$LinkedValues
       java.util.NoSuchElementException
-      java.util.ReverseOrderListView
-      java.util.ReverseOrderListView$Rand
       java.util.StringTokenizer
       java.util.TreeMap$Entry
       java.util.TreeMap$EntryIterator
