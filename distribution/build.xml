@@ -4,6 +4,16 @@
 <project>
   <property name="programs" value="fleetwarm,bin/java,lib/portable/**"/>
 
+  <macrodef name="note-length">
+    <attribute name="file"/>
+    <sequential>
+      <length property="bytes.@{file}">
+        <fileset dir="${fleetwarm.home}" includes="lib/hotspot/@{file}"/>
+      </length>
+      <echo file="${fleetwarm.home}/lib/hotspot/lengths" append="true" message="${bytes.@{file}} @{file}${line.separator}"/>
+    </sequential>
+  </macrodef>
+
   <target name="product">
     <!-- Deleted, not overwritten: running processes keep the files that they opened. -->
     <delete includeemptydirs="true" quiet="true">
@@ -28,6 +38,10 @@
     <copy todir="${fleetwarm.home}/lib/hotspot">
       <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
     </copy>
+    <!-- By these the launcher knows a copy that was cut short, which would stop the JVM. -->
+    <note-length file="agent.jar"/>
+    <note-length file="boot/agent.jar"/>
+    <note-length file="heap.so"/>
     <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">
       <fileset dir="${fleetwarm.home}" includes="lib/instance.jar,conf/instance.options"/>
     </checksum>

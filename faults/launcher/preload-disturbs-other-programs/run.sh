@@ -43,6 +43,11 @@ for file in conf/java.options lib/hotspot/boot/agent.jar; do
   both "without $file" 1 "$bin/java" $jvm -cp app.jar Hello
   mv away $file
 done
+for file in lib/hotspot/agent.jar lib/hotspot/heap.so; do
+  truncate -s 100 $file
+  both "$file is cut short" 1 "$bin/java" $jvm -cp app.jar Hello
+  cp "$installed/$file" $file
+done
 mkdir a:b && mv fleetwarm conf lib a:b && ln -s a:b/lib/libfleetwarm.so .
 preload=$work/libfleetwarm.so
 both 'through a link to a path with a colon' 1 "$bin/java" $jvm -cp app.jar Hello

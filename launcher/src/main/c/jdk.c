@@ -1,5 +1,6 @@
 #include "jdk.h"
 
+#include <stdlib.h>
 #include <string.h>
 #include <sys/utsname.h>
 
@@ -82,13 +83,21 @@ static Obstacle obstacle_in_path(const char *agent) {
   return NO_OBSTACLE;
 }
 
-// The JVM would stop for any of these.
+// The JVM would stop in an installation whose copying was broken off.
 static Obstacle missing_file(const char *home) {
   const char *const *name =
-      ITEMS("conf/java.options", "conf/seeder.options", "lib/hotspot/boot/agent.jar");
+      ITEMS("conf/java.options", "conf/seeder.options", "lib/hotspot/lengths");
   for (; *name; name++) {
     const char *path = format("%s/%s", home, *name);
     if (!is_readable_file(path)) return OBSTACLE("the installation lacks a file", path);
+  }
+  List lengths = split(read_file(format("%s/lib/hotspot/lengths", home), NULL), '\n');
+  for (size_t i = 0; i < lengths.count; i++) {
+    const char *path = format("%s/lib/hotspot/%s", home, after(lengths.items[i], ' '));
+    size_t length;
+    read_file(path, &length);
+    if (length != strtoul(lengths.items[i], NULL, 10))
+      return OBSTACLE("a file of the installation is missing or cut short", path);
   }
   return NO_OBSTACLE;
 }

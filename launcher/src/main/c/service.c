@@ -45,8 +45,7 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (own->seeds && may_limit_avx(jdk, jvm)) ADD(command, format("@%s/conf/seeder.options", home));
   if (*own->aot) add_aot_cache(command, own->aot, jdk, jvm);
   // This puts the agent's heap on top of the service's.
-  const char *heap = format("%s/heap.so", folder_of(agent_in(home)));
-  if (is_readable_file(heap)) ADD(command, format("-agentpath:%s", heap));
+  ADD(command, format("-agentpath:%s/heap.so", folder_of(agent_in(home))));
   add_agent(command, agent_in(home), jvm, own);
 }
 
