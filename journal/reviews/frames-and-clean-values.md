@@ -22,3 +22,4 @@ Speed was not measured.
 | `OrdinaryJavaIT`, `literal-outlives-its-plugin` | As strict. Unused locals change no instruction, and every method must still get shared code. |
 | `JvmSecretsIT` | Stricter. The form that is now shared must show no secret, and a new form must still be refused. |
 | The analyser's unit tests | They tested deleted code. `secret-in-a-handle-or-a-table-is-published` covers what replaces it, and fails on the last release. |
+| `tripwire-misses-inlined-code` | One method was renamed after the case failed under load. Read only: it still inlines the failing instruction from another class. The old form is kept as an open case, whose script first shows plain `java` giving the same wrong answer. |
