@@ -21,7 +21,7 @@ ignored signals, with 16 descriptors, on JDK 17, and from a mount without the ri
 
 ## What was found
 
-These went to the launcher's author. The files in `journal/bugs` say what became of them.
+The launcher's author has since fixed these, but for the cut files and the AOT key.
 
 - With the portable scripts in place, `LD_PRELOAD` kept the service from starting.
 - A colon in the installation's path stopped the JVM. So did an installation without `conf/java.options` or `boot/agent.jar`, or with a cut `heap.so` or `agent.jar`.
@@ -38,4 +38,5 @@ These verdicts come from reading each script against that of ad5bf258.
 | `emoji-in-path-stops-the-start` | Stricter. The name must reach the cache whole, and one that is not UTF-8 must still be refused. |
 | `launcher-splits-words-differently` | Stricter. It has the same seed and words, as many again, and no longer maps tabs to spaces. |
 | `launcher-starts-another-service` | Stricter. It has more ways in, and no longer excuses lost names or order. |
-| `variable-stops-the-start` | As strict for the variable that the manual now gives. The old recipe with `JDK_JAVA_OPTIONS` still stops those starts, and this case no longer shows it. |
+| `variable-stops-the-start` | As strict for the variable that the manual now gives. The old recipe with `JDK_JAVA_OPTIONS` still stops those starts, which the open case `named-agent-stops-the-start` now shows. |
+| `preload-disturbs-other-programs` | As strict. A library without the rest of its installation must now print one line instead of none, as the manual promises for every plain start. |

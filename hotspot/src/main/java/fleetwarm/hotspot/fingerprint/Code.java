@@ -125,8 +125,8 @@ final class Code implements Roots {
       AllCode reader = new AllCode();
       add(Tree.digest(root, inode, reader, launch.declared));
       followsTree = true;
-      for (List<File> classPath : reader.classPaths.values()) {
-        for (File named : classPath) {
+      for (Map.Entry<String, List<File>> classPath : reader.classPaths.entrySet()) {
+        for (File named : classPath.getValue()) {
           addNamed(named);
         }
       }
