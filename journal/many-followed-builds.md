@@ -19,6 +19,8 @@ A channel with only polls is small, and the limit on connections bounds their nu
 
 A channel is no longer closed for the count while an instance waits for its pack. Otherwise more than 256 builds that boot together would cancel each other's packs.
 
+In one run of `faults/lib/many-builds` on three cores, a lone node with 2,000 followed builds used 0.21 cores, as with 50 builds. The slowest of 100 entries reached its follower in 148 ms.
+
 ## The census
 
 A node told `status` of its 1,024 largest groups of instances, and dropped the rest without a word. The limit was needless: 50,000 connections make at most 50,000 groups, which is about 8 MB of a frame's 16.
