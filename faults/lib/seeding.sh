@@ -37,12 +37,13 @@ gate() {
   compare "$gate_title: $(cat await.out)"
 }
 
-# under_load NAME LOAD JAVA_ARGUMENT...: await must pass once the command LOAD, which prints its answers, is over.
+# under_load NAME LOAD JAVA_ARGUMENT...: await must pass once the --while command ends, which has started LOAD.
+# That prints its answers. It goes on until the verdict, as some servers die if their client does.
 under_load() {
   name=$1 load=$2
   shift 2
   rm -f answers enough
-  start_seeder "$name" --while "$load >answers & $(until_file enough); kill \$!" -- $jvm "$@"
+  start_seeder "$name" --while "$load >answers & $(until_file enough); echo \$! >load.pid" -- $jvm "$@"
   until [ -s answers ]; do
     kill -0 $seeder || broken "$(cat "$name.log")"
     sleep 0.1
@@ -50,6 +51,6 @@ under_load() {
   until_said "$name" 'waits for .*: [1-9][0-9]* entries'
   : >enough
   gate "after its traffic" 0 'is seeded' --name "$name" --timeout 5m
-  { kill $seeder && wait $seeder; } 2>/dev/null
+  { kill $seeder "$(cat load.pid)" && wait $seeder; } 2>/dev/null
   started=${started% *}
 }

@@ -1,16 +1,17 @@
 # Review: a key for each service
 
-A model that wrote none of this change read it, and tried it with the real commands on one node. It did not try the service's quota or forged frames, and only read the derivation of keys.
+A model that wrote none of this change read it, and tried it with the real commands on one node. It did not try forged frames, and only read the derivation of keys.
 
 ## What held
 
 - `keygen` refuses bad names, another service's key and a reader's key, and leaves no file.
 - Another service, also one whose name differs only in case, sees nothing of a build in `status` or in its cold start's message. Nor does a reader of ad5bf258.
 - A reader cannot pin or retire, and `--service` does not widen a key. The tools of ad5bf258 refuse a service's key file.
+- A service over its quota saves nothing, and `await` says why. It can still pin and retire, and another service seeds meanwhile.
 
 ## Findings
 
-In each, `retire --keep-last 1 --dry-run` chose a service's only build.
+In each, `retire --keep-last 1 --dry-run` chose a service's only build. All four are fixed, as a second run of the same commands showed.
 
 1. With a service's key, the build of a probe that had inherited `--seed` took the one place.
 2. Two programs that the small runtime of ad5bf258 had seeded, as `v5` and `v7`, counted as one, since neither has a main class in its notes.
