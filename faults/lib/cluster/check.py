@@ -8,6 +8,7 @@ Besides what Clients.java writes, a record has these lines from load.py:
   maybe FROM TO -            some node may have been unconfirmed
   ready FROM TO PORT STATUS  an answer of /ready
   control FROM TO            a fetch from a one-node cache with no faults, on the same cores
+  lag FROM TO                the proxies were behind; it is shown beside a late answer, and excuses none
   instance AT KIND WANTED GOT INSTALLED, expect AT PROMISE OK WORDS, crash AT WORDS
 """
 import bisect
@@ -88,7 +89,9 @@ class Record:
             noisy = any(a < ended and float(b) > first and float(b) - a > 300 for a, b in self.rows["control"])
             self.counts["late beside a slow control"] += noisy
             if not noisy:
-                self.breach(f"B7/C5 {kind} within 2 s", ended - 1, f"{what}: {waited:.0f} ms")
+                lag = sum(max(0, min(float(b), ended) - max(a, first)) for a, b in self.rows["lag"])
+                words = f"{what}: {waited:.0f} ms, while the proxies lagged for {lag:.0f}"
+                self.breach(f"B7/C5 {kind} within 2 s", ended - 1, words)
 
     def returned(self, build, digest, began):
         e = self.entries.get(digest)

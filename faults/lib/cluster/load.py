@@ -2,6 +2,7 @@
 
 Usage: load.py LAUNCHER [NODES [SEED [FAULT...]]]. RECORD=FILE keeps the record, and KEEP=1 all files.
 """
+import asyncio
 import errno
 import json
 import random
@@ -18,7 +19,7 @@ import subprocess
 import sys
 import threading
 
-from rig import Clients, FAR, HERE, JAVA, NEAR, Path, Rig, TWIN, WORK, case, fingerprint, now, spawn
+from rig import Clients, FAR, HERE, JAVA, NEAR, Path, Rig, TWIN, WORK, case, fingerprint, loop, now, spawn
 
 GROUPS = {NEAR: "near", FAR: "far"}
 
@@ -389,6 +390,14 @@ def watch_readiness(t, slot):
         t.note("ready", began, now(), t.port(slot), status)
 
 
+def watch_proxies(t):
+    while not t.done.wait(0.01):
+        began = now()
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0), loop).result()
+        if now() - began > 20:
+            t.note("lag", began, now())
+
+
 def control(t):
     clients = Clients(Rig(1), "64m")
     (digest,) = clients("publish", "control", "*", 1, 100)
@@ -410,7 +419,7 @@ def main(count="3", seed=None, *names):
     pinned = t.admin("pin", "--service", "pay", t.pinned)
     assert pinned.returncode == 0, pinned.stderr
     t.clients("builds", "pay/blue", "shop/blue")  # The same code as "blue".
-    jobs = [(instances, service), (control,), (operator,), *((watch_readiness, slot) for slot in t.members)]
+    jobs = [(instances, service), (control,), (operator,), (watch_proxies,), *((watch_readiness, slot) for slot in t.members)]
     threads = [threading.Thread(target=job, args=[t, *more], daemon=True) for job, *more in jobs]
     for thread in threads:
         thread.start()
