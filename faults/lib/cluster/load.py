@@ -419,7 +419,13 @@ def main(count="3", seed=None, *names):
     pinned = t.admin("pin", "--service", "pay", t.pinned)
     assert pinned.returncode == 0, pinned.stderr
     t.clients("builds", "pay/blue", "shop/blue")  # The same code as "blue".
-    jobs = [(instances, service), (control,), (operator,), (watch_proxies,), *((watch_readiness, slot) for slot in t.members)]
+    jobs = [
+        (instances, service),
+        (control,),
+        (operator,),
+        (watch_proxies,),
+        *((watch_readiness, slot) for slot in t.members),
+    ]
     threads = [threading.Thread(target=job, args=[t, *more], daemon=True) for job, *more in jobs]
     for thread in threads:
         thread.start()
