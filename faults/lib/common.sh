@@ -6,7 +6,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 launcher=$(cd "$(dirname "${1:?usage: run.sh FLEETWARM_LAUNCHER}")" && pwd)/$(basename "$1")
 bin=${JAVA_HOME:?name a JDK 25 in JAVA_HOME}/bin
 work=$(mktemp -d) node='' wrong=0
-trap '[ -z "$node" ] || { kill "$node"; wait "$node"; } 2>/dev/null; [ -n "${KEEP-}" ] || rm -rf "$work"' EXIT
+trap '[ -z "$node" ] || { end_children TERM "$node"; wait "$node"; } 2>/dev/null; [ -n "${KEEP-}" ] || rm -rf "$work"' EXIT
 trap 'exit 2' HUP INT TERM
 cd "$work" || exit 2
 : >report
@@ -15,6 +15,15 @@ cd "$work" || exit 2
 broken() {
   echo "the case could not run: $*"
   exit 2
+}
+
+# end_children SIGNAL ID...: spares each id that is no longer a child's, since ids are soon used again.
+end_children() {
+  signal=$1
+  shift
+  for child; do
+    if grep -qs "^PPid:.$$\$" "/proc/$child/status"; then kill -s "$signal" "$child" 2>/dev/null; fi
+  done
 }
 
 export FLEETWARM_KEY_FILE="$work/key" FLEETWARM_CACHE

@@ -7,7 +7,7 @@ wait "$node" 2>/dev/null
 node=''
 FLEETWARM_CACHE=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
 n0='' n1='' n2=''
-trap 'kill $n0 $n1 $n2 2>/dev/null; wait; rm -rf "$work"' EXIT
+trap 'end_children TERM $n0 $n1 $n2; wait; rm -rf "$work"' EXIT
 start() {
   "$launcher" node --listen "127.0.0.1:$((port + $1))" --peers "$FLEETWARM_CACHE" --data "node$1" >"node$1.log" 2>&1 &
   eval "n$1=$!"
