@@ -20,6 +20,14 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A client that the service cannot see](unseen-client.md)
 - [A pack that the service's heap does not notice](off-the-heap.md)
 - [Counting warm instances](counting-warm-instances.md)
+- [A build is what its roots hold](roots.md)
+- [`await` passes on evidence](evidence-for-await.md)
+- [Keeping recursions within the stack](stack-depth.md)
+- [Folding only what a clean JVM holds](clean-values.md)
+- [The agent's heap comes on top of the service's](agents-heap-on-top.md)
+- [The classes and names that the agent brings](agents-classes-and-names.md)
+- [A compiled launcher](compiled-launcher.md)
+- [What the redesigns after ad5bf258 cost](cost-of-the-redesigns.md)
 
 ## Claims and sharing
 
@@ -40,6 +48,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Keys for readers](keys-for-readers.md)
 - [Where names, pins and the seeded share are kept](names-and-pins.md)
 - [What a publish costs](cost-of-a-publish.md)
+- [A key belongs to one service](service-keys.md)
 
 ## The nodes
 
@@ -51,6 +60,10 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Packs on disk](packs-on-disk.md)
 - [Idle followers](idle-followers.md)
 - [Herds on one machine](herds.md)
+- [Checking the store before each acknowledgement](checking-the-store.md)
+- [A pack needs a majority](packs-need-a-majority.md)
+- [Memory with many followed builds](many-followed-builds.md)
+- [Peers race a member's addresses](racing-addresses.md)
 
 ## The small runtime
 
@@ -69,6 +82,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Reading a build once](prepared-builds.md)
 - [The launcher and the class-data archive](launcher.md)
 - [The HTTP server of `serve`](http-server.md)
+- [A guest's heap is counted, not borrowed](guest-heap.md)
 
 ## Measuring and testing
 
@@ -79,6 +93,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Differential fuzzing](differential-fuzzing.md)
 - [Testing the promises under faults](fault-testing.md)
 - [The independent check](independent-check.md)
+- [Checks in under 20 minutes](faster-checks.md)
 
 ## Earlier figures
 
@@ -90,3 +105,5 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 ## Bugs
 
 [`bugs/`](bugs) has a file for each bug that was fixed or looked into. [Stricter claims](stricter-claims.md) and [stricter secrets](stricter-secrets.md) have what those fixes cost, and [one page](cost-of-the-fixes.md) has the cost of all.
+
+[`reviews/`](reviews) has what a model that did not write a redesign tried against it, and its verdict on each changed fault test.

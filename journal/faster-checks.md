@@ -1,0 +1,1 @@
+# Checks in under 20 minutes
