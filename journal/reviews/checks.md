@@ -12,9 +12,10 @@ By a model that wrote none of it. The questions were whether a failure can go un
 | Maven's two runs, by the logs of a full run | All 48 integration classes ran. If a module's unit tests fail, those of the modules after it are skipped, and the run fails. |
 | `vote-outlives-a-rollback` | As strict. Only the place of the old release's build differs. |
 | `own-capability-hides-a-guests-packages` | It compares with plain `java`, and its control shows that `access` refuses the folder. |
+| The traps that now signal only a case's own children, read | As strict. They run after the verdict, send the same signals, and leave the exit status alone. |
 
 Three things remain:
 
-- The eleven cases in `unsteady.txt` cannot fail the run. When this was written, that file did not yet name their steady tests, so those were not checked.
+- The eleven cases in `unsteady.txt` cannot fail the run. Each steady test that the file names exists. Whether each would catch its bug was not tried.
 - An open case that can no longer run is only counted, as before.
 - The script for other traffic is a timing, and lies in `lib/`, so the command does not run it.
