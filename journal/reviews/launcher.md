@@ -40,3 +40,5 @@ These verdicts come from reading each script against that of ad5bf258.
 | `launcher-starts-another-service` | Stricter. It has more ways in, and no longer excuses lost names or order. |
 | `variable-stops-the-start` | As strict for the variable that the manual now gives. The old recipe with `JDK_JAVA_OPTIONS` still stops those starts, which the open case `named-agent-stops-the-start` now shows. |
 | `preload-disturbs-other-programs` | As strict. A library without the rest of its installation must now print one line instead of none, as the manual promises for every plain start. |
+
+A third model read the later changes to `preload-disturbs-other-programs`. They add six rows. The row without an installation now demands one line on standard error, as the promise for plain starts does, and still compares the output.
