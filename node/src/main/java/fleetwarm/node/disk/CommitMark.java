@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +27,8 @@ import org.rocksdb.WriteBatch;
  *   <li>The first commit writes mark 0, which stays.
  *   <li>Each commit writes its own mark and deletes the one before, so a gap leaves one too many.
  *   <li>After each commit its number goes to a file. That needs no sync: a power loss can only
- *       leave the file behind the store, never ahead of it.
+ *       leave the file behind the store, never ahead of it. A store with commits that has lost the
+ *       file counts as damaged.
  * </ul>
  */
 final class CommitMark implements AutoCloseable {
@@ -37,9 +37,9 @@ final class CommitMark implements AutoCloseable {
   /** The marks' keys sort after all others. */
   private static final byte PREFIX = (byte) 0xFF;
 
-  private final FileChannel file;
   private final Path path;
-  private final Object fileKey;
+  private FileChannel file;
+  private Object fileKey;
   private long number;
 
   /** Reports missing commits as corruption. */
@@ -47,16 +47,19 @@ final class CommitMark implements AutoCloseable {
     number = check(db, store);
     path = store.resolve(FILE);
     file = FileChannel.open(path, CREATE, WRITE);
-    fileKey = Files.getAttribute(path, "fileKey");
+    fileKey = DataFolder.keyOf(path);
   }
 
-  /** Whether the store still has the file. It is open, so no other file can get its inode. */
-  boolean isInPlace() throws IOException {
-    try {
-      return fileKey.equals(Files.getAttribute(path, "fileKey"));
-    } catch (NoSuchFileException deleted) {
+  /** Makes the file anew if it has been deleted or replaced, and returns whether it was. */
+  boolean mend() throws IOException {
+    if (DataFolder.isStill(path, fileKey)) {
       return false;
     }
+    file.close();
+    file = FileChannel.open(path, CREATE, WRITE);
+    fileKey = DataFolder.keyOf(path);
+    note();
+    return true;
   }
 
   /** Returns the number of the last commit, or reports missing commits as corruption. */
@@ -69,6 +72,9 @@ final class CommitMark implements AutoCloseable {
       throw corruption("the commits after number " + marks.get(1) + " are missing");
     }
     long last = marks.isEmpty() ? 0 : marks.get(marks.size() - 1);
+    if (last > 0 && Files.notExists(store.resolve(FILE))) {
+      throw corruption(FILE + " is missing, so the last commits may be");
+    }
     if (noted(store.resolve(FILE)) > last) {
       throw corruption("the commits after number " + last + " are missing");
     }
@@ -80,6 +86,9 @@ final class CommitMark implements AutoCloseable {
    */
   private static long noted(Path path) throws IOException {
     byte[] bytes = Damage.readHint(path);
+    if (bytes.length == 0) {
+      Files.write(path, bytes); // In place of one with a bad sector, which is gone now.
+    }
     long number = bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
     return bytes.length == Long.BYTES || Arrays.equals(bytes, encode(number)) ? number : 0;
   }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -102,6 +103,23 @@ final class DataFolder implements AutoCloseable {
   /** From the inodes of the store and of a file that RocksDB writes once. A rename keeps them. */
   long placeId() throws IOException {
     return 0x9E3779B97F4A7C15L * inode(store()) + inode(store().resolve("IDENTITY"));
+  }
+
+  /** Tells a file from all others, for as long as it is open. */
+  static Object keyOf(Path file) throws IOException {
+    return Files.getAttribute(file, "fileKey");
+  }
+
+  static boolean isStill(Path file, Object key) throws IOException {
+    try {
+      return key.equals(keyOf(file));
+    } catch (NoSuchFileException deleted) {
+      return false;
+    }
+  }
+
+  void syncStore() throws IOException {
+    sync(store());
   }
 
   private static long inode(Path path) throws IOException {

@@ -50,6 +50,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Inventory inventory;
   private final Waits waits;
   private final long placeId;
+
+  /** Of a file that RocksDB keeps open. */
+  private final Object lockKey;
+
   private final ScheduledThreadPoolExecutor writer = thread("disk");
   private final ScheduledThreadPoolExecutor upkeep = thread("upkeep");
   private volatile boolean lacksFiles;
@@ -109,6 +113,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       scrubber = opened.scrubber();
       headroom = new Headroom(db, tuning.options, ballast, spares);
       mark = new CommitMark(db, folder.store());
+      lockKey = DataFolder.keyOf(folder.store().resolve("LOCK"));
       inventory = new Inventory(db, folder.store());
       takeStock(/* hasWritten= */ false);
       placeId = folder.placeId();
@@ -384,8 +389,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   private void takeStock(boolean hasWritten) throws RocksDBException, IOException {
     waits.begin();
-    if (!mark.isInPlace()) {
+    if (!DataFolder.isStill(folder.store().resolve("LOCK"), lockKey)) {
       throw new DiskException("the store has been deleted or replaced in " + folder.store());
+    }
+    if (mark.mend()) {
+      log.accept("mending the store: " + CommitMark.FILE + " has been deleted or replaced");
+      folder.syncStore();
     }
     RocksDBException failed = tuning.backgroundFailure.first();
     Inventory.Flaw flaw = inventory.findFlaw(hasWritten);

@@ -112,7 +112,7 @@ class RocksDiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"MANIFEST", ".log", ".sst", "CURRENT"})
+  @ValueSource(strings = {"MANIFEST", ".log", ".sst", "CURRENT", "last-commit"})
   void open_fileIsGone_setsTheStoreAside(String kind) throws IOException {
     for (int run = 0; run < 2; run++) {
       try (RocksDisk disk = open()) {
@@ -242,7 +242,7 @@ class RocksDiskTest {
   }
 
   static Stream<Arguments> faults() {
-    return Stream.of("MANIFEST", ".log", ".sst", "CURRENT")
+    return Stream.of("MANIFEST", ".log", ".sst", "CURRENT", "last-commit")
         .flatMap(
             kind ->
                 Stream.of("deleted", "emptied", "cut", "rotated", "copied")
