@@ -22,12 +22,12 @@ No option was timed; they differ in what can go wrong.
 | How is a request counted on the stock JVM? | By the service's own metric, which a child JVM reads | HotSpot's counters stop once C2 compiles or inlines a method. Weaving a counter in makes the handler unfit for sharing. HTTP inside the service would load its JDK classes. |
 | How does `vouch` reach the seeder? | As a note in the feed, so it works from another machine | A signal or a file needs access to the pod. |
 | Which run counts? | The latest to start, or a twin of its build that finishes after that start | Only the latest: with two replicas, one idle pod blocks the deploy. |
-| Which program is the service? | One with options on its command line, or that `--program` names. Else the only one that has not exited with 0. | Always demanding `--program` fails each image that uses `FLEETWARM_OPTIONS`. A listening socket is a sensor again. A digest of the arguments would let readers guess a password, so they are only counted. |
+| Which program is the service? | One with options on its command line, or that `--program` names. | The only one that has not exited with 0 may be a build step. A listening socket is a sensor again. A digest of the arguments would let readers guess a password, so they are only counted. |
 
 ## Wrong guesses
 
 - We meant to delete every wait. But in `seeder & await` under a name that is used again, `await` often looks before the seeder has reported, and finds the last run's answer. That would have brought back
-  `await-passes-for-old-fingerprint` and `await-fails-for-mended-seeder`. So an answer that is older than `await` is held for 5 s, or 10 s if a seeder failed, unless `--run` names the run. A fresh answer is never held.
+  `await-passes-for-old-fingerprint` and `await-fails-for-mended-seeder`. So an answer that is older than `await` is held for 10 s, or 5 s if an option is missing, unless `--run` names the run. A fresh answer is never held.
 - We hoped that a token would close `await-passes-before-a-late-seeder` by default. It cannot: `await` must be told the token. [The proof](bugs/await-passes-before-a-late-seeder.md) stands for the short form.
   Letting each final note pass only once does not help, since a reader's key cannot mark it, and the first deploy may have had no `await`.
 - At first any two seeders of one build and name were twins. A model reviewer showed that one cohort then passed for another that had failed. Each cohort is now judged by itself.
@@ -35,8 +35,7 @@ No option was timed; they differ in what can go wrong.
 
 ## What remains
 
-Evidence is only as good as who gives it. `--while true` vouches for an idle service. With inherited options and no `--program`, a command such as `sleep 30` vouches for a build step that is still running alone.
-That step leaves the notes that a lone service does, so the only cure is to demand `--program` of every image with `FLEETWARM_OPTIONS`. We did not, as a command that really sends traffic cannot end with 0 before the service runs.
+Evidence is only as good as who gives it. `--while true` vouches for an idle service. At first a program with inherited options counted if it was the only one left. Then `--while "sleep 30"` vouched for a build step, which leaves the notes of a lone service. So `--program` is now demanded.
 
 ## For seeders that choose themselves
 

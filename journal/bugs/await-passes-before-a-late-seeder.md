@@ -9,6 +9,6 @@
 **No fix is possible** with these arguments. Until the new seeder's process exists, `await` has the same arguments and gets the same answers as one that is run after a seeder has ended.
 That one must pass: it is how a batch program is seeded, and `faults/seeding/await-follows-the-exit-status` checks it. A longer wait only moves the limit. A new name for each build is safe, as the case's control shows.
 
-**Fix.** A new argument: the seeder and `await` get the same `--run ID` ([the design](../evidence-for-await.md)). Without it the proof stands, and the limit is now 5 s.
+**Fix.** A new argument: the seeder and `await` get the same `--run ID` ([the design](../evidence-for-await.md)). Without it the proof stands.
 
 **Tests.** `faults/seeding/await-passes-before-a-late-seeder` with `--run`, and the open `faults/seeding/await-without-a-run-passes-early`.

@@ -18,7 +18,11 @@ for name in unnamed named; do
   options='--while ./sent'
   [ $name = unnamed ] || options="$options --program Web,*"
   rm -f enough
-  container $jvm -cp $name Web $web >$name.log 2>&1 &
+  if [ $name = named ]; then
+    container $jvm -cp $name Web $web >$name.log 2>&1 &
+  else
+    "$launcher" java --seed --name $name $options -- $jvm -cp $name Web $web >$name.log 2>&1 &
+  fi
   seeder=$!
   python3 "$here/load.py" $web &
   started="$seeder $!"

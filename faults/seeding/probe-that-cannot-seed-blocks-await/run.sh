@@ -1,10 +1,10 @@
 #!/bin/sh
-# With inherited options and no --program, a probe that cannot seed keeps await from passing.
+# With inherited options, a probe that cannot seed keeps await from passing.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
 compile classes "$here/../../lib/clients/Stepped.java" "$here/../../lib/clients/Hot.java"
 # shellcheck disable=SC2089
-FLEETWARM_OPTIONS="--seed --name case --while '$(until_file sent)'"
+FLEETWARM_OPTIONS="--seed --name case --program Stepped,serve --while '$(until_file sent)'"
 # shellcheck disable=SC2090
 export FLEETWARM_OPTIONS
 "$launcher" java -- $jvm -cp classes Stepped serve </dev/null >case.log 2>&1 &

@@ -9,7 +9,11 @@ FLEETWARM_OPTIONS="--seed --name case --while '$(until_file later)'"
 export FLEETWARM_OPTIONS
 "$launcher" java -- $jvm -cp classes Stepped serve </dev/null >case.log 2>&1 &
 seeder=$! started=$!
-until_said case 'waits for .*: [1-9]'
+until_said case 'seeder of'
 : >later
-gate "the command has ended, and the service has not started" 1 '' --name case --timeout 60s
+until "$launcher" status | grep -q 100%; do
+  kill -0 $seeder || broken "$(cat case.log)"
+  sleep 0.2
+done
+gate "the command has ended, and the service has not started" 1 'add --program' --name case --timeout 60s
 finish

@@ -62,6 +62,9 @@ final class Options {
       log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
     } else if (seed) {
       cache.startSeeding(evidence, program);
+      if (evidence.mayBeAnotherProgram() && !evidence.source().isEmpty()) {
+        log.println("fleetwarm: await will fail: options in the environment need --program");
+      }
     }
   }
 

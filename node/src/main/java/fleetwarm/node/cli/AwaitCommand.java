@@ -32,10 +32,10 @@ final class AwaitCommand implements Callable<Integer> {
   private static final int POLL_MS = 250;
 
   /** The time that a seeder which was started with this command has to replace an older answer. */
-  private static final int HOLD_S = 5;
+  private static final int HOLD_S = 10;
 
-  /** After a failure, a mended seeder is likely to be on its way. */
-  private static final int FAILURE_HOLD_S = 10;
+  /** A missing option should be told soon. */
+  private static final int NO_SOURCE_HOLD_S = 5;
 
   @Mixin CacheOptions cache = new CacheOptions();
   @Mixin RunOptions run = new RunOptions();
@@ -62,7 +62,7 @@ final class AwaitCommand implements Callable<Integer> {
         Survey survey = new Survey(admin.status());
         Verdict verdict = run.in(survey).verdict();
         boolean isOpen = verdict.outcome() == Outcome.OPEN;
-        int holdS = verdict.outcome() == Outcome.FAILED ? FAILURE_HOLD_S : HOLD_S;
+        int holdS = verdict.outcome() == Outcome.NO_SOURCE ? NO_SOURCE_HOLD_S : HOLD_S;
         mayBeOld &= !(survey.isServing() && isOpen) && waited.toSeconds() < holdS;
         if (isLate || (survey.isServing() && !isOpen && !mayBeOld)) {
           if (!survey.isServing() || verdict.outcome() != Outcome.SEEDED) {

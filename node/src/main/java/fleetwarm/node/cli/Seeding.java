@@ -96,8 +96,7 @@ final class Seeding {
     List<Verdict> verdicts = candidates(cohort).stream().map(this::verdict).toList();
     if (verdicts.isEmpty()) {
       return verdict(cohort.get(0));
-    } else if (verdicts.size() == 1
-        || verdicts.stream().allMatch(one -> one.outcome == Outcome.SEEDED)) {
+    } else if (verdicts.size() == 1) {
       return verdicts.get(0);
     }
     boolean isOver = verdicts.stream().allMatch(one -> one.outcome.compareTo(Outcome.OPEN) < 0);
@@ -121,6 +120,14 @@ final class Seeding {
         new Verdict(
             Outcome.NO_SOURCE,
             seeder + "has no source of evidence for its traffic; " + ADD_EVIDENCE);
+    if (!run.program().isEmpty()) {
+      String more = run.state() == State.UNABLE ? "; also, it cannot seed: " + run.detail() : "";
+      return new Verdict(
+          Outcome.NO_SOURCE,
+          seeder
+              + "has its options from the environment, and so may be a probe or build step; "
+              + (ADD_PROGRAM + (hasSource ? more : "; also, " + noSource.words)));
+    }
     return switch (run.state()) {
       case UNABLE -> failed(seeder + "cannot seed: " + run.detail());
       case FAILED -> failed(seeder + "has failed: " + run.detail());
@@ -131,12 +138,8 @@ final class Seeding {
                   Outcome.SEEDED,
                   "'%s' (%.16s) is seeded: %s, and the evidence is %s"
                       .formatted(name, report.build.fingerprint(), saved, run.detail()));
-      case LEFT ->
-          hasSource
-              ? open(
-                  seeder + "has exited, and may be a probe or build step; if not, " + ADD_PROGRAM)
-              : noSource;
-      case ENDED -> hasSource ? failed(seeder + "has ended without " + run.detail()) : noSource;
+      case LEFT, ENDED ->
+          hasSource ? failed(seeder + "has ended without " + run.detail()) : noSource;
       case SAVING -> open(seeder + "is vouched for, but has not saved all its code: " + saved);
       case VOUCHED -> open(seeder + "is vouched for, but has not answered; it must still run");
       case WAITING ->

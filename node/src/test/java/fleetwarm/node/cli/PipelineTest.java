@@ -176,15 +176,6 @@ class PipelineTest {
   }
 
   @Test
-  void await_programRenamedAndBothSeeded_passesForTheLater() throws Exception {
-    cluster.startAll();
-    ran(OTHER_BUILD, new Run("main", "", 1, "", "shop-1.jar/0", State.WAITING, ""), State.SEEDED);
-    ran(BUILD, new Run("main", "", 1, "", "shop-2.jar/0", State.WAITING, ""), State.SEEDED);
-
-    assertSeeded("--name=main");
-  }
-
-  @Test
   void await_runId_ignoresEveryOtherRun() throws Exception {
     cluster.startAll();
     ran(BUILD, new Run("main", "", 1, "7", "", State.WAITING, "a test"), State.SEEDED);
@@ -196,20 +187,18 @@ class PipelineTest {
   }
 
   @Test
-  void await_programsThatInheritedTheOptions_passesOnlyIfOneRemains() throws Exception {
+  void await_programsThatInheritedTheOptions_neverCount() throws Exception {
     cluster.startAll();
     Run probe = new Run("main", "", BEGUN.turn(), "", "Probe/0", State.WAITING, "a test");
-    ran(OTHER_BUILD, probe, State.SEEDED, State.LEFT);
+    ran(OTHER_BUILD, probe, State.SEEDED);
     assertNotSeeded("main", "may be a probe or build step");
-    try (CacheClient service =
-        startSeeder(
-            BUILD, new Run("main", "", BEGUN.turn(), "", "Shop/0", State.WAITING, "a test"))) {
+    try (CacheClient service = startSeeder(BUILD, BEGUN)) {
       try (CacheClient sidecar = startSeeder(OTHER_BUILD, probe)) {
         work(sidecar, State.SEEDED);
         assertNotSeeded("main", "add --program");
         work(sidecar, State.LEFT);
       }
-      assertNotSeeded("main", "(Shop/0) waits for a test");
+      assertNotSeeded("main", "waits for a test");
       work(service, State.SEEDED);
     }
     ran(OTHER_BUILD, probe, State.LEFT);
