@@ -333,3 +333,63 @@ Read up to 2295dc9. The rules, limits and seeds of `lab faults`, `FaultsIT`, `cu
 - Herds of stock JVMs beyond seven at a time, G1, and faults while a WAR is redeployed.
 - A steady feed of entries that an instance cannot use, which would keep its thresholds up.
 - The small runtime with a large flush pending at its exit, and the times in which `/ready` and a cut-off node react.
+
+# The check with services' keys
+
+By a model that wrote none of the nodes, the protocol or the client, after packs came to need a majority, stores to be checked before each acknowledgement, and keys to belong to services.
+It used `faults/lib/cluster` on one machine.
+
+## The promises, and what holds the record to them
+
+The numbers are those in `check.py`, which first tries its rules on doctored records.
+
+| Promise | Source | Rule |
+| --- | --- | --- |
+| Outputs are those of a cache-free run, and no start fails | The brief | B1: both runtimes against plain `java`, with the fleet's, a service's and its reader's key |
+| No entry reaches another build, and none changes | The brief | B2, C2. Four builds have the same code, three of them in services. |
+| Saved means a majority, and a majority is enough | The brief | B5, C12/C13 |
+| A saved entry survives any minority, and is never called absent | The brief | B6, C7; at the end each is fetched from each node |
+| It can be had within 2 s | The brief | B7, for fetches and followers |
+| A herd gets its pack while nodes fail | The brief | B11, with 60 at once |
+| A poll, and now a whole pack, has all that was saved before it | guarantees.md | C4/C7 |
+| A minority answers nothing, and now gives no pack | guarantees.md | C12 |
+| Unconfirmed nodes call nothing absent or whole, and confirmed ones no pack partial | guarantees.md | C10, C8 |
+| Nothing of a retired build comes back, now not in a pack either | guarantees.md | O9, also where a service's key retires |
+| A retire needs every member, and spares pins, other services and a service's only build | guarantees.md, keys.md | O11, and B6 beside such commands |
+| A key reads, lists, publishes and retires only in its service, and a reader changes nothing | keys.md | S10, S2: raw requests with every kind of derived key, to single nodes |
+| `/ready` is true | guarantees.md | C6 |
+| Twins, and full, failing or damaged disks, show themselves; a node stays under 1 GB | guarantees.md | C15 to C24 |
+| A node mends its log, manifest and `CURRENT`, and is not ready without a table | guarantees.md | The new faults `lost_files` and `lost_tables` (C26) |
+
+Not checked here: the 200 ms of a start, services' quotas, key rotation, wrong clocks, a rolling upgrade, and herds of 800.
+
+## Runs
+
+The load now has five busy builds where it had three. "All" is 22 faults. "Seven" are those in which the second run was late, less `lost_tables`.
+No run lost or changed an entry, gave a wrong output, served a retired build, or served a wrong key. The table shows the 2 s.
+
+| Product | Nodes, seed, faults | Cores, machine's load | Saved | Slowest fetch and feed, ms | The 2 s |
+| --- | --- | --- | --- | --- | --- |
+| 52b5d16 | 3, 301, all | 3, up to 138 | 51,607 | 1,087 and 2,972 | **Failed** for two followers, on thin links |
+| 89c7010 | 5, 302, all | 3, about 60 | 48,585 | 2,614 and 4,944 | **Failed** for two fetches and 15 followers, in eight faults |
+| ad5bf258, with its own lighter load | 5, 302, seven | 3, about 60 | 9,430 | 1,683 and 2,510 | **Failed** in two faults |
+| 89c7010, with that load | 5, 302, seven | 3, about 60 | 10,764 | 1,369 and 2,228 | **Failed** in one |
+| 3f5839f | 5, 302, seven and failing disks | 3, up to 107 | 17,261 | 2,492 and 6,083 | **Failed** in four |
+| a5f0b50 | 3, 301, all | 7, about 37 | 49,653 | 502 and 1,331 | Held |
+| a5f0b50 | 5, 302, all | 9, about 37 | 46,098 | 389 and 1,373 | Held, but **C26 failed** on two nodes |
+| b4a5bb3, after the last fixes | 3, 301, all | 7, about 19 | 46,846 | 374 and 1,317 | Held; passed |
+| b4a5bb3 | 5, 302, all | 9, about 19 | 45,807 | 630 and 1,151 | Held; passed |
+
+Half of the requests with a wrong key were refused in words. The other half got no sealed answer, and the record does not say why. About 780 with a right key were served in each of the last runs.
+
+## A rule that was wrong
+
+C26 first demanded that a node be unready 3 s after its tables were deleted. Three retires fell into that fault, and their compactions write new tables from the open ones.
+A single node did that five times of five: unready, ready after a retire, and whole at its next start. The rule is now that a node is ready just if its next start finds the store whole.
+The model that wrote the store, and not this rule, found it as strict. At its request the fault now first removes any earlier `damaged` folder; only that fault was run again.
+
+## Why answers were late
+
+Most late answers came during a herd, while even healthy nodes took hundreds of milliseconds. The control did not show that, because it does not go through the proxies, which are one thread.
+The record now has their lag, which excuses nothing. In four of the fifth run's five examples they lagged for 1.9 to 2.1 s of the wait, and in one for 0.3 s.
+With a thin node and no herd, the slowest of 90 followers took 671 ms.

@@ -271,16 +271,19 @@ def lost_files(t, few, most):
 def lost_tables(t, few, most):
     for slot in few:
         t.kill(slot, how=SIGTERM)  # The next start writes a table.
+        shutil.rmtree(t.data(slot) / "damaged", ignore_errors=True)
         t.restart(slot)
     for slot in few:
         for table in (t.data(slot) / "store").glob("*.sst"):
             table.unlink(missing_ok=True)
     sleep(3)
-    for slot in few:
-        t.expect("C26", not t.is_ready(slot), "a node that lacks a table is not ready")
+    was_ready = {slot: t.is_ready(slot) for slot in few}
     t.kill(*few)
     t.restart(*few)
     for slot in few:
+        # A compaction may have made new tables of the deleted ones, which were open.
+        lacked = (t.data(slot) / "damaged").exists()
+        t.expect("C26", was_ready[slot] != lacked, f"ready: {was_ready[slot]}; its next start lacked files: {lacked}")
         shutil.rmtree(t.data(slot) / "damaged", ignore_errors=True)
 
 
