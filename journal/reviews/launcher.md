@@ -21,7 +21,7 @@ ignored signals, with 16 descriptors, on JDK 17, and from a mount without the ri
 
 ## What was found
 
-The launcher's author has since fixed these, but for the cut files and the AOT key.
+The launcher's author has since fixed these, but for the AOT key.
 
 - With the portable scripts in place, `LD_PRELOAD` kept the service from starting.
 - A colon in the installation's path stopped the JVM. So did an installation without `conf/java.options` or `boot/agent.jar`, or with a cut `heap.so` or `agent.jar`.

@@ -11,6 +11,8 @@ def denies(title, deletes_mark):
     r.kill(0)
     if deletes_mark:
         (r.data(0) / "store/last-commit").unlink()
+        if os.environ.get("LEAVES_AN_EMPTY_MARK"):
+            (r.data(0) / "store/last-commit").touch()
     for log in r.data(0).glob("store/*.log"):
         os.truncate(log, log.stat().st_size // 2)
     r.start(0)
