@@ -23,7 +23,8 @@ public record MethodState(int level, long calls) {
   private static final long PROFILE = VmTables.offset("Method::_method_data");
   private static final long CALLS = VmTables.offset("MethodCounters::_invocation_counter");
   private static final long REPORT_MASK = VmTables.offset("MethodCounters::_invoke_mask");
-  private static final long LEVEL = levelProcedure();
+  private static final long LEVEL = reading(Header.LEVEL, 1);
+  private static final long COMPILE_ID = reading(Header.COMPILE_ID, 4);
 
   public static MethodState of(VmMethod method) {
     return new MethodState(levelOf(method.id()), callsOf(method));
@@ -50,18 +51,23 @@ public record MethodState(int level, long calls) {
     return (int) Native.run(LEVEL, null, null, id, 0);
   }
 
+  /** HotSpot's number for that method's code, or 0 if it has none, or {@link #UNLOADED}. */
+  public static int compileIdOf(long id) {
+    return (int) Native.run(COMPILE_ID, null, null, id, 0);
+  }
+
   public boolean isOptimized() {
     return level == Header.TOP_LEVEL;
   }
 
   /** Code can be freed at any safepoint, so Java must not read it. */
-  private static long levelProcedure() {
+  private static long reading(long field, int bytes) {
     VmProcedure vm = new VmProcedure();
     Word method = vm.code.load(vm.a, 0);
     vm.giveIfZero(method, Word.of(UNLOADED));
     Word code = vm.code.load(method, VmMethod.CODE);
     vm.giveIfZero(code, Word.ZERO);
-    vm.give(vm.code.load(code, Header.LEVEL, 1));
+    vm.give(vm.code.load(code, field, bytes));
     return vm.finish();
   }
 }

@@ -20,7 +20,8 @@ import java.util.List;
  * so code gets further chances, each after a longer wait.
  *
  * <p>They end when the method has C1's code. An install would displace that, and after the next
- * loss all the frames of a recursion would be the interpreter's, which are larger.
+ * loss all the frames of a recursion would be the interpreter's, which are larger. But code that an
+ * earlier compile has merely displaced goes in again, as it would have gone in a moment later.
  */
 final class Losses {
   /** Once the start is over. */
@@ -149,6 +150,10 @@ final class Losses {
       method.removeFlags(VmMethod.DONT_INLINE);
     }
     states[lost.number] &= (byte) ~OPAQUE;
+    if (isDisplaced(lost)) {
+      states[lost.number] &= (byte) ~HAS_LOST;
+      return Slot.Loss.MAY_RETURN;
+    }
     boolean recurses = method != null && mayRecurse(method);
     if (method != null
         && !method.hasCode()
@@ -160,6 +165,12 @@ final class Losses {
     }
     totals.wrongGuesses++;
     return Slot.Loss.WRONG_GUESS;
+  }
+
+  /** By a compile that was under way at the install, and so has an earlier number. */
+  private static boolean isDisplaced(Lost lost) {
+    int compileId = MethodState.compileIdOf(lost.method);
+    return compileId > 0 && compileId < lost.compileId;
   }
 
   private long callsSinceLoss(int number, VmMethod method) {
