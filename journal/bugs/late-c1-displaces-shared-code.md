@@ -8,6 +8,8 @@
 The failed test's own logs were gone, so we inferred this from what `explain` said, and then reproduced it.
 
 **Fix.** Code whose successor has an earlier compile number was only displaced, and goes in again as if for the first time.
+A model reviewer saw that this must hold neither for a successor of C2's nor for a method that calls itself. Code that traps just before the earlier compile ends also goes in once more,
+and its next trap is then like [a first one](first-trap-overflows-a-recursion.md).
 
 **Wrong guess.** The first script went by the order of the log of installs, and saw next to nothing. Our line is written after the locks are let go, so it can follow that of C1's.
 

@@ -38,10 +38,13 @@ await_code() {
 
 # The methods are large, so that C1 is at work on them when their entries come. They are too cold for C2.
 export LIMIT=300
+plain -cp classes Steps 3000
+mv expected answer
 echo "100 methods run shared code" >expected
 for try in 1 2 3 4; do
   : >losses.log
   instance - -XX:CICompilerCount=2 -Xlog:jit+compilation=debug:file=losses.log:none:filecount=0 -cp classes Steps 3000
+  cmp -s answer got || cat got >>counted
   mv counted got
   compare "start $try, in which $(grep -c ' 4  *Steps::m[0-9].*not entrant' losses.log) were displaced"
 done

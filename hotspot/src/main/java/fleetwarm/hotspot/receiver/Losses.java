@@ -150,11 +150,11 @@ final class Losses {
       method.removeFlags(VmMethod.DONT_INLINE);
     }
     states[lost.number] &= (byte) ~OPAQUE;
-    if (isDisplaced(lost)) {
+    boolean recurses = method != null && mayRecurse(method);
+    if (method != null && !recurses && isDisplaced(method, lost)) {
       states[lost.number] &= (byte) ~HAS_LOST;
       return Slot.Loss.MAY_RETURN;
     }
-    boolean recurses = method != null && mayRecurse(method);
     if (method != null
         && !method.hasCode()
         && isDueForC1(method, recurses ? callsForC1 : callsSinceLoss(lost.number, method))) {
@@ -167,10 +167,10 @@ final class Losses {
     return Slot.Loss.WRONG_GUESS;
   }
 
-  /** By a compile that was under way at the install, and so has an earlier number. */
-  private static boolean isDisplaced(Lost lost) {
+  /** By a compile of C1's that was under way at the install, and so has an earlier number. */
+  private static boolean isDisplaced(VmMethod method, Lost lost) {
     int compileId = MethodState.compileIdOf(lost.method);
-    return compileId > 0 && compileId < lost.compileId;
+    return compileId > 0 && compileId < lost.compileId && !MethodState.of(method).isOptimized();
   }
 
   private long callsSinceLoss(int number, VmMethod method) {
