@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Claims what C2 relies on beyond parsed instructions: classes, intrinsics and dependencies. */
 final class Bets {
-  /** The one that C2 records for each method that it starts to parse. */
-  private static final int UNCHANGED_METHOD = 1;
-
   /** The one on the method that a call selects, whose third argument is the class that it names. */
   private static final int SELECTED_METHOD = 5;
 
@@ -49,15 +46,6 @@ final class Bets {
       }
     }
     return replaced;
-  }
-
-  /** The method that was compiled, and all that are inlined in it. */
-  static List<VmMethod> inlinedMethods(Compilation compilation) {
-    List<VmMethod> methods = new ArrayList<>();
-    for (Object method : arguments(compilation, UNCHANGED_METHOD, 0)) {
-      methods.add((VmMethod) method);
-    }
-    return methods;
   }
 
   private boolean claimIntrinsic(VmMethod method, Constants constants) throws Refusal {

@@ -79,7 +79,8 @@ final class Instructions {
     for (Parsed parsed : all) {
       addresses.add(parsed.method().address);
     }
-    for (VmMethod method : Bets.inlinedMethods(compilation)) {
+    // C2's dependencies would not do here: escape analysis records one for each direct callee too.
+    for (VmMethod method : new Scopes(compilation).framed()) {
       if (addresses.add(method.address)) {
         all.add(new Parsed(method, new BitSet()));
       }
