@@ -15,6 +15,8 @@
     <module>documents</module>
     <module>shop</module>
     <module>parcels</module>
+    <module>quotes</module>
+    <module>kernels</module>
   </modules>
 
   <properties>

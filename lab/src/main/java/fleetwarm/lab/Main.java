@@ -5,6 +5,7 @@ import fleetwarm.lab.bench.BenchCommand;
 import fleetwarm.lab.bench.DemoCommand;
 import fleetwarm.lab.bench.KernelsCommand;
 import fleetwarm.lab.bench.LatencyCommand;
+import fleetwarm.lab.compare.CompareCommand;
 import fleetwarm.lab.faults.FaultsCommand;
 import fleetwarm.lab.fuzz.FuzzCommand;
 import fleetwarm.lab.herd.HerdCommand;
@@ -30,7 +31,9 @@ public final class Main {
     new Command("bad-cache", "time starts against caches that fail", BadCacheCommand::main),
     new Command("demo", "show a cache-free and a warm start", DemoCommand::main),
     new Command("bench", "time cache-free and warm starts", BenchCommand::main),
-    new Command("kernels", "time plain loops and calls in each tier", KernelsCommand::main),
+    new Command("compare", "judge versions by several seeders each", CompareCommand::main),
+    new Command(
+        "kernels", "time small loops in each tier, or in shared code", KernelsCommand::main),
     new Command("latency", "time requests to 'serve' at a fixed rate", LatencyCommand::main),
     new Command("herd", "load the cache alone, beside nginx and etcd", HerdCommand::main),
     new Command("faults", "check the promises while nodes fail", FaultsCommand::main),

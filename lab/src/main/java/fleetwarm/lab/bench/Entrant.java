@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records where its figures are kept for later commands. Only for a start without fleetwarm.
  */
-record Entrant(String name, Kind kind, Launch launch, @Nullable Path records) {
+public record Entrant(String name, Kind kind, Launch launch, @Nullable Path records) {
   static final String WARM = "warm";
   static final String AOT = "AOT";
   static final String WARM_AOT = "warm AOT";
 
-  enum Kind {
+  /** How it warms up. */
+  public enum Kind {
     /** It compiles for itself, and so needs a long run. */
     COLD,
     /** Likewise, and it is ended as a user ends a seeder: with SIGTERM. */
@@ -24,11 +25,12 @@ record Entrant(String name, Kind kind, Launch launch, @Nullable Path records) {
     WARM
   }
 
-  interface Launch {
+  /** Starts one. */
+  public interface Launch {
     Instance on(Cores cores) throws IOException, InterruptedException;
   }
 
-  Entrant(String name, Kind kind, Launch launch) {
+  public Entrant(String name, Kind kind, Launch launch) {
     this(name, kind, launch, null);
   }
 }

@@ -9,17 +9,17 @@ import fleetwarm.lab.measure.Threads;
  * @param share the steady speed of starts of its kind, as a share of full speed. It is their mean,
  *     since two processes with the same code differ by more than the kinds do.
  */
-record Judged(Timed run, double share) {
+public record Judged(Timed run, double share) {
   /** What a cache-free instance would have served, on these cores and at this time. */
   double fullSpeed() {
     return run.curve().steadySpeed() / share;
   }
 
-  Curve.Start start() {
+  public Curve.Start start() {
     return startOf(run.curve());
   }
 
-  Curve.Start startByOwnSpeed() {
+  public Curve.Start startByOwnSpeed() {
     return run.curve().start(run.curve().steadySpeed());
   }
 

@@ -3,6 +3,7 @@ package fleetwarm.lab.bench;
 import static fleetwarm.lab.measure.Figures.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.lab.compare.JavaKernelsCommand;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.services.Guest;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "fleetwarm lab kernels",
     description = "Times plain loops and calls under java -Xint, interpreted, and optimized.",
+    subcommands = JavaKernelsCommand.class,
     footer = "%nExample: fleetwarm lab kernels --core 3 --kernels sieve,sort")
 public final class KernelsCommand implements Callable<Integer> {
   private static final String ROW = "%-16s%14s%14s%14s%14s%14s%n";

@@ -13,19 +13,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cores of one instance at a time, with their gauge. A thread of its own runs each lane. */
-final class Lane {
+public final class Lane {
   private static final int SETTLE_MS = 500;
   private static final int POLL_MS = 20;
 
   /** An instance that has warmed up, and is paused. */
-  record Settled(Entrant entrant, Instance instance, Timeline timeline, double residentMb) {}
+  public record Settled(Entrant entrant, Instance instance, Timeline timeline, double residentMb) {}
 
   private final Cores cores;
   private final Gauge gauge;
 
   Lane(Workspace workspace, Cores cores) throws IOException, InterruptedException {
+    this(cores, new Gauge(workspace, cores));
+  }
+
+  public Lane(Cores cores, Gauge gauge) {
     this.cores = cores;
-    gauge = new Gauge(workspace, cores);
+    this.gauge = gauge;
   }
 
   Settled start(Entrant entrant, Patience patience) throws IOException, InterruptedException {
@@ -33,12 +37,11 @@ final class Lane {
   }
 
   /** If its compilers get other cores, it warms up sooner, and only its steady state means much. */
-  Settled start(Entrant entrant, Patience patience, @Nullable Cores forCompilers)
+  public Settled start(Entrant entrant, Patience patience, @Nullable Cores forCompilers)
       throws IOException, InterruptedException {
     Instance instance = entrant.launch().on(cores);
     Trace trace = new Trace(instance, cores);
     if (forCompilers != null) {
-
       instance.moveCompilersTo(forCompilers);
     }
     patience.awaitSteady(entrant.name() + " on " + this, instance);
@@ -50,7 +53,7 @@ final class Lane {
    * other's answers per CPU-second, as a share of the twin's. Requests differ in cost along their
    * cycle, so both go on for the same number of whole cycles.
    */
-  double pair(Instance twin, Instance other, double seconds)
+  public double pair(Instance twin, Instance other, double seconds)
       throws IOException, InterruptedException {
     Cores one = cores.split(cores.count()).get(0);
     for (Instance instance : List.of(twin, other)) {

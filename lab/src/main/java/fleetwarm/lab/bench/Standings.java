@@ -16,8 +16,6 @@ import java.util.stream.DoubleStream;
 
 /** The runs of a benchmark, which any lane may add to, and the report on them. */
 final class Standings {
-  private static final double LEAST_CPU_SHOWN_S = 0.05;
-
   private final Entrant cacheFree;
   private final BenchOptions options;
   private final Map<Entrant, List<Timed>> runs = new LinkedHashMap<>();
@@ -102,11 +100,7 @@ final class Standings {
             .get(judged.size() / 2)
             .run()
             .outcome();
-    out.println(
-        median.cpuSecondsByThread().entrySet().stream()
-            .filter(thread -> thread.getValue() >= LEAST_CPU_SHOWN_S)
-            .map(thread -> thread.getKey() + " " + format(thread.getValue(), 2))
-            .collect(Collectors.joining(", ", "  The median run's threads, uncorrected: ", "")));
+    out.println("  The median run's threads, uncorrected: " + median.busyThreads());
     if (!median.statistics().isEmpty()) {
       out.println("  " + median.statistics());
     }

@@ -11,7 +11,7 @@ import fleetwarm.lab.measure.Timeline;
  * @param residentMb once it had warmed up
  * @param liveHeapMb NaN if it was not measured
  */
-record Timed(
+public record Timed(
     Outcome outcome, Timeline timeline, double pairedShare, double residentMb, double liveHeapMb) {
   /** Corrected for drift. */
   Curve curve() {

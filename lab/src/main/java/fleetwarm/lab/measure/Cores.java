@@ -72,6 +72,16 @@ public final class Cores {
         .toList();
   }
 
+  /** The first so many of the instances' cores. */
+  public Cores first(int count) {
+    return only(forInstances.subList(0, count));
+  }
+
+  /** The instances' cores less the first so many. */
+  public Cores without(int count) {
+    return only(forInstances.subList(count, forInstances.size()));
+  }
+
   /** Those in a list, or else the harness's last so many. {@link #ALL} means just these. */
   public Cores spare(@Nullable String list, int wanted) {
     int end = forHarness.size();
@@ -123,7 +133,7 @@ public final class Cores {
         + " cores";
   }
 
-  private static Cores only(List<Integer> cores) {
+  static Cores only(List<Integer> cores) {
     return new Cores(cores, cores);
   }
 

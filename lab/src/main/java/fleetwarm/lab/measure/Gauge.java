@@ -53,6 +53,18 @@ public final class Gauge {
     }
   }
 
+  private Gauge(Gauge whole, List<Integer> slots) {
+    usualSpeedFile = whole.usualSpeedFile;
+    slots.forEach(slot -> speedsOfEachCore.add(whole.speedsOfEachCore.get(slot)));
+  }
+
+  /** Of a gauge on {@code all}, the readings for some of those cores. */
+  public Gauge narrowed(Cores all, Cores some) {
+    return some.numbers().isEmpty()
+        ? this
+        : new Gauge(this, some.numbers().stream().map(all.numbers()::indexOf).toList());
+  }
+
   /** Corrected figures can be compared only if this is equal: the processor and the gauge are. */
   public static String scale() {
     String processor =

@@ -38,14 +38,19 @@ public record Launcher(Scratch scratch, Cores cores, List<String> javaOptions) {
 
   /** Tests another version from now on: a built checkout, an installation, or the script of one. */
   public static void test(Path other) throws IOException {
+    System.setProperty(OTHER_SCRIPT_PROPERTY, scriptOf(other));
+  }
+
+  /** The script of a built checkout or an installation, which may be named by its script too. */
+  public static String scriptOf(Path other) throws IOException {
     Path home = Files.isDirectory(other) ? other : other.toAbsolutePath().getParent();
     Path script =
         Stream.of("target/fleetwarm/fleetwarm", "fleetwarm")
             .map(requireNonNull(home)::resolve)
             .filter(candidate -> Files.isDirectory(candidate.resolveSibling("lib")))
             .findFirst()
-            .orElseThrow(() -> new LabException("--launcher: " + other + " is no built fleetwarm"));
-    System.setProperty(OTHER_SCRIPT_PROPERTY, script.toRealPath().toString());
+            .orElseThrow(() -> new LabException(other + " is no built fleetwarm"));
+    return script.toRealPath().toString();
   }
 
   /** A process that knows of no cache but the one that its command names. */

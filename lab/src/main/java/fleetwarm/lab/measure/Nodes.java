@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cache of real node processes on this machine, which starts empty and can be made to fail. */
 public final class Nodes {
@@ -31,7 +32,7 @@ public final class Nodes {
   private static final String KEY_FILE = "fleet.key";
 
   private final Scratch scratch;
-  private final List<String> pin;
+  private final List<String> program;
   private final Path folder;
   private final List<String> addresses;
   private final Cache cache;
@@ -40,9 +41,10 @@ public final class Nodes {
   private final Process[] processes;
   private final double[] cpuSecondsOfKilled;
 
-  private Nodes(Scratch scratch, Wiring wiring, Path keyFile, List<String> pin) throws IOException {
+  private Nodes(Scratch scratch, Wiring wiring, Path keyFile, List<String> pin, String launcher)
+      throws IOException {
     this.scratch = scratch;
-    this.pin = pin;
+    program = Stream.concat(pin.stream(), Stream.of(launcher, "node")).toList();
     folder = Files.createTempDirectory(scratch.folder(), "nodes-");
     this.wiring = wiring;
     addresses = wiring.addresses();
@@ -79,7 +81,16 @@ public final class Nodes {
   public static Nodes start(Scratch scratch, Wiring wiring, Path keyFile, List<String> pin)
       throws IOException, InterruptedException {
     FleetKey.readOrCreate(keyFile);
-    return new Nodes(scratch, wiring, keyFile, pin).launchAll();
+    return new Nodes(scratch, wiring, keyFile, pin, Launcher.script()).launchAll();
+  }
+
+  /** One empty node of any version. */
+  public static Nodes startOne(Scratch scratch, String launcher)
+      throws IOException, InterruptedException {
+    List<String> addresses = Loopback.freeAddresses(1);
+    Path keyFile = Files.createTempDirectory(scratch.folder(), "").resolve(KEY_FILE);
+    FleetKey.readOrCreate(keyFile);
+    return new Nodes(scratch, () -> addresses, keyFile, List.of(), launcher).launchAll();
   }
 
   /**
@@ -110,7 +121,7 @@ public final class Nodes {
           }
         };
     FleetKey.readOrCreate(kept.resolve(KEY_FILE));
-    Nodes nodes = new Nodes(scratch, alone, kept.resolve(KEY_FILE), List.of());
+    Nodes nodes = new Nodes(scratch, alone, kept.resolve(KEY_FILE), List.of(), Launcher.script());
     Folders.copy(kept.resolve("disk"), nodes.data(0));
     return nodes.launchAll();
   }
@@ -199,8 +210,7 @@ public final class Nodes {
   }
 
   private void launch(int node) throws IOException {
-    List<String> command = new ArrayList<>(pin);
-    command.addAll(List.of(Launcher.script(), "node"));
+    List<String> command = new ArrayList<>(program);
     command.addAll(List.of("--data", data(node).toString()));
     command.addAll(List.of("--key-file", cache.keyFile().toString()));
     ProcessBuilder process = new ProcessBuilder(command);

@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import fleetwarm.lab.support.LabException;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public record Outcome(
     double peakResidentMb,
     SortedMap<String, Double> cpuSecondsByThread,
     @Nullable String failure) {
+  private static final double LEAST_CPU_SHOWN_S = 0.05;
 
   /** A figure from the statistics, or NaN if they lack it. */
   public double statistic(String key) {
@@ -33,6 +35,14 @@ public record Outcome(
         .filter(thread -> ThreadTimes.compiles(thread.getKey()))
         .mapToDouble(Map.Entry::getValue)
         .sum();
+  }
+
+  /** Names the threads that took CPU time worth showing, with their seconds. */
+  public String busyThreads() {
+    return cpuSecondsByThread.entrySet().stream()
+        .filter(thread -> thread.getValue() >= LEAST_CPU_SHOWN_S)
+        .map(thread -> thread.getKey() + " " + Figures.format(thread.getValue(), 2))
+        .collect(Collectors.joining(", "));
   }
 
   /** A figure from a run that failed is void, so a failure ends the command. */

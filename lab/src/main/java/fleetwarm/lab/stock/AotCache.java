@@ -1,7 +1,6 @@
 package fleetwarm.lab.stock;
 
 import fleetwarm.lab.measure.Instance;
-import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.support.Folders;
@@ -40,12 +39,12 @@ public final class AotCache {
    */
   public static List<String> prepare(Jvm jvm, Checked work, Notebook notebook)
       throws IOException, InterruptedException {
-    var scripts = Folders.read(Path.of(Launcher.script()).resolveSibling("conf")).values();
+    var scripts = Folders.read(Path.of(jvm.launcher()).resolveSibling("conf")).values();
     Path folder = notebook.place("aot-" + Workspace.digest(List.copyOf(scripts)), jvm, work.job());
     // The folder cannot be made elsewhere and moved. Its key is written last.
     if (!Files.exists(folder.resolve("fleetwarm.key"))) {
       List<String> program =
-          new ArrayList<>(List.of(Launcher.script(), "prepare", "--aot", "" + folder));
+          new ArrayList<>(List.of(jvm.launcher(), "prepare", "--aot", "" + folder));
       if (work.job().isServer()) {
         prepareServer(jvm, work, program);
       } else {

@@ -19,17 +19,7 @@ public record Checked(Job job, List<Script> responses) implements Work {
     if (!job.isServer()) {
       throw new LabException("latency is timed only for a service over HTTP");
     }
-    return new Work() {
-      @Override
-      public Job job() {
-        return job;
-      }
-
-      @Override
-      public Load load(String address) {
-        return Load.onTimetable(address, job.requests(), answers(), timetable);
-      }
-    };
+    return Work.of(job, address -> Load.onTimetable(address, job.requests(), answers(), timetable));
   }
 
   private List<Answers> answers() {

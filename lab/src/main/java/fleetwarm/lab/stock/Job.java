@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,16 @@ public record Job(
               + " in its arguments");
     }
     return job;
+  }
+
+  /** The same with more settings in its environment. */
+  public Job withEnvironment(List<String> more) {
+    return new Job(
+        Stream.concat(environment.stream(), more.stream()).toList(),
+        arguments,
+        requests,
+        jar,
+        roots);
   }
 
   /** The same service from another jar. */

@@ -18,22 +18,33 @@ import java.util.stream.Stream;
  *
  * @param pin the words that keep a command on its cores
  * @param options such as the heap and the collector
+ * @param launcher the script of the version that seeds and starts warm
  */
-public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> options) {
+public record Jvm(
+    Scratch scratch, Jdk jdk, List<String> pin, List<String> options, String launcher) {
   /** The JVM's own messages must stay out of the answers. */
   private static final List<String> TO_STANDARD_ERROR =
       List.of("-Xlog:disable", "-Xlog:all=error:stderr", "-XX:+DisplayVMOutputToStderr");
+
+  public Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> options) {
+    this(scratch, jdk, pin, options, Launcher.script());
+  }
+
+  public Jvm withLauncher(String script) {
+    return new Jvm(scratch, jdk, pin, options, script);
+  }
 
   public Jvm withOptions(String... more) {
     return withOptions(List.of(more));
   }
 
   public Jvm withOptions(List<String> more) {
-    return new Jvm(scratch, jdk, pin, Stream.concat(options.stream(), more.stream()).toList());
+    return new Jvm(
+        scratch, jdk, pin, Stream.concat(options.stream(), more.stream()).toList(), launcher);
   }
 
   public Jvm on(List<String> otherPin) {
-    return new Jvm(scratch, jdk, otherPin, options);
+    return new Jvm(scratch, jdk, otherPin, options, launcher);
   }
 
   public Instance plain(Work work) throws IOException {
@@ -43,7 +54,7 @@ public record Jvm(Scratch scratch, Jdk jdk, List<String> pin, List<String> optio
   /** Through {@code fleetwarm java}. */
   public Instance cached(Work work, Cache cache, List<String> fleetwarmOptions) throws IOException {
     Path statistics = scratch.newFile(".json");
-    List<String> program = new ArrayList<>(List.of(Launcher.script(), "java"));
+    List<String> program = new ArrayList<>(List.of(launcher, "java"));
     program.addAll(cache.arguments());
     program.addAll(fleetwarmOptions);
     program.addAll(work.job().roots());

@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 
 /** The options that every stock JVM of a command shares, with fleetwarm and without. */
 public final class JvmOptions {
-  enum Collector {
+  /** Those that the lab times. */
+  public enum Collector {
     SERIAL("-XX:+UseSerialGC"),
     PARALLEL("-XX:+UseParallelGC"),
     G1("-XX:+UseG1GC");
@@ -51,7 +52,12 @@ public final class JvmOptions {
   }
 
   public Jvm jvm(Workspace workspace) throws IOException, InterruptedException {
-    Jvm jvm = oracle(workspace).jvm().withOptions(collector.option);
+    return jvm(workspace, collector);
+  }
+
+  /** With this collector, whatever the options say. */
+  public Jvm jvm(Workspace workspace, Collector chosen) throws IOException, InterruptedException {
+    Jvm jvm = oracle(workspace).jvm().withOptions(chosen.option);
     return openTelemetry ? jvm.withOptions(SampleJars.openTelemetry(workspace)) : jvm;
   }
 

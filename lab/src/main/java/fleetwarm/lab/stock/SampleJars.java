@@ -27,7 +27,9 @@ public enum SampleJars {
   PAYMENTS("payments.jar", "com/example/payments/Pricing.class", "%,.2f %s", "%,.3f %s"),
   DOCUMENTS("documents.jar", "com/example/documents/Article.class", "h1, h2, h3", "h1, h3, h4"),
   SHOP("shop.jar", "BOOT-INF/classes/com/example/shop/Purchase.class", "4.90", "5.90"),
-  PARCELS("parcels.war", "WEB-INF/classes/com/example/parcels/Tariff.class", "0.0125", "0.0175");
+  PARCELS("parcels.war", "WEB-INF/classes/com/example/parcels/Tariff.class", "0.0125", "0.0175"),
+  QUOTES("quotes.jar", "BOOT-INF/classes/com/example/quotes/Market.class", "1.0000", "1.0005"),
+  KERNELS("kernels.jar", "com/example/kernels/NumberKernels$Decimal.class", "0.0775", "0.0825");
 
   private static final String OPENTELEMETRY =
       "io.opentelemetry.javaagent:opentelemetry-javaagent:2.34.0";
@@ -74,7 +76,7 @@ public enum SampleJars {
    * A copy in the workspace, with its libraries in {@code lib} beside it. Its path and time stay
    * the same in every checkout with these sources, and so all that was kept about it stays good.
    */
-  Path get(int build, Workspace workspace) throws IOException, InterruptedException {
+  public Path get(int build, Workspace workspace) throws IOException, InterruptedException {
     String name = name().toLowerCase(Locale.ROOT);
     if (!areAtHand()) {
       throw new LabException("the sample '" + name + "' comes only with fleetwarm's sources");

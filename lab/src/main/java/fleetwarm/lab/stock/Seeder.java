@@ -25,10 +25,16 @@ public final class Seeder {
   /** The traffic is enough once this share of the compilers' time lies in the last fifth of it. */
   private static final double RECENT_SHARE = 0.02;
 
+  /** Between these two of its messages a seeder holds C2 back, so idle compilers say nothing. */
+  private static final String HOLDS_BACK = "is profiling";
+
+  private static final String LETS_GO = "profiles have settled";
+
   private static final int LEAST_RECENT_S = 3;
   private static final String SAVING_LIMIT = "5m";
 
   private final Scratch scratch;
+  private final String launcher;
   private final Cache cache;
   private final Instance seeder;
 
@@ -38,6 +44,7 @@ public final class Seeder {
   /** Starts it. */
   public Seeder(Jvm jvm, Checked work, Cache cache, List<String> options) throws IOException {
     scratch = jvm.scratch();
+    launcher = jvm.launcher();
     this.cache = cache;
     List<String> seeding = new ArrayList<>(options);
     seeding.add("--seed");
@@ -74,7 +81,12 @@ public final class Seeder {
     for (int s = 1; s <= limit.toSeconds() && !seeder.hasFailed(); s++) {
       TimeUnit.SECONDS.sleep(1);
       if (s % PROGRESS_EVERY_S == 0) {
-        System.out.printf("  seeder at %d s: %,d entries saved%n", s, cache.entries());
+        System.err.printf("  seeder at %d s: %,d entries saved%n", s, cache.entries());
+      }
+      String said = seeder.messages();
+      if (said.lastIndexOf(HOLDS_BACK) > said.lastIndexOf(LETS_GO)) {
+        compiledBySecond.clear();
+        continue;
       }
       double compiled = seeder.compilerSeconds();
       int before = compiledBySecond.size() - Math.max(LEAST_RECENT_S, compiledBySecond.size() / 5);
@@ -89,7 +101,7 @@ public final class Seeder {
 
   /** Returns what it printed if it fails, or else "". */
   private String tool(String... words) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(Launcher.script()));
+    List<String> command = new ArrayList<>(List.of(launcher));
     command.addAll(List.of(words));
     command.addAll(cache.arguments());
     command.addAll(name);

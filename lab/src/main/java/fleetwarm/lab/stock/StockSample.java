@@ -12,6 +12,7 @@ import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.stock.traffic.DocumentRequests;
 import fleetwarm.lab.stock.traffic.ParcelRequests;
 import fleetwarm.lab.stock.traffic.PaymentRequests;
+import fleetwarm.lab.stock.traffic.QuoteRequests;
 import fleetwarm.lab.stock.traffic.ShopRequests;
 import fleetwarm.lab.support.LabException;
 import java.io.File;
@@ -28,6 +29,8 @@ public enum StockSample {
   DOCUMENTS,
   SHOP,
   PARCELS,
+  QUOTES,
+  QUOTES_OTEL,
   LANTERNPAY;
 
   private static final int CONNECTIONS = 8;
@@ -115,6 +118,25 @@ public enum StockSample {
             requests,
             war,
             Tomcat.roots(war));
+      }
+      case QUOTES, QUOTES_OTEL -> {
+        Path jar = SampleJars.QUOTES.get(build, workspace);
+        List<String> arguments =
+            new ArrayList<>(this == QUOTES ? List.of() : SampleJars.openTelemetry(workspace));
+        arguments.addAll(
+            with(
+                odd,
+                "-Dquotes.spread-basis-points=35",
+                "-jar",
+                "" + jar,
+                "--server.port=" + Job.PORT));
+        yield new Job(
+            List.of(),
+            arguments,
+            IntStream.range(0, CONNECTIONS)
+                .mapToObj(client -> QuoteRequests.cycle(mix, seed, client, length / CONNECTIONS))
+                .toList(),
+            jar);
       }
       case LANTERNPAY -> {
         var sample = new Sample(Service.LANTERNPAY, size, workspace);

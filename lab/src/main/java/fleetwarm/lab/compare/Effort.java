@@ -1,0 +1,50 @@
+package fleetwarm.lab.compare;
+
+import fleetwarm.lab.measure.Patience;
+import fleetwarm.lab.support.LabException;
+import picocli.CommandLine.Option;
+
+/** How many runs a comparison makes of each service, shape and variant, and how long they are. */
+final class Effort {
+  @Option(names = "--seeders", description = "For each service, shape and variant.")
+  int seeders = 3;
+
+  @Option(names = "--starts", description = "For each seeder. Each is then paired with a twin.")
+  int starts = 3;
+
+  @Option(names = "--twins", description = "Plain instances for each service and shape.")
+  int twins = 3;
+
+  @Option(names = "--cores-per-seeder", description = "A seeder has so many to itself.")
+  int coresPerSeeder = 2;
+
+  @Option(
+      names = "--time-plain",
+      description =
+          "Time the twins' starts too, and with a variant that has aot, plain starts with an AOT"
+              + " cache. Otherwise a twin's compilers get more cores, which is much faster.")
+  boolean timePlain;
+
+  @Option(names = "--seconds", description = "The least length of a run.")
+  double seconds = 25;
+
+  @Option(names = "--most-seconds", description = "A run or a seeder ends after this long.")
+  double mostSeconds = 900;
+
+  @Option(names = "--pair-seconds", description = "The least time on one core with a twin.")
+  double pairSeconds = 10;
+
+  void check() {
+    if (seeders < 1 || starts < 1 || twins < 1 || coresPerSeeder < 1 || pairSeconds <= 0) {
+      throw new LabException(
+          "--seeders, --starts, --twins, --cores-per-seeder and --pair-seconds must be more than 0");
+    }
+    if (seconds < 2 || mostSeconds < seconds) {
+      throw new LabException("--seconds must be from 2 to --most-seconds");
+    }
+  }
+
+  Patience patience() {
+    return new Patience(seconds, mostSeconds, System.err);
+  }
+}

@@ -1,0 +1,201 @@
+package fleetwarm.lab.compare;
+
+import static fleetwarm.lab.measure.Figures.format;
+
+import fleetwarm.lab.bench.Entrant;
+import fleetwarm.lab.bench.Judged;
+import fleetwarm.lab.bench.Lane;
+import fleetwarm.lab.bench.Timed;
+import fleetwarm.lab.measure.CorePool;
+import fleetwarm.lab.measure.Cores;
+import fleetwarm.lab.measure.Instance;
+import fleetwarm.lab.measure.Nodes;
+import fleetwarm.lab.measure.Outcome;
+import fleetwarm.lab.stock.AotCache;
+import fleetwarm.lab.stock.Checked;
+import fleetwarm.lab.stock.Jvm;
+import fleetwarm.lab.stock.Notebook;
+import fleetwarm.lab.support.Background;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+
+/**
+ * All runs of one service in one shape. Its twins are plain instances that have warmed up and
+ * paused. Each start of each variant runs alone, and then shares a core with the next free twin.
+ */
+final class Heat {
+  /** Work that ends a process goes first, and then the longest. */
+  private static final int PAIRING = 0;
+
+  private static final int PREPARING = 1;
+  private static final int STARTING = 2;
+
+  /** What all heats share. */
+  record Venue(CorePool pool, Function<Cores, Lane> lanes, Notebook notebook, Effort effort) {}
+
+  /** A seeder, and the starts that took its code. */
+  record Brood(Outcome seeder, List<Timed> starts) {}
+
+  private final String name;
+  private final Venue venue;
+  private final Effort effort;
+  private final Shape shape;
+  private final Jvm jvm;
+  private final Checked training;
+  private final Checked timed;
+  private final List<Background<Lane.Settled>> twins = new ArrayList<>();
+  private final BlockingQueue<Background<Lane.Settled>> freeTwins = new LinkedBlockingQueue<>();
+
+  /** Starts the twins. */
+  Heat(String name, Venue venue, Shape shape, Jvm jvm, Checked training, Checked timed) {
+    this.name = name;
+    this.venue = venue;
+    this.effort = venue.effort();
+    this.shape = shape;
+    this.jvm = jvm;
+    this.training = training;
+    this.timed = timed;
+    for (int i = 0; i < effort.twins; i++) {
+      twins.add(new Background<>("twin", this::warmUpTwin));
+    }
+    freeTwins.addAll(twins);
+  }
+
+  String name() {
+    return name;
+  }
+
+  /** Seeds, and times the starts. */
+  Brood run(Variant variant) throws IOException, InterruptedException {
+    Checked seen = variant.aot() ? AotCache.extracted(jvm, training) : training;
+    Checked work = variant.aot() ? AotCache.extracted(jvm, timed) : timed;
+    List<String> aot = variant.aot() ? prepare(variant, seen) : List.of();
+    List<Nodes> node = new ArrayList<>();
+    try {
+      Duration limit = Duration.ofSeconds((long) effort.mostSeconds);
+      CorePool.Task<Outcome> seeding =
+          cores -> {
+            node.add(Nodes.startOne(jvm.scratch(), variant.launcher()));
+            return variant.seed(jvm.on(cores.pinToAll()), seen, node.get(0).cache(), aot, limit);
+          };
+      Outcome seeder = venue.pool().run(PREPARING, effort.coresPerSeeder, seeding);
+      System.err.printf("%s %s seeded: %s%n", name, variant.name(), seeder.statistics());
+      var entrant =
+          new Entrant(
+              name + " " + variant.name(),
+              Entrant.Kind.WARM,
+              cores -> variant.start(jvm.on(cores.pinToAll()), work, node.get(0).cache(), aot));
+      return new Brood(seeder, time(entrant, STARTING, effort.starts));
+    } finally {
+      for (Nodes started : node) {
+        started.killAll();
+      }
+    }
+  }
+
+  /** Plain java with the JDK's AOT cache. */
+  List<Timed> runRival() throws IOException, InterruptedException {
+    Checked seen = AotCache.extracted(jvm, training);
+    Checked work = AotCache.extracted(jvm, timed);
+    CorePool.Task<List<String>> train =
+        cores ->
+            AotCache.train(jvm.on(cores.pinToAll()), seen, venue.notebook(), effort.patience());
+    Jvm trained = jvm.withOptions(venue.pool().run(PREPARING, effort.coresPerSeeder, train));
+    var entrant =
+        new Entrant(
+            name + " plain+aot",
+            Entrant.Kind.COLD,
+            cores -> trained.on(cores.pinToAll()).plain(work));
+    return time(entrant, PREPARING, effort.twins);
+  }
+
+  /** Call it once all starts have ended. */
+  List<Timed> endTwins() throws IOException, InterruptedException {
+    List<Timed> runs = new ArrayList<>();
+    for (Lane.Settled twin : Background.awaitAll(twins)) {
+      runs.add(end(twin, 1));
+    }
+    return runs;
+  }
+
+  private synchronized List<String> prepare(Variant variant, Checked seen)
+      throws IOException, InterruptedException {
+    Jvm own = jvm.withLauncher(variant.launcher());
+    return venue
+        .pool()
+        .run(
+            PAIRING,
+            effort.coresPerSeeder,
+            cores -> AotCache.prepare(own.on(cores.pinToAll()), seen, venue.notebook()));
+  }
+
+  private Lane.Settled warmUpTwin() throws IOException, InterruptedException {
+    var plain =
+        new Entrant(name + " plain", Entrant.Kind.COLD, own -> jvm.on(own.pinToAll()).plain(timed));
+    return venue
+        .pool()
+        .run(
+            PAIRING,
+            effort.timePlain ? shape.cores : shape.cores + 1,
+            cores -> {
+              Cores rest = cores.without(shape.cores);
+              return venue
+                  .lanes()
+                  .apply(cores.first(shape.cores))
+                  .start(plain, effort.patience(), rest.numbers().isEmpty() ? null : rest);
+            });
+  }
+
+  private List<Timed> time(Entrant entrant, int rank, int count)
+      throws IOException, InterruptedException {
+    List<Background<Timed>> starts = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      starts.add(new Background<>("start", () -> time(entrant, rank)));
+    }
+    return Background.awaitAll(starts);
+  }
+
+  private Timed time(Entrant entrant, int rank) throws IOException, InterruptedException {
+    Lane.Settled run =
+        venue
+            .pool()
+            .run(
+                rank,
+                shape.cores,
+                cores -> venue.lanes().apply(cores).start(entrant, effort.patience(), null));
+    Background<Lane.Settled> twin = freeTwins.take();
+    try {
+      Instance plain = twin.await().instance();
+      return venue
+          .pool()
+          .run(
+              PAIRING,
+              1,
+              core ->
+                  end(
+                      run,
+                      venue.lanes().apply(core).pair(plain, run.instance(), effort.pairSeconds)));
+    } finally {
+      freeTwins.add(twin);
+    }
+  }
+
+  private static Timed end(Lane.Settled run, double share)
+      throws IOException, InterruptedException {
+    Outcome outcome = run.instance().finish().orThrow();
+    var timed = new Timed(outcome, run.timeline(), share, run.residentMb(), Double.NaN);
+    System.err.printf(
+        "%s: lost %s s by its own speed, then %s%% of its twin; CPU %s %s%n",
+        run.entrant().name(),
+        format(new Judged(timed, 1).startByOwnSpeed().lostSeconds(), 2),
+        format(100 * share, 1),
+        outcome.busyThreads(),
+        outcome.statistics());
+    return timed;
+  }
+}
