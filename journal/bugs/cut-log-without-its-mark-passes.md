@@ -6,6 +6,10 @@
 
 **Fix.** A store that has commits and no mark counts as damaged. All releases wrote the mark. Alone, that would turn a mark that is deleted on all running nodes into a loss, so a running node makes the mark anew.
 
-**What is left.** A mark that is emptied or garbled still [says nothing](flipped-bit-sets-a-whole-store-aside.md). It is not synced, so a power loss can leave it so, beside a torn log. Telling the two apart would take a second sync for each commit.
+**An empty mark.** A mark that is emptied or garbled [says nothing](flipped-bit-sets-a-whole-store-aside.md), and a power loss could leave it so beside a torn log. A second sync for each commit would have told the two apart.
+It is cheaper to keep a twin of the file, which gets its name only after its first bytes are synced, and is then overwritten in place. That is one sync in a store's life, and one more write of 12 bytes for each commit.
+The twin is read only if the first file says nothing. If neither can be read, the store counts as damaged.
 
-**Test.** `faults/disk/cut-log-without-its-mark-passes`.
+**What is left.** A store whose mark is emptied, whose twin is deleted and whose log is cut looks like one of an earlier release after a power loss.
+
+**Test.** `faults/disk/cut-log-without-its-mark-passes` and `cut-log-with-an-empty-mark-passes`.

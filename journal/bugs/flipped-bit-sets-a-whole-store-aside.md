@@ -8,6 +8,6 @@
 
 **Fix.** It has a CRC-32C, and says nothing if that is wrong. A file of eight bytes, from an earlier release, counts as before.
 
-**Cost.** Damage to both this file and the log's end shows only when the peers compare, as an old disk does.
+**Cost.** Damage to both this file and the log's end passed, until the file got [a twin](cut-log-without-its-mark-passes.md).
 
 **Test.** `RocksDiskTest.open_anyBitOfTheLastCommitsNumberFlipped_keepsTheStore`.

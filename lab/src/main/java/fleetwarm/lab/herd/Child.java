@@ -28,6 +28,11 @@ final class Child {
     process.getOutputStream().flush();
   }
 
+  void tell(String line) throws IOException {
+    process.getOutputStream().write(line.getBytes(UTF_8));
+    prompt();
+  }
+
   String readLine() throws IOException {
     String line = process.inputReader(UTF_8).readLine();
     if (line == null) {

@@ -45,7 +45,7 @@ final class Crowd implements Callable<Integer> {
             new CountDownLatch(followers),
             new AtomicLong());
     for (int i = 0; i < followers; i++) {
-      new LightFollower(shared, nodes.get(i % nodes.size())).connect();
+      new LightFollower(shared, nodes, i % nodes.size()).connect();
       Thread.sleep(i % 2); // They have joined over time; herds are another scenario.
     }
     if (!shared.booted().await(Stage.PATIENCE_MS, TimeUnit.MILLISECONDS)) {

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 
 /** Counts how long entries took to reach followers. Any thread may call it. */
 final class Delays {
+  private static final String ROW = "%-20s%9s%9s%8s%8s%n";
   private static final int STEP_MS = 10;
   private static final int QUIET_MS = 5_000;
 
@@ -49,5 +50,13 @@ final class Delays {
     for (int step = 0; step < theirs.length; step++) {
       counts.addAndGet(step, Long.parseLong(theirs[step]));
     }
+  }
+
+  static void printHeading() {
+    System.out.printf(ROW, "", "count", "p50 (ms)", "p99", "max");
+  }
+
+  void print(String title) {
+    System.out.printf(ROW, title, total(), percentileMs(0.5), percentileMs(0.99), percentileMs(1));
   }
 }

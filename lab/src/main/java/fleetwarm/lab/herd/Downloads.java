@@ -147,8 +147,7 @@ final class Downloads extends Scenario {
     return Figures.percentile(times.stream().mapToDouble(CompletableFuture::join), 0.99);
   }
 
-  private static CompletableFuture<Long> boot(
-      Sealer sealer, Address node, Consumer<ByteBuf> pieces) {
+  static CompletableFuture<Long> boot(Sealer sealer, Address node, Consumer<ByteBuf> pieces) {
     Request request = new Request.Follow(Stage.fingerprint(0), "", Cursor.START, 0);
     return HttpCaller.connect(node)
         .thenCompose(

@@ -9,7 +9,14 @@ import picocli.CommandLine.Command;
 @Command(
     name = "fleetwarm lab herd",
     description = "Loads five cache nodes with thousands of clients, on this machine.",
-    subcommands = {Downloads.class, Publishes.class, Followers.class, Crowd.class},
+    subcommands = {
+      Downloads.class,
+      Publishes.class,
+      Followers.class,
+      Company.class,
+      Crowd.class,
+      Staff.class
+    },
     footer = "%nExample: fleetwarm lab herd downloads --clients 800 --server-cores 0-9")
 public final class HerdCommand implements Callable<Integer> {
   public static void main(String[] arguments) {
@@ -18,6 +25,6 @@ public final class HerdCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    throw new LabException("name a scenario: downloads, publishes or followers");
+    throw new LabException("name a scenario: downloads, publishes, followers or company");
   }
 }

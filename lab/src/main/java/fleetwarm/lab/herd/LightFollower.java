@@ -14,18 +14,23 @@ import fleetwarm.protocol.Sealer;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the feed with the real protocol on a connection of its own, and reads every byte. Unlike
- * a real client it has no thread, stays with one node, and skips a segment that its crowd has
- * decoded already.
+ * a real client it has no thread, turns to another node only when one fails, and skips a segment
+ * that its crowd has decoded already.
  */
 final class LightFollower {
   private static final int RETRY_MS = 100;
+
+  /** Older entries may come after a move, and are not timed. */
+  private static final long STARTED_MS = System.currentTimeMillis();
 
   /** What all followers of a process share. */
   record Shared(
@@ -37,20 +42,30 @@ final class LightFollower {
       AtomicLong failures) {}
 
   private final Shared shared;
-  private final Address node;
+  private final List<Address> nodes;
   private final BitSet routines = new BitSet();
   private long chain;
   private int emptyAnswers;
+  private int node;
+  private boolean hasBooted;
   private byte[] position = Cursor.START.position();
 
-  LightFollower(Shared shared, Address node) {
+  LightFollower(Shared shared, List<Address> nodes, int node) {
     this.shared = shared;
+    this.nodes = nodes;
     this.node = node;
+  }
+
+  /** One that wants no pack, but only what is saved from now on. */
+  static LightFollower running(Shared shared, List<Address> nodes, int node) {
+    LightFollower follower = new LightFollower(shared, nodes, node);
+    follower.position = Cursor.lookingBack(0, 0).position();
+    return follower;
   }
 
   void connect() {
     var unused =
-        HttpCaller.connect(node)
+        HttpCaller.connect(nodes.get(node))
             .whenComplete(
                 (caller, failure) -> {
                   if (failure == null) {
@@ -63,7 +78,7 @@ final class LightFollower {
 
   private void poll(HttpCaller caller) {
     long startMs = System.currentTimeMillis();
-    int waitMs = position.length == 0 ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
+    int waitMs = hasBooted ? Heartbeat.waitMsAfter(emptyAnswers) : 0;
     Request request =
         new Request.Follow(shared.fingerprint(), "", new Cursor(chain, position), waitMs);
     Response response = new Response(new Outgoing(shared.sealer(), 0, request));
@@ -77,7 +92,8 @@ final class LightFollower {
                     retry();
                     return;
                   }
-                  if (position.length == 0 && response.head.position().length > 0) {
+                  if (!hasBooted && response.head.position().length > 0) {
+                    hasBooted = true;
                     shared.booted().countDown();
                   }
                   position = response.head.position();
@@ -90,6 +106,7 @@ final class LightFollower {
 
   private void retry() {
     shared.failures().incrementAndGet();
+    node = ThreadLocalRandom.current().nextInt(nodes.size());
     var unused = Caller.LOOPS.schedule(this::connect, RETRY_MS, TimeUnit.MILLISECONDS);
   }
 
@@ -98,7 +115,7 @@ final class LightFollower {
     long oldestMs = Long.MAX_VALUE;
     int fresh = 0;
     for (int i = 0; i < contents.routines().length; i++) {
-      if (!routines.get(contents.routines()[i])) {
+      if (contents.publishedAtMs()[i] >= STARTED_MS && !routines.get(contents.routines()[i])) {
         routines.set(contents.routines()[i]);
         oldestMs = Math.min(oldestMs, contents.publishedAtMs()[i]);
         fresh++;

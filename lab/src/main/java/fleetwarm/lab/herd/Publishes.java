@@ -19,9 +19,6 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 import picocli.CommandLine.Command;
@@ -51,10 +48,6 @@ final class Publishes extends Scenario {
   /** Saves routines from {@code first} on, and returns once all of them are. */
   private interface Saver {
     void save(int publisher, int first) throws InterruptedException;
-  }
-
-  private interface Job {
-    void run(int worker) throws IOException, InterruptedException;
   }
 
   private final AtomicInteger nextRoutine = new AtomicInteger();
@@ -101,7 +94,7 @@ final class Publishes extends Scenario {
   private static void checkSaved(Stage stage, List<Hash> saved)
       throws InterruptedException, ExecutionException {
     int each = 100;
-    inParallel(
+    Parallel.run(
         CHECKERS,
         worker -> {
           Random random = new Random(worker);
@@ -155,7 +148,7 @@ final class Publishes extends Scenario {
     double cpuBefore = cpuSeconds.getAsDouble();
     long startNs = System.nanoTime();
     long endNs = startNs + seconds * 1_000_000_000L;
-    inParallel(
+    Parallel.run(
         publishers + 1,
         worker -> {
           if (worker == publishers) {
@@ -176,27 +169,5 @@ final class Publishes extends Scenario {
         format(percentile(burstMs.stream().mapToDouble(ms -> ms), 0.99), 1),
         format(percentile(burstMs.stream().mapToDouble(ms -> ms), 1), 0),
         format((cpuSeconds.getAsDouble() - cpuBefore) * 1e6 / burstMs.size() / burst, 0));
-  }
-
-  private static void inParallel(int workers, Job job)
-      throws InterruptedException, ExecutionException {
-    ExecutorService pool = Executors.newFixedThreadPool(workers);
-    try {
-      List<Future<?>> results = new ArrayList<>();
-      for (int i = 0; i < workers; i++) {
-        int worker = i;
-        results.add(
-            pool.submit(
-                () -> {
-                  job.run(worker);
-                  return worker;
-                }));
-      }
-      for (Future<?> result : results) {
-        result.get();
-      }
-    } finally {
-      pool.shutdownNow();
-    }
   }
 }

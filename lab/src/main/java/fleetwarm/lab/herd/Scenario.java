@@ -18,13 +18,18 @@ abstract class Scenario implements Callable<Integer> {
 
   abstract void run(Stage stage) throws Exception;
 
+  /** Whether the servers' cores are divided among the nodes, if they can be. */
+  boolean hasCoresForEachNode() {
+    return false;
+  }
+
   @Override
   public Integer call() throws Exception {
     Cores cores =
         Cores.divide(serverCores, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
     cores.stepAside();
     try (Scratch scratch = new Scratch()) {
-      Stage stage = new Stage(scratch, cores, nodeCount);
+      Stage stage = new Stage(scratch, cores, nodeCount, hasCoresForEachNode());
       System.out.printf("%d nodes on %d cores%n", nodeCount, cores.count());
       run(stage);
     }

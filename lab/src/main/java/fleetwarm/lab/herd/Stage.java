@@ -1,17 +1,26 @@
 package fleetwarm.lab.herd;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
+import fleetwarm.codec.ByteWriter;
 import fleetwarm.lab.measure.Cores;
+import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Real node processes, and what a scenario needs to load them. */
@@ -20,7 +29,20 @@ final class Stage {
     void run() throws InterruptedException;
   }
 
+  private record Pinned(List<String> addresses, List<Cores> cores) implements Nodes.Wiring {
+    @Override
+    public void connect(int node, ProcessBuilder process) throws IOException {
+      Nodes.Wiring.super.connect(node, process);
+      process.command().addAll(0, cores.get(node).pinToAll());
+    }
+  }
+
   static final int PATIENCE_MS = 120_000;
+
+  /** For a node to catch up on a large store. */
+  private static final int READY_MS = 900_000;
+
+  private static final int READY_POLL_MS = 100;
 
   /** For the nodes to pull from each other and to build their packs. */
   private static final int SETTLE_MS = 5_000;
@@ -36,18 +58,24 @@ final class Stage {
   final FleetKey key;
   final SyntheticBuild build = new SyntheticBuild();
 
-  Stage(Scratch scratch, Cores cores, int nodeCount) throws IOException, InterruptedException {
+  Stage(Scratch scratch, Cores cores, int nodeCount, boolean dividesCores)
+      throws IOException, InterruptedException {
     this.scratch = scratch;
     pin = cores.pinToAll();
     serverCores = cores.count();
-    nodes = Nodes.start(scratch, nodeCount, scratch.folder().resolve("fleet.key"), pin);
+    List<Cores> shares =
+        dividesCores && serverCores % nodeCount == 0
+            ? cores.split(nodeCount)
+            : Collections.nCopies(nodeCount, cores);
+    Nodes.Wiring wiring = new Pinned(Loopback.freeAddresses(nodeCount), shares);
+    nodes = Nodes.start(scratch, wiring, scratch.folder().resolve("fleet.key"), List.of());
     addresses = Address.parseList(nodes.cache().addresses());
     key = FleetKey.read(nodes.cache().keyFile());
   }
 
   /** A fingerprint for each number. */
   static Hash fingerprint(int build) {
-    return Hash.of(new byte[] {(byte) build});
+    return Hash.of(new ByteWriter().unsigned(build).toByteArray());
   }
 
   CacheClient.Config config(int buildNumber) {
@@ -59,8 +87,14 @@ final class Stage {
         SyntheticBuild.name(routine), hotness, build.code(routine), build.parts(routine));
   }
 
-  /** Saves the first routines of a build, as a canary does. */
+  /** Saves routines, and waits until the nodes have their packs. */
   void seed(int buildNumber, int routines) throws InterruptedException {
+    save(buildNumber, routines);
+    Thread.sleep(SETTLE_MS);
+  }
+
+  /** Saves the first routines of a build, as a canary does. */
+  void save(int buildNumber, int routines) throws InterruptedException {
     try (CacheClient canary = CacheClient.startWithoutReceiving(config(buildNumber))) {
       List<Publication> publications = new ArrayList<>();
       for (int routine = 0; routine < routines; routine++) {
@@ -70,7 +104,48 @@ final class Stage {
         requireSaved(publication, canary);
       }
     }
-    Thread.sleep(SETTLE_MS);
+  }
+
+  /** Starts a real client, and fails unless its pack has so many entries. */
+  void boot(int buildNumber, int routines) throws InterruptedException {
+    CountDownLatch left = new CountDownLatch(routines);
+    try (CacheClient client =
+        CacheClient.start(config(buildNumber), batch -> batch.forEach(entry -> left.countDown()))) {
+      if (!left.await(PATIENCE_MS, TimeUnit.MILLISECONDS)) {
+        throw new LabException("a pack did not come whole: " + client.counters().problem());
+      }
+    }
+  }
+
+  CacheAdmin admin() {
+    return new CacheAdmin(addresses, key, Duration.ofMillis(PATIENCE_MS));
+  }
+
+  long storedBytes() throws InterruptedException {
+    try (CacheAdmin admin = admin()) {
+      return admin.status().stream()
+          .map(CacheAdmin.NodeAnswer::status)
+          .filter(Objects::nonNull)
+          .mapToLong(NodeStatus::diskBytes)
+          .max()
+          .orElse(0);
+    }
+  }
+
+  /** Returns once all nodes are ready. */
+  void startDeadNodes() throws IOException, InterruptedException {
+    for (int node = 0; node < nodes.count(); node++) {
+      nodes.startIfDead(node);
+    }
+    long deadlineMs = System.currentTimeMillis() + READY_MS;
+    for (int node = 0; node < nodes.count(); node++) {
+      while (!Loopback.isReady(addresses.get(node).toString())) {
+        if (!nodes.isRunning(node) || System.currentTimeMillis() > deadlineMs) {
+          throw new LabException("node " + node + " has not become ready");
+        }
+        Thread.sleep(READY_POLL_MS);
+      }
+    }
   }
 
   static void requireSaved(Publication publication, CacheClient client)

@@ -1,17 +1,12 @@
 package fleetwarm.node.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
+import java.util.OptionalLong;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -26,40 +21,45 @@ import org.rocksdb.WriteBatch;
  * <ul>
  *   <li>The first commit writes mark 0, which stays.
  *   <li>Each commit writes its own mark and deletes the one before, so a gap leaves one too many.
- *   <li>After each commit its number goes to a file. That needs no sync: a power loss can only
- *       leave the file behind the store, never ahead of it. A store with commits that has lost the
- *       file counts as damaged.
+ *   <li>After each commit its number goes to a {@link MarkFile}. A store with commits that has lost
+ *       the file counts as damaged. If the file is itself damaged, its twin is asked. No power loss
+ *       can empty the twin, so a store in which neither can be read counts as damaged too.
  * </ul>
  */
 final class CommitMark implements AutoCloseable {
   static final String FILE = "last-commit";
 
+  /** Earlier releases wrote none. */
+  private static final String TWIN = "twin-mark";
+
   /** The marks' keys sort after all others. */
   private static final byte PREFIX = (byte) 0xFF;
 
-  private final Path path;
-  private FileChannel file;
-  private Object fileKey;
+  private final MarkFile file;
+  private final MarkFile twin;
   private long number;
 
   /** Reports missing commits as corruption. */
   CommitMark(RocksDB db, Path store) throws RocksDBException, IOException {
     number = check(db, store);
-    path = store.resolve(FILE);
-    file = FileChannel.open(path, CREATE, WRITE);
-    fileKey = DataFolder.keyOf(path);
+    if (MarkFile.read(store.resolve(TWIN)).isEmpty()) {
+      MarkFile.createWhole(store.resolve(TWIN), number);
+    }
+    file = new MarkFile(store.resolve(FILE));
+    twin = new MarkFile(store.resolve(TWIN));
+    note();
   }
 
-  /** Makes the file anew if it has been deleted or replaced, and returns whether it was. */
+  /** Makes the files anew that have been deleted, cut or replaced. Returns whether any was. */
   boolean mend() throws IOException {
-    if (DataFolder.isStill(path, fileKey)) {
-      return false;
+    boolean wasFlawed = false;
+    for (MarkFile each : List.of(file, twin)) {
+      if (!each.isWhole()) {
+        each.renew(number);
+        wasFlawed = true;
+      }
     }
-    file.close();
-    file = FileChannel.open(path, CREATE, WRITE);
-    fileKey = DataFolder.keyOf(path);
-    note();
-    return true;
+    return wasFlawed;
   }
 
   /** Returns the number of the last commit, or reports missing commits as corruption. */
@@ -75,29 +75,21 @@ final class CommitMark implements AutoCloseable {
     if (last > 0 && Files.notExists(store.resolve(FILE))) {
       throw corruption(FILE + " is missing, so the last commits may be");
     }
-    if (noted(store.resolve(FILE)) > last) {
+    if (noted(store) > last) {
       throw corruption("the commits after number " + last + " are missing");
     }
     return last;
   }
 
-  /**
-   * A file that is itself damaged says nothing of the store. Earlier releases wrote no checksum.
-   */
-  private static long noted(Path path) throws IOException {
-    byte[] bytes = Damage.readHint(path);
-    if (bytes.length == 0) {
-      Files.write(path, bytes); // In place of one with a bad sector, which is gone now.
+  private static long noted(Path store) throws RocksDBException, IOException {
+    OptionalLong noted = MarkFile.read(store.resolve(FILE));
+    if (noted.isPresent() || Files.notExists(store.resolve(TWIN))) {
+      return noted.orElse(0);
     }
-    long number = bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
-    return bytes.length == Long.BYTES || Arrays.equals(bytes, encode(number)) ? number : 0;
-  }
-
-  private static byte[] encode(long number) {
-    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(number);
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.array(), 0, Long.BYTES);
-    return bytes.putInt((int) checksum.getValue()).array();
+    return MarkFile.read(store.resolve(TWIN))
+        .orElseThrow(
+            () ->
+                corruption(FILE + " and its twin are damaged, so the last commits may be missing"));
   }
 
   private static List<Long> marks(RocksDB db) throws RocksDBException {
@@ -128,7 +120,8 @@ final class CommitMark implements AutoCloseable {
 
   /** Call once that commit is synced, and before it is acknowledged. */
   void note() throws IOException {
-    file.write(ByteBuffer.wrap(encode(number)), 0);
+    file.write(number);
+    twin.write(number);
   }
 
   private byte[] key() {
@@ -138,5 +131,6 @@ final class CommitMark implements AutoCloseable {
   @Override
   public void close() throws IOException {
     file.close();
+    twin.close();
   }
 }

@@ -393,7 +393,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       throw new DiskException("the store has been deleted or replaced in " + folder.store());
     }
     if (mark.mend()) {
-      log.accept("mending the store: " + CommitMark.FILE + " has been deleted or replaced");
+      log.accept("mending the store: " + CommitMark.FILE + " has been deleted, cut or replaced");
       folder.syncStore();
     }
     RocksDBException failed = tuning.backgroundFailure.first();
