@@ -78,6 +78,7 @@ public final class Report {
             plots.spread(),
             html(summary.starts())
                 + html(summary.byOwnSpeed())
+                + html(summary.coresSaved())
                 + html(summary.groups())
                 + html(summary.refusals())));
 
@@ -85,6 +86,7 @@ public final class Report {
         List.of(
             summary.starts(),
             summary.byOwnSpeed(),
+            summary.coresSaved(),
             summary.groups(),
             summary.refusals(),
             summary.fleet())) {

@@ -19,6 +19,9 @@ final class Summary {
   private static final List<String> REFUSALS =
       List.of("waiting", "rejected", "invalidated", "discarded");
 
+  private static final int FLEET = 4_000;
+  private static final double STARTS_A_SECOND = 800 / 600.0;
+
   private final Results results;
   private final List<Life> fresh;
   private final List<Life> freshAndCanaries;
@@ -71,8 +74,7 @@ final class Summary {
 
   /** Fair only if the first row shows the two kinds of instance equally fast in the end. */
   List<List<String>> byOwnSpeed() {
-    ToDoubleFunction<Life> steady =
-        life -> 100 * life.timing().byOwnSpeed().steadySpeed() / life.timing().fullSpeed();
+    ToDoubleFunction<Life> steady = life -> 100 * steadyShare(life);
     ToDoubleFunction<Life> time = life -> life.timing().byOwnSpeed().secondsToFullSpeed();
     ToDoubleFunction<Life> lost = life -> life.timing().byOwnSpeed().lostSeconds();
     Losses losses = losses(lost, nodeCpuSeconds());
@@ -85,6 +87,22 @@ final class Summary {
         compare("lost capacity, mean (s)", 2, lives -> mean(lives, lost)),
         row("core-seconds lost, with canaries and nodes", 1, losses.with, losses.without),
         List.of("times less than cache-free", format(losses.ratio(), 1), ""));
+  }
+
+  /** What these starts and this steady speed would mean for a large fleet at full load. */
+  List<List<String>> coresSaved() {
+    Losses losses = losses(life -> life.timing().byOwnSpeed().lostSeconds(), nodeCpuSeconds());
+    double byStarts = STARTS_A_SECOND * (losses.without - losses.with) / fresh.size();
+    double bySpeed = FLEET - FLEET / mean(fresh, Summary::steadyShare);
+    return List.of(
+        List.of("Cores saved of 4,000, extrapolated", "800 in 10 min", "no starts"),
+        row("by the starts", 0, byStarts, 0),
+        row("by the steady speed", 0, bySpeed, bySpeed),
+        row("in all", 0, byStarts + bySpeed, bySpeed));
+  }
+
+  private static double steadyShare(Life life) {
+    return life.timing().byOwnSpeed().steadySpeed() / life.timing().fullSpeed();
   }
 
   private double nodeCpuSeconds() {

@@ -40,8 +40,8 @@ final class JavaRolloutCommand implements Callable<Integer> {
     if (rollout.plan.ownShards) {
       throw new LabException("--own-shards is for the small runtime");
     }
-    if (!rollout.plan.seeded && rollout.plan.seeders == 0) {
-      System.out.println("Without --seeded or --seeders, nothing is published.");
+    if (!rollout.plan.seeded && rollout.plan.seeders == 0 && !rollout.plan.autoSeed) {
+      System.out.println("Without --seeded, --seeders or --auto-seed, nothing is published.");
     }
     try (Scratch scratch = new Scratch()) {
       Workspace workspace = workspaceOption.open(scratch);

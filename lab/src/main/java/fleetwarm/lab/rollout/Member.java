@@ -7,9 +7,19 @@ import fleetwarm.lab.services.Traffic;
  * One instance in the plan of a rollout.
  *
  * @param launchSeconds after the rollout's start; negative for one that is already running then
- * @param seeds whether it is a seeder, on the stock JVM
+ * @param seeding for the stock JVM
  */
-record Member(Variant variant, int shard, double launchSeconds, boolean seeds) {
+record Member(Variant variant, int shard, double launchSeconds, Seeding seeding) {
+  enum Seeding {
+    NEVER,
+    ALWAYS,
+    IF_CHOSEN
+  }
+
+  boolean maySeed() {
+    return seeding != Seeding.NEVER;
+  }
+
   /** What decides an instance's responses, its shard number aside. */
   record Variant(int build, Oddity oddity, Traffic traffic) {
     /** Instances with equal labels do the same kind of work, and so have the same full speed. */

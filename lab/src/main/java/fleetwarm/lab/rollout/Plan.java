@@ -1,5 +1,6 @@
 package fleetwarm.lab.rollout;
 
+import fleetwarm.lab.rollout.Member.Seeding;
 import fleetwarm.lab.services.Guest;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Oddity;
@@ -56,6 +57,9 @@ final class Plan {
       description = "On the stock JVM: so many first new instances of each build and mix seed.")
   int seeders;
 
+  @Option(names = "--auto-seed", description = "On the stock JVM: new instances have that option.")
+  boolean autoSeed;
+
   @Option(names = "--running", description = "Instances that run before the rollout starts.")
   int running;
 
@@ -98,7 +102,7 @@ final class Plan {
     for (int build : seeded && share == 0 ? builds : List.<Integer>of()) {
       for (Mix mix : mixes) {
         var variant = new Member.Variant(build, Oddity.NONE, new Traffic(mix, CANARY_SEED, false));
-        canaries.add(new Member(variant, shard(canaries.size()), 0, true));
+        canaries.add(new Member(variant, shard(canaries.size()), 0, Seeding.ALWAYS));
       }
     }
     return canaries;
@@ -108,7 +112,9 @@ final class Plan {
     List<Member.Variant> variants = variants(running, runningBuilds, runningOddPercent, 0);
     return mine(running)
         .mapToObj(
-            i -> new Member(variants.get(i), shard(100 + instances + i), -headStartSeconds, false))
+            i ->
+                new Member(
+                    variants.get(i), shard(100 + instances + i), -headStartSeconds, Seeding.NEVER))
         .toList();
   }
 
@@ -116,11 +122,15 @@ final class Plan {
   List<Member> fresh() {
     List<Member.Variant> variants = variants(instances, builds, oddPercent, latePercent);
     int seeding = seeders * builds.size() * mixes.size();
+    Seeding rest = autoSeed ? Seeding.IF_CHOSEN : Seeding.NEVER;
     return mine(instances)
         .mapToObj(
             i ->
                 new Member(
-                    variants.get(i), shard(100 + i), overSeconds * i / instances, i < seeding))
+                    variants.get(i),
+                    shard(100 + i),
+                    overSeconds * i / instances,
+                    i < seeding ? Seeding.ALWAYS : rest))
         .toList();
   }
 
@@ -146,7 +156,8 @@ final class Plan {
         instances,
         overSeconds == 0 ? "at once" : "over " + Math.round(overSeconds) + " s",
         (seeded ? "after canaries" : "without canaries")
-            + (seeders == 0 ? "" : ", with " + seeders + " seeding for each build and mix"),
+            + (seeders == 0 ? "" : ", with " + seeders + " seeding for each build and mix")
+            + (autoSeed ? ", with --auto-seed" : ""),
         builds,
         mixes.stream().map(Mix::cohort).toList(),
         oddPercent,

@@ -30,9 +30,9 @@ public final class RolloutCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     rollout.check();
-    if (rollout.plan.seeders > 0) {
+    if (rollout.plan.seeders > 0 || rollout.plan.autoSeed) {
       throw new LabException(
-          "--seeders is for 'rollout java': on the small runtime every instance publishes");
+          "--seeders and --auto-seed are for 'rollout java': on the small runtime every instance publishes");
     }
     try (Scratch scratch = new Scratch()) {
       Sample sample = serviceOptions.open(scratch);

@@ -1,5 +1,6 @@
 package fleetwarm.lab.rollout;
 
+import com.google.gson.JsonPrimitive;
 import fleetwarm.lab.measure.Curve;
 import fleetwarm.lab.measure.Outcome;
 import fleetwarm.lab.report.Life;
@@ -40,7 +41,7 @@ record Run(
             variant.oddity(),
             variant.traffic().lateChanges(),
             member.shard(),
-            member.seeds()),
+            member.seeding() == Member.Seeding.ALWAYS || wasChosen()),
         new Life.Timing(
             launchSeconds,
             sharers,
@@ -54,6 +55,10 @@ record Run(
         outcome.compilerSeconds(),
         outcome.statistics(),
         outcome.failure());
+  }
+
+  private boolean wasChosen() {
+    return new JsonPrimitive("seeder").equals(outcome.statistics().get("role"));
   }
 
   /** The mean of the cache-free runs that did this kind of work, or of all if none did. */

@@ -78,10 +78,10 @@ final class Share {
   }
 
   List<Run> finish() throws IOException, InterruptedException {
-    started.stream().filter(one -> !one.member.seeds()).forEach(one -> one.it.stop());
+    started.stream().filter(one -> !one.member.maySeed()).forEach(one -> one.it.stop());
     List<Run> runs = new ArrayList<>();
     for (Started one : started) {
-      Outcome outcome = one.member.seeds() ? one.it.terminate() : one.it.finish();
+      Outcome outcome = one.member.maySeed() ? one.it.terminate() : one.it.finish();
       runs.add(
           new Run(
               one.role,

@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** A fleet of stock JVMs. Only its seeders hold a key that can publish. */
+/** A fleet of stock JVMs. Only those that may seed hold a key that can publish. */
 final class StockFleet implements Fleet {
   private final Jvm jvm;
   private final List<String> fleetwarmOptions;
@@ -52,10 +52,10 @@ final class StockFleet implements Fleet {
   @Override
   public Instance cached(Member member, Cores core, Cache cache) throws IOException {
     List<String> options = options(member);
-    if (!member.seeds()) {
+    if (!member.maySeed()) {
       return jvm.on(core.pinToAll()).cached(work(member), forReaders(cache), options);
     }
-    options.add("--seed");
+    options.add(member.seeding() == Member.Seeding.ALWAYS ? "--seed" : "--auto-seed");
     return seeder(core).cached(work(member), cache, options);
   }
 

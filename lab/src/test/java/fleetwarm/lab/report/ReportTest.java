@@ -23,19 +23,21 @@ final class ReportTest {
   @TempDir Path folder;
 
   private static Life life(Role role, int sharers, double lost, int compiled, String failure) {
+    return life(role, sharers, lost, new Life.ByOwnSpeed(1000, 3, 2), compiled, failure);
+  }
+
+  private static Life with(Role role, Life.ByOwnSpeed own) {
+    return life(role, 1, own.lostSeconds(), own, 0, null);
+  }
+
+  private static Life life(
+      Role role, int sharers, double lost, Life.ByOwnSpeed own, int compiled, String failure) {
     JsonObject statistics = new JsonObject();
     statistics.addProperty("compiled_locally", compiled);
     return new Life(
         role,
         new Life.Setup(1, Mix.RETAIL, Oddity.NONE, false, 10_000, false),
-        new Life.Timing(
-            0,
-            sharers,
-            1000,
-            lost + 1,
-            lost,
-            new Life.ByOwnSpeed(1000, 3, 2),
-            new int[] {0, 50, 100, 100}),
+        new Life.Timing(0, sharers, 1000, lost + 1, lost, own, new int[] {0, 50, 100, 100}),
         7,
         Double.NaN,
         1,
@@ -63,6 +65,18 @@ final class ReportTest {
             List.of("core-seconds lost with the cache", "15.0", "3.8"),
             List.of("core-seconds saved", "15.0", "-3.2"),
             List.of("compiles of each routine of a build", "", "1.5"));
+  }
+
+  @Test
+  void coresSaved_byQuickStartsThatStaySlow_isALoss() {
+    Results results =
+        share(
+            0,
+            with(Role.NEW, new Life.ByOwnSpeed(800, 4, 3)),
+            with(Role.CACHE_FREE, new Life.ByOwnSpeed(1000, 40, 33)));
+
+    assertThat(new Summary(results).coresSaved())
+        .contains(List.of("by the starts", "40", "0"), List.of("in all", "-960", "-1,000"));
   }
 
   @Test

@@ -42,6 +42,14 @@ final class PlanTest {
   }
 
   @Test
+  void autoSeed_inAFleet_isForNewInstancesAlone() {
+    Plan plan = plan(FLEET + " --auto-seed");
+
+    assertThat(plan.fresh()).extracting(Member::seeding).containsOnly(Member.Seeding.IF_CHOSEN);
+    assertThat(plan.alreadyRunning()).noneMatch(Member::maySeed);
+  }
+
+  @Test
   void shards_ofCanariesRunningAndFresh_allDiffer() {
     Plan plan = plan(FLEET);
 
