@@ -8,7 +8,7 @@
 #include "files.h"
 #include "words.h"
 
-enum { MOST_OPEN_FILES = 4, LEAST_CODE_CACHE = 16 << 20 };
+enum { MOST_OPEN_FILES = 4, LEAST_CODE_CACHE = 16 << 20, USUAL_STACK = 1 << 20 };
 
 typedef void Note(JvmOptions *jvm, const char *word);
 
@@ -88,6 +88,17 @@ static void note_for_aot(JvmOptions *jvm, const char *option, const char *value)
   if (!is_harmless) ADD(&jvm->class_options, option);
 }
 
+static void note_for_stacks(JvmOptions *jvm, const char *option, const char *value) {
+  if (MATCHES(option, "-Xss*")) {
+    jvm->other_stacks = bytes_in(option + strlen("-Xss"));
+  } else if (MATCHES(option, "-XX:ThreadStackSize=*")) {
+    jvm->other_stacks = 1024 * bytes_in(value);
+  } else {
+    return;
+  }
+  jvm->sizes_stacks_elsewhere = true;
+}
+
 void note_option(JvmOptions *jvm, const char *option) {
   const char *value = after(option, '=');
   if (MATCHES(option, "-XX:VMOptionsFile=*")) note_file(jvm, value, VARIABLE, note_option);
@@ -96,6 +107,7 @@ void note_option(JvmOptions *jvm, const char *option) {
   if (MATCHES(option, "--module-path=*")) jvm->module_path = value;
   note_for_agent(jvm, option, value);
   note_for_aot(jvm, option, value);
+  note_for_stacks(jvm, option, value);
 }
 
 // Takes the java command's next word.
@@ -140,11 +152,25 @@ static void note_argument(JvmOptions *jvm, const char *word) {
   }
 }
 
+// Takes a word of the command line. Of all sizes, only its -Xss is the main thread's too.
+static void note_own_argument(JvmOptions *jvm, const char *word) {
+  bool sizes_stacks = jvm->program.count == 0 && !jvm->awaited && MATCHES(word, "-Xss*");
+  bool were_sized = jvm->sizes_stacks_elsewhere;
+  note_argument(jvm, word);
+  if (sizes_stacks) {
+    jvm->sizes_stacks_elsewhere = were_sized;
+    jvm->main_stack = jvm->other_stacks;
+    ADD(&jvm->stack_words, word);
+  }
+}
+
 JvmOptions read_jvm_options(const char *const *arguments) {
   JvmOptions jvm = {.jar = "", .class_path = variable("CLASSPATH"), .module_path = ""};
+  jvm.main_stack = jvm.other_stacks = USUAL_STACK;
   note_each(&jvm, split_words(variable("JAVA_TOOL_OPTIONS"), VARIABLE), note_option);
+  jvm.sizes_stacks_elsewhere = false;
   note_each(&jvm, split_words(variable("JDK_JAVA_OPTIONS"), VARIABLE), note_argument);
-  for (; *arguments; arguments++) note_argument(&jvm, *arguments);
+  for (; *arguments; arguments++) note_own_argument(&jvm, *arguments);
   note_each(&jvm, split_words(variable("_JAVA_OPTIONS"), VARIABLE), note_option);
   return jvm;
 }

@@ -19,6 +19,12 @@ typedef struct {
   bool has_loader, code_cache_is_small, may_vectorize, sets_avx;
   Obstacle obstacle;
 
+  // The sizes of stacks in bytes, and the very arguments that are -Xss.
+  // A size from any other source but JAVA_TOOL_OPTIONS could outrank ours.
+  double main_stack, other_stacks;
+  List stack_words;
+  bool sizes_stacks_elsewhere;
+
   // How far they have been read. "awaited" is an option whose value comes next, or NULL.
   const char *awaited;
   bool runs_jar;

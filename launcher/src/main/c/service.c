@@ -6,6 +6,7 @@
 #include "files.h"
 #include "messages.h"
 #include "processes.h"
+#include "stacks.h"
 
 // ProcessHandle reads so much of a command line.
 enum { VISIBLE_BYTES = 4096 };
@@ -39,13 +40,15 @@ static void add_agent(List *command, const char *agent, const JvmOptions *jvm,
 
 // From the first to the agent, AddedOptions hides these from a child JVM that copies the options.
 static void add_our_options(List *command, const char *home, const Jdk *jdk, JvmOptions *jvm,
-                            const OwnOptions *own) {
+                            const OwnOptions *own, bool doubles_stacks) {
   ADD(command, "-Dfleetwarm.added=", format("@%s/conf/java.options", home));
   if (lacks_agents_module(jvm)) ADD(command, ADD_AGENTS_MODULE);
   if (own->seeds && may_limit_avx(jdk, jvm)) ADD(command, format("@%s/conf/seeder.options", home));
   if (*own->aot) add_aot_cache(command, own->aot, jdk, jvm);
-  // This puts the agent's heap on top of the service's.
-  ADD(command, format("-agentpath:%s/heap.so", folder_of(agent_in(home))));
+  if (doubles_stacks) double_main_stack(command, jvm);
+  // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.
+  ADD(command, format("-agentpath:%s/heap.so%s", folder_of(agent_in(home)),
+                      doubles_stacks ? "=stacks" : ""));
   add_agent(command, agent_in(home), jvm, own);
 }
 
@@ -61,8 +64,10 @@ static Obstacle start_with_agent(const char *home, const char *java, List given,
 
   List command = {0};
   ADD(&command, given.items[0]);
-  add_our_options(&command, home, &jdk, jvm, own);
-  add_all(&command, given.items + 1);
+  bool doubles_stacks = can_double_stacks(jvm);
+  List rest = doubles_stacks ? move_stack_sizes(&command, given, jvm) : given;
+  add_our_options(&command, home, &jdk, jvm, own, doubles_stacks);
+  add_all(&command, rest.items + 1);
   if (strlen(join(given, " ")) < VISIBLE_BYTES && strlen(join(command, " ")) + 1 >= VISIBLE_BYTES) {
     return OBSTACLE(
         "our options would take the command line past the 4 KiB that ProcessHandle reads; put some "

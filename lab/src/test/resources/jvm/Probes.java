@@ -331,6 +331,23 @@ public class Probes {
     }
   }
 
+  /** The frame of run has the twelve numbers that its inlined callee keeps across a call. */
+  static class DoubledStacks {
+    static long[] numbers = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+
+    static long kept(long[] n) {
+      long a = n[0], b = n[1], c = n[2], d = n[3], e = n[4], f = n[5];
+      long g = n[6], h = n[7], i = n[8], j = n[9], k = n[10], l = n[11];
+      long x = "a".intern().length();
+      x = (((((x + a) * b) ^ c) * d) + e) * f;
+      return (((((x + g) * h) ^ i) * j) + k) * l;
+    }
+
+    static int run(int i) {
+      return (int) kept(numbers) + "b".intern().length() + i;
+    }
+  }
+
   // Dependencies. Objects of several classes keep C2 from guessing by the profile.
 
   static class SoleTarget {

@@ -12,7 +12,6 @@ import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
-import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,9 +50,7 @@ final class Bets {
   private boolean claimIntrinsic(VmMethod method, Constants constants) throws Refusal {
     Class<?> holder = method.holder.mirror();
     String name = method.name();
-    // The intrinsic for a new array is back if an agent has redefined its class.
-    if ((holder == Array.class && name.equals("newArray"))
-        || holder.getName().startsWith("jdk.jfr.")
+    if (holder.getName().startsWith("jdk.jfr.")
         || holder.getName().startsWith("jdk.internal.vm.vector.")) {
       throw new Refusal(
           Reason.INTRINSIC, "C2 replaces " + method + " in a way that cannot be claimed");

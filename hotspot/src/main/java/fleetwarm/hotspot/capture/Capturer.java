@@ -5,6 +5,7 @@ import fleetwarm.hotspot.claims.CpuFeatures;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Faults;
 import fleetwarm.hotspot.record.Profiles;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.LongMap;
@@ -13,9 +14,7 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
-import java.lang.reflect.Array;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Makes entries of compiles, for as long as its view of the VM is good. */
@@ -34,6 +33,9 @@ public final class Capturer {
   private final Places places;
   private final CpuFeatures features;
 
+  /** The methods that have an entry, or whose faults have been forgiven once. */
+  private final LongMap<Boolean> served = new LongMap<>();
+
   public Capturer(Vm vm, Publicity publicity, Places places) {
     this.vm = vm;
     this.places = places;
@@ -46,10 +48,6 @@ public final class Capturer {
   /** Keeps C2 from what is known not to do for shared code, before it first meets that. */
   public void steerAhead() {
     privacy.hideAhead();
-    // As an allocation in its caller, it would throw without its own frame.
-    Objects.requireNonNull(
-            vm.classOf(Array.class).method("newArray", "(Ljava/lang/Class;I)Ljava/lang/Object;"))
-        .dropIntrinsic();
   }
 
   /** The routine that a method is, or null if other processes could not find it. */
@@ -73,10 +71,14 @@ public final class Capturer {
     }
     Naming naming = new Naming(compilation, vm, origins);
     try {
-      return capture(compilation, routine, naming);
+      Entry entry = capture(compilation, routine, naming);
+      served.put(compilation.method().address, true);
+      return entry;
     } catch (Refusal refusal) {
-      boolean forgot = refusal.reason == Reason.GENERATED && forgetUnnamed(compilation, naming);
-      throw forgot
+      boolean mended =
+          (refusal.reason == Reason.GENERATED && forgetUnnamed(compilation, naming))
+              || (refusal.reason == Reason.OBJECT && forgiveFaults(compilation));
+      throw mended
           ? new Refusal(refusal.reason, String.valueOf(refusal.getMessage()), true)
           : refusal;
     }
@@ -124,6 +126,23 @@ public final class Capturer {
     boolean found = false;
     for (Compilation.Parsed parsed : compilation.parsed()) {
       found |= Profiles.forget(unnamed, parsed.method());
+    }
+    return found;
+  }
+
+  /**
+   * The object may be a kept exception. A method can fault that often before its first entry, while
+   * its instances meet no fault at all. So it gets one more compile that leaves them out.
+   */
+  private boolean forgiveFaults(Compilation compilation) {
+    boolean found = false;
+    if (served.get(compilation.method().address) == null) {
+      for (Compilation.Parsed parsed : compilation.parsed()) {
+        found |= Faults.forgive(parsed.method());
+      }
+    }
+    if (found) {
+      served.put(compilation.method().address, true);
     }
     return found;
   }

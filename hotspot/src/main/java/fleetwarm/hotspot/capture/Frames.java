@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.claims.DoubledStacks;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -8,9 +9,10 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Refuses code whose frame, at any call, is larger than the interpreter's frames for the methods
- * that are under way there. A frame of C2's has room for all that it has inlined, and any call may
- * be part of a recursion. Code that calls nothing is on a stack only once.
+ * Keeps a recursion that the interpreter serves within the stack. A frame of C2's has room for all
+ * that it has inlined, and any call may be part of a recursion. So at each call it is held against
+ * the interpreter's frames for the methods that are under way there. One that is larger needs
+ * {@link DoubledStacks}. Code that calls nothing is on a stack only once.
  */
 final class Frames {
   /** What each of the interpreter's frames has beside its locals, operands and monitors. */
@@ -19,16 +21,24 @@ final class Frames {
   private Frames() {}
 
   /** The calls are given by where they return to. The blob's header must still be C2's. */
-  static void requireSmall(Compilation compilation, Blob blob, BitSet returns) throws Refusal {
+  static void claimRoom(Compilation compilation, Blob blob, BitSet returns, Naming naming)
+      throws Refusal {
     Scopes scopes = new Scopes(compilation);
+    int least = Integer.MAX_VALUE;
     for (int row = 0; row < scopes.rows(); row++) {
       int place = scopes.placeOf(row);
-      if (place >= 0
-          && returns.get(place)
-          && blob.i4(Header.FRAME_WORDS) > interpretedWords(scopes.underWayAt(row))) {
-        throw new Refusal(
-            Reason.RECURSION, "a recursion through it would take more stack than the interpreter");
+      if (place >= 0 && returns.get(place)) {
+        least = Math.min(least, interpretedWords(scopes.underWayAt(row)));
       }
+    }
+    int words = blob.i4(Header.FRAME_WORDS);
+    if (words > 2L * least) {
+      throw new Refusal(
+          Reason.RECURSION,
+          "its frame has " + words + " words at a call where the interpreter needs " + least);
+    }
+    if (words > least) {
+      naming.claim(new DoubledStacks());
     }
   }
 

@@ -7,12 +7,13 @@ import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.code.Patch;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.names.EntryPoint;
+import fleetwarm.hotspot.names.CopyEntry;
 import fleetwarm.hotspot.names.InLibrary;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.VmValue;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Exclusions;
+import fleetwarm.hotspot.vm.FramedCopy;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmHandles;
@@ -86,7 +87,7 @@ final class Relocator {
         ByteBuffer.allocate(relocationBytes + Long.BYTES * (metadata.size() + 1))
             .order(ByteOrder.LITTLE_ENDIAN);
     follow(tables.position(0).limit(relocationBytes), kept);
-    Frames.requireSmall(compilation, blob, returns);
+    Frames.claimRoom(compilation, blob, returns, naming);
     kept.position((kept.position() + 7) & ~7);
     blob.put4(Header.RELOCATIONS_SIZE, kept.position());
     for (long address : metadata) {
@@ -290,7 +291,7 @@ final class Relocator {
     long target =
         self + (blob.isCallOrJump(at) ? hole + Integer.BYTES : blob.next(at)) + blob.i4(hole);
     if (!isInside(target)) {
-      Place place = placeOf(target);
+      Place place = target == Raw.word(SLOW_COPY) ? framedCopy(at, target) : placeOf(target);
       if (place.name() instanceof InLibrary
           || (blob.isCallOrJump(at) && target != place.address())) {
         throw new Refusal(
@@ -361,10 +362,23 @@ final class Relocator {
     if (place == null) {
       throw new Refusal(Reason.ADDRESS, "it holds an address that has no name");
     }
-    if (place.name() instanceof EntryPoint entry && entry.address() == Raw.word(SLOW_COPY)) {
+    if (address == Raw.word(SLOW_COPY)) {
       throw new Refusal(Reason.INTRINSIC, "a copy of an array in it would fail without its frame");
     }
     return place;
+  }
+
+  /**
+   * The VM finds a callee's arguments by the caller's instruction, so that must be the same call.
+   */
+  private Place framedCopy(int at, long target) throws Refusal {
+    VmSite call = new Scopes(compilation).callBefore(blob.next(at) - blob.codeStart);
+    return blob.isCallOrJump(at)
+            && call != null
+            && call.className().equals("java/lang/System")
+            && call.memberName().equals(FramedCopy.NAME)
+        ? new Place(new CopyEntry(), target)
+        : placeOf(target);
   }
 
   private boolean isInside(long address) {

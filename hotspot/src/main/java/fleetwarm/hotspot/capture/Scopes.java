@@ -7,12 +7,14 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Unsigned5;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads C2's table of the methods that are under way at each call, poll and trap in the code. The
@@ -54,6 +56,24 @@ final class Scopes {
       methods.add(methodAt(in.next()));
     }
     return methods;
+  }
+
+  /** The call that returns to a place in the code, or null if the table has none. */
+  @Nullable VmSite callBefore(int place) {
+    for (int row = 0; row < rows(); row++) {
+      if (placeOf(row) == place && innermostOf(row) != 0) {
+        Unsigned5 in = new Unsigned5(table.array(), data + innermostOf(row));
+        in.next();
+        VmMethod method = methodAt(in.next());
+        int bci = in.next() - 1; // That of a method's entry is -1.
+        for (VmSite site : method.bytecode().sites()) {
+          if (site.bci == bci && site.isCall()) {
+            return site;
+          }
+        }
+      }
+    }
+    return null;
   }
 
   /** Each method that has a frame somewhere in the code, once. */

@@ -24,6 +24,7 @@ public final class JvmClaims implements ClaimDecoder<World> {
   static final int LINKED = 13;
   static final int EXPORTED = 14;
   static final int NESTMATES = 15;
+  static final int DOUBLED_STACKS = 16;
 
   @Override
   public Claim<World> read(ByteReader in) {
@@ -44,6 +45,7 @@ public final class JvmClaims implements ClaimDecoder<World> {
       case LINKED -> new Linked(Name.read(in));
       case EXPORTED -> new Exported(Name.read(in), Name.read(in));
       case NESTMATES -> new Nestmates(Name.read(in), Name.read(in));
+      case DOUBLED_STACKS -> new DoubledStacks();
       default -> throw new MalformedException("there is no kind of claim " + kind);
     };
   }

@@ -61,7 +61,7 @@ final class AddedOptions {
   static List<String> withoutHeapLibrary(List<String> options) {
     List<String> others = new ArrayList<>();
     for (String option : options) {
-      if (!option.startsWith("-agentpath:") || !option.endsWith("/hotspot/heap.so")) {
+      if (!option.startsWith("-agentpath:") || !option.contains("/hotspot/heap.so")) {
         others.add(option);
       }
     }

@@ -13,7 +13,6 @@ final class Room {
   /** More than twice what a seeder of a small service takes. The JVM commits only what is used. */
   private static final long METASPACE_BYTES = 8 << 20;
 
-  private static final int ONLY_IF_LOADED = 5;
   private static final int HEAP_BYTES = 2 << 20;
   private static final long LOOK_NS = 100_000_000;
 
@@ -43,28 +42,18 @@ final class Room {
 
   /** Where {@code heap.so} has added room for us, the service is told plain java's limits. */
   static void hideAddedHeap() {
-    long name = Raw.allocate("fleetwarm-heap.so");
-    long library = Native.call(Native.function("dlopen"), name, ONLY_IF_LOADED, 0);
-    Raw.UNSAFE.freeMemory(name);
-    long added = library == 0 ? 0 : Native.call(functionOf(library, "hide_from_beans"), 0, 0, 0);
+    long added = Native.callOwn("hide_from_beans");
     if (added == 0) {
       return;
     }
     for (String method : List.of("maxMemory", "totalMemory", "freeMemory")) {
-      Native.bind(Runtime.class, method, functionOf(library, method));
+      Native.bind(Runtime.class, method, Native.ownFunction(method));
     }
     VmFlags.showAs("MaxHeapSize", VmFlags.get("MaxHeapSize") - added);
     if (!VmFlags.isGiven("MaxDirectMemorySize")) {
       long directLimit = Raw.UNSAFE.objectFieldOffset(VM.class, "directMemory");
       Raw.UNSAFE.putLongVolatile(VM.class, directLimit, Runtime.getRuntime().maxMemory());
     }
-  }
-
-  private static long functionOf(long library, String name) {
-    long text = Raw.allocate("fleetwarm_".concat(name));
-    long function = Native.call(Native.function("dlsym"), library, text, 0);
-    Raw.UNSAFE.freeMemory(text);
-    return function;
   }
 
   /** For the gate's thread to lift when it meets a full heap. {@link #await} restores it. */

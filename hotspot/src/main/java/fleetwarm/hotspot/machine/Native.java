@@ -18,6 +18,7 @@ public final class Native {
   public static final int READ = 1;
   public static final int WRITE = 2;
   public static final int EXECUTE = 4;
+  private static final int ONLY_IF_LOADED = 5;
 
   private Native() {}
 
@@ -66,6 +67,26 @@ public final class Native {
       throw new UnsupportedJvm("neither this JVM nor its C library exports " + name);
     }
     return address;
+  }
+
+  /** The address of a function of {@code heap.so}, or 0 if the JVM was started without that. */
+  public static long ownFunction(String name) {
+    long file = Raw.allocate("fleetwarm-heap.so");
+    long library = call(function("dlopen"), file, ONLY_IF_LOADED, 0);
+    Raw.UNSAFE.freeMemory(file);
+    if (library == 0) {
+      return 0;
+    }
+    long symbol = Raw.allocate("fleetwarm_".concat(name));
+    long function = call(function("dlsym"), library, symbol, 0);
+    Raw.UNSAFE.freeMemory(symbol);
+    return function;
+  }
+
+  /** Calls such a function that takes nothing. Gives 0 if it is not there. */
+  public static long callOwn(String name) {
+    long function = ownFunction(name);
+    return function == 0 ? 0 : call(function, 0, 0, 0);
   }
 
   /** Copies machine code to where it can run, for good, and returns its address. */

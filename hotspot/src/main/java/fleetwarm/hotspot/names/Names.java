@@ -21,6 +21,7 @@ final class Names {
   static final int ENTRY_POINT = 14;
   static final int VM_VALUE = 15;
   static final int ADAPTER = 16;
+  static final int COPY_ENTRY = 17;
 
   private Names() {}
 
@@ -49,6 +50,7 @@ final class Names {
       case ENTRY_POINT -> new EntryPoint(in.string(), index(in), in.u8() != 0);
       case VM_VALUE -> new VmValue(choice(VmValue.Kind.values(), in));
       case ADAPTER -> new Adapter(index(in), in.string());
+      case COPY_ENTRY -> new CopyEntry();
       default -> throw new MalformedException("there is no kind of name " + kind);
     };
   }

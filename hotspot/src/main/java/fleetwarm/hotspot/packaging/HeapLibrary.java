@@ -13,7 +13,8 @@ import java.nio.file.Path;
  * Writes {@code heap.so}, which adds room for the agent to the JVM's heap. A heap cannot grow past
  * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
  * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
- * service. In a JVM that it does not know, it does nothing.
+ * service. If it is given any option, it has {@link WideStacks} too. In a JVM that it does not
+ * know, it does nothing.
  */
 public final class HeapLibrary {
   /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
@@ -36,7 +37,8 @@ public final class HeapLibrary {
   public static void main(String[] args) throws IOException {
     HeapLibrary heap = new HeapLibrary();
     int hook = heap.library.add("fleetwarm_create_heap", heap.createLargerHeap());
-    heap.library.add("Agent_OnLoad", heap.onLoad(hook));
+    int widenStacks = new WideStacks(heap.library, heap.symbols).export();
+    heap.library.add("Agent_OnLoad", heap.onLoad(hook, widenStacks));
     heap.limits.export();
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
   }
@@ -75,10 +77,14 @@ public final class HeapLibrary {
   }
 
   /** The collector's {@code GCArguments} get a copy of their virtual functions, with the hook. */
-  private Procedure onLoad(int hook) {
+  private Procedure onLoad(int hook, int widenStacks) {
     Procedure p = new Procedure();
     Label done = p.label();
+    Label heap = p.label();
     symbols.find(p, done);
+    p.jumpIfZero(p.argument(1), heap);
+    p.call(library.address(p, widenStacks));
+    p.mark(heap);
     Word arguments = symbols.valueOf(p, Needed.ARGUMENTS);
     p.jumpIfZero(arguments, done);
     Word functions = p.load(arguments, 0);

@@ -31,6 +31,8 @@ final class JvmSymbols {
     G1_OLD("_ZN12G1OldGenPool16get_memory_usageEv"),
     SERIAL_OLD("_ZN21TenuredGenerationPool16get_memory_usageEv"),
     PARALLEL_OLD("_ZN16PSGenerationPool16get_memory_usageEv"),
+    START_THREAD("_ZN2os13create_threadEP6ThreadNS_10ThreadTypeEm"),
+    STACK_SIZE("_ZN2os5Posix22get_initial_stack_sizeENS_10ThreadTypeEm"),
     MAX_MEMORY("JVM_MaxMemory"),
     TOTAL_MEMORY("JVM_TotalMemory"),
     FREE_MEMORY("JVM_FreeMemory");

@@ -20,7 +20,7 @@ final class SharedObject {
   private static final int SYMBOLS = 0x280;
   private static final int NAMES = 0x500;
   private static final int RELOCATIONS = 0x700;
-  private static final int VARIABLES = 0x800;
+  private static final int VARIABLES = 0x900;
 
   private static final int ROW = 24;
   private static final byte GLOBAL_FUNCTION = 0x12;

@@ -30,10 +30,12 @@ final class Corrections {
 
   void install() {
     if (VmFlags.isOn("OmitStackTraceInFastThrow")) {
-      new Faults(detours, key).install();
+      new Faults(detours).install();
     }
     checkReceivers();
     checkAllocations();
+    redoFailedArrays();
+    spellOutCheckedCopies();
     if (VmFlags.isOn("UseCompactObjectHeaders")) {
       loadHeaders();
     }
@@ -113,6 +115,34 @@ final class Corrections {
     p.mark(call);
     p.give(Word.ZERO);
     detours.redirectIn(original, p.finish(), "_ZN14LibraryCallKit13try_to_inlineE");
+  }
+
+  /**
+   * C2 makes an allocation of {@code Array.newInstance}, which would throw without that method's
+   * frame. With this the interpreter makes a call that has failed once more, as for {@code clone}.
+   */
+  private void redoFailedArrays() {
+    long original = Libjvm.symbol("_ZN8GraphKit9new_arrayEP4NodeS1_iPS1_b");
+    Procedure p = new Procedure();
+    Word[] arguments = {
+      p.argument(0), p.argument(1), p.argument(2), p.argument(3), p.argument(4), Word.ONE
+    };
+    p.give(p.call(original, arguments));
+    detours.redirectIn(original, p.finish(), "_ZN14LibraryCallKit22inline_unsafe_newArrayE");
+  }
+
+  /**
+   * Where {@code Arrays.copyOf} has had to check each element, C2's own code for it would throw
+   * without that method's frame. So C2 takes its bytecode there, which calls {@code arraycopy}.
+   */
+  private void spellOutCheckedCopies() {
+    long original =
+        Libjvm.symbol("_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE");
+    Word checks = Word.of(VmTables.constant("Deoptimization::Reason_class_check"));
+    Procedure p = new Procedure();
+    Word asked = p.call(original, p.argument(0), p.argument(1), p.argument(2), p.argument(3));
+    p.give(p.or(asked, p.call(original, p.argument(0), p.argument(1), p.argument(2), checks)));
+    detours.redirectIn(original, p.finish(), "_ZN14LibraryCallKit19inline_array_copyOfE");
   }
 
   /** The node of an argument of the call that C2 is about to replace. The receiver is the first. */

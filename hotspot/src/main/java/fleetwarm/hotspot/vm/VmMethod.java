@@ -88,11 +88,6 @@ public final class VmMethod {
     return Raw.u2(address + INTRINSIC);
   }
 
-  /** From now on the compilers treat a call of it as any other. */
-  public void dropIntrinsic() {
-    Raw.UNSAFE.putCharVolatile(null, address + INTRINSIC, (char) 0);
-  }
-
   public int vtableIndex() {
     return Raw.i4(address + VTABLE_INDEX);
   }

@@ -49,6 +49,8 @@ class SafeguardsIT {
   private static final Probe BOXES = new Probe("BoxCache", "", "");
   private static final Probe PRESENT = new Probe("Present", "Present", "");
   private static final Probe FEATURES = new Probe("CpuFeatures", "CpuFeatures", "it lacks");
+  private static final Probe STACKS =
+      new Probe("DoubledStacks", "DoubledStacks", "started without the launcher");
   private static final Probe IMPLEMENTOR =
       new Probe("SoleImplementor", "unique_implementor", REFUSED);
 
@@ -82,11 +84,12 @@ class SafeguardsIT {
 
   /** Without one of these the answer stays right, but the code gets in or stays in. */
   private static final List<Probe> HARMLESS_HERE =
-      List.of(LINKED, NESTMATES, TEXT, PRESENT, FEATURES, IMPLEMENTOR);
+      List.of(LINKED, NESTMATES, TEXT, PRESENT, FEATURES, STACKS, IMPLEMENTOR);
 
   private static final List<Probe> ALL = join(CLAIMS, join(DEPENDENCIES, HARMLESS_HERE));
   private static final String EXPORT = "--add-exports=java.base/jdk.internal.util=ALL-UNNAMED";
   private static final String NO_AVX = "-XX:UseAVX=0";
+  private static final String USUAL_STACKS = "-XX:ThreadStackSize=1024";
 
   @AutoClose private static Stage stage;
   private static String fingerprint;
@@ -245,6 +248,18 @@ class SafeguardsIT {
     kept.awaitExplanation(FEATURES.run(), FEATURES.objection);
     assertThat(kept.runsCachedCode(FEATURES.run())).isFalse();
     dropped.awaitCachedCode(FEATURES.run());
+  }
+
+  /** The cases of faults/stack show the overflow. Here all that shows is that the code gets in. */
+  @Test
+  @Execution(CONCURRENT)
+  void doubledStacks_keptAndDropped() throws Exception {
+    Jvm kept = honest.withFlags(USUAL_STACKS).instance();
+    Jvm dropped = forged.withFlags(USUAL_STACKS).instance();
+
+    kept.awaitExplanation(STACKS.run(), STACKS.objection);
+    assertThat(kept.runsCachedCode(STACKS.run())).isFalse();
+    dropped.awaitCachedCode(STACKS.run());
   }
 
   private static Guest other(String classPath) {

@@ -1,0 +1,32 @@
+package fleetwarm.hotspot.claims;
+
+import fleetwarm.claims.Claim;
+import fleetwarm.claims.Verdict;
+import fleetwarm.claims.Watch;
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.names.World;
+
+/** Threads have twice plain {@code java}'s stack, so a frame may be twice the interpreter's. */
+public final class DoubledStacks extends Claim<World> {
+  @Override
+  public Verdict check(World world, Watch watch) {
+    return NameClaim.settled(Native.callOwn("has_wide_stacks") != 0);
+  }
+
+  @Override
+  protected void write(ByteWriter out) {
+    out.u8(JvmClaims.DOUBLED_STACKS);
+  }
+
+  @Override
+  public String describe() {
+    return "threads have twice their usual stack";
+  }
+
+  @Override
+  public String observed(World world) {
+    return "this JVM was started without the launcher, with a limit on its address space, or with a"
+        + " stack size that is neither on its command line nor in JAVA_TOOL_OPTIONS";
+  }
+}
