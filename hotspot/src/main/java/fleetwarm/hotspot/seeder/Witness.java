@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * 0. That is the command of {@code --while}, or the one that counts requests.
  */
 final class Witness {
+  /** In a subshell, the command may {@code exit} or {@code exec}, and its $PPID is the seeder. */
+  private static final String RUN_AND_TELL = "(eval \"set --; $1\") >&2; echo $?";
+
   private final Evidence evidence;
   private final Sharing<?> sharing;
   private @Nullable Child child;
@@ -29,10 +32,12 @@ final class Witness {
     List<String> command = new ArrayList<>();
     if (evidence.requests() > 0) {
       command.addAll(java);
+      // Its standard output is for its status alone.
+      command.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
       command.add(RequestCounter.class.getName());
       command.addAll(List.of(evidence.counter(), "" + evidence.requests(), "" + Linux.pid()));
     } else if (!evidence.command().isEmpty()) {
-      command.addAll(List.of("/bin/sh", "-c", evidence.command()));
+      command.addAll(List.of("/bin/sh", "-c", RUN_AND_TELL, "/bin/sh", evidence.command()));
     }
     try {
       child = command.isEmpty() ? null : Child.beside(command, CannotSeed.VARIABLES);
@@ -52,7 +57,7 @@ final class Witness {
         heard = status == 0 ? evidence.source() : Evidence.OPERATOR;
         sharing.reportRun(State.SAVING, heard);
       } else if (status == Child.UNKNOWN) {
-        fail("ended with an unknown status, as when the seeder ignores SIGCHLD");
+        fail("ended with an unknown status, as by a signal");
       } else if (status != Child.RUNNING) {
         fail("ended with the status " + status);
       }

@@ -29,21 +29,35 @@ public final class Child implements Runnable {
   private static final int NO_HANG = 1;
   private static final int KILL = 62;
   private static final int SIGTERM = 15;
+  private static final int SIGCHLD = 17;
+  private static final int DEFAULT_SIGNALS = 4;
+  private static final int SIGNAL_SET_BYTES = 128;
+  private static final int READ = 0;
+  private static final int PIPE2 = 293;
+  private static final int CLOSE_ON_EXEC_AND_NEVER_BLOCK = 0x80800;
+  private static final int STATUS_CHARS = 4;
+  private static final int NO_PIPE = -1;
 
   /** In place of a {@link #status}. */
   public static final int RUNNING = -1;
 
-  /** In place of the status of a child that the kernel or the service has reaped. */
+  /** In place of the status of a child that was reaped for us, and has told none. */
   public static final int UNKNOWN = -2;
 
   private final int pid;
+
+  /** The end of a pipe from its standard output. */
+  private int output = NO_PIPE;
 
   /** The command starts with a path. The child lacks the variables that are named, and is mute. */
   public Child(List<String> command, List<String> without) throws IOException {
     this(command, without, /* isBeside= */ false);
   }
 
-  /** A child that prints to our standard error, and leads a process group of its own. */
+  /**
+   * A child that has our standard error, and leads a process group of its own. Its standard output
+   * is only for its status, as a line of digits: the kernel keeps none if we ignore SIGCHLD.
+   */
   public static Child beside(List<String> command, List<String> without) throws IOException {
     return new Child(command, without, /* isBeside= */ true);
   }
@@ -58,27 +72,33 @@ public final class Child implements Runnable {
     long nothing = Raw.allocate("/dev/null");
     long actions = Raw.allocate(ACTIONS_BYTES + Integer.BYTES);
     Native.call(Native.function("posix_spawn_file_actions_init"), actions, 0, 0);
-    long attributes = Raw.allocate(ATTRIBUTES_BYTES);
+    long attributes = Raw.allocate(ATTRIBUTES_BYTES + SIGNAL_SET_BYTES);
     Native.call(Native.function("posix_spawnattr_init"), attributes, 0, 0);
-    Native.call(
-        Native.function("posix_spawnattr_setflags"), attributes, isBeside ? OWN_GROUP : 0, 0);
+    long signals = attributes + ATTRIBUTES_BYTES;
+    Native.call(Native.function("sigaddset"), signals, SIGCHLD, 0);
+    Native.call(Native.function("posix_spawnattr_setsigdefault"), attributes, signals, 0);
+    int flags = DEFAULT_SIGNALS | (isBeside ? OWN_GROUP : 0);
+    Native.call(Native.function("posix_spawnattr_setflags"), attributes, flags, 0);
     boolean prints = isBeside && new File("/proc/self/fd/" + STANDARD_ERROR).exists();
+    int input = NO_PIPE;
     try {
+      if (isBeside) {
+        input = openPipe();
+        Native.call(Native.function("posix_spawn_file_actions_adddup2"), actions, input, 1);
+      }
       // The service's files and sockets are not closed by an exec.
       String[] descriptors = new File("/proc/self/fd").list();
       for (String open : descriptors == null ? new String[0] : descriptors) {
         long close = Native.function("posix_spawn_file_actions_addclose");
-        if (!prints || Integer.parseInt(open) != STANDARD_ERROR) {
+        if (!isKept(Integer.parseInt(open), isBeside, prints)) {
           Native.call(close, actions, Integer.parseInt(open), 0);
         }
       }
-      for (int standard = 0; standard < (prints ? 1 : 3); standard++) {
+      for (int standard = 0; standard <= STANDARD_ERROR; standard++) {
         long open = Native.function("posix_spawn_file_actions_addopen");
-        Native.call(open, actions, standard, nothing, READ_WRITE, 0, 0);
-      }
-      if (prints) {
-        Native.call(
-            Native.function("posix_spawn_file_actions_adddup2"), actions, STANDARD_ERROR, 1);
+        if (!isKept(standard, isBeside, prints)) {
+          Native.call(open, actions, standard, nothing, READ_WRITE, 0, 0);
+        }
       }
       long spawn = Native.function("posix_spawn");
       long pidAt = actions + ACTIONS_BYTES;
@@ -86,11 +106,37 @@ public final class Child implements Runnable {
       Linux.check(
           -(int) Native.call(spawn, pidAt, path, actions, attributes, arguments, variables));
       pid = Raw.i4(pidAt);
+    } catch (IOException e) {
+      close(output);
+      throw e;
     } finally {
+      close(input);
       Native.call(Native.function("posix_spawn_file_actions_destroy"), actions, 0, 0);
       for (long block : new long[] {arguments, variables, nothing, actions, attributes}) {
         Raw.UNSAFE.freeMemory(block);
       }
+    }
+  }
+
+  private static boolean isKept(int descriptor, boolean isBeside, boolean prints) {
+    return descriptor == STANDARD_ERROR ? prints : descriptor == 1 && isBeside;
+  }
+
+  /** Returns the child's end. */
+  private int openPipe() throws IOException {
+    long ends = Raw.allocate(2 * Integer.BYTES);
+    try {
+      Linux.check(Linux.call(PIPE2, ends, CLOSE_ON_EXEC_AND_NEVER_BLOCK, 0));
+      output = Raw.i4(ends);
+      return Raw.i4(ends + Integer.BYTES);
+    } finally {
+      Raw.UNSAFE.freeMemory(ends);
+    }
+  }
+
+  private static void close(int descriptor) {
+    if (descriptor != NO_PIPE) {
+      Linux.call(Linux.CLOSE, descriptor, 0, 0);
     }
   }
 
@@ -107,12 +153,28 @@ public final class Child implements Runnable {
     int signal = Raw.i4(at) & 0x7F;
     int status = signal != 0 ? 128 + signal : (Raw.i4(at) >> Byte.SIZE) & 0xFF;
     Raw.UNSAFE.freeMemory(at);
-    return ended == 0 ? RUNNING : ended < 0 ? UNKNOWN : status;
+    return ended == 0 ? RUNNING : toldStatusOr(ended < 0 ? UNKNOWN : status);
+  }
+
+  private int toldStatusOr(int otherwise) {
+    long at = Raw.allocate(STATUS_CHARS);
+    long length = Math.max(0, Linux.call(READ, output, at, STATUS_CHARS));
+    String told = new String(Raw.bytes(at, (int) length), ISO_8859_1);
+    Raw.UNSAFE.freeMemory(at);
+    close(output);
+    output = NO_PIPE;
+    try {
+      return Integer.parseInt(told.strip());
+    } catch (NumberFormatException toldNone) {
+      return otherwise;
+    }
   }
 
   /** Sends SIGTERM to the group of a child that runs {@link #beside} us and has given no status. */
   public void stop() {
     Linux.call(KILL, -pid, SIGTERM, 0);
+    close(output);
+    output = NO_PIPE;
   }
 
   private static List<byte[]> variables(List<String> without) {

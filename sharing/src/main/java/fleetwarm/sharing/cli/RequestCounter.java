@@ -46,19 +46,20 @@ public final class RequestCounter {
   }
 
   /**
-   * Takes the counter, the count and the seeder's pid. It exits with 0 at that count, and with 1 if
-   * orphaned.
+   * Takes the counter, the count and the seeder's pid. Its status is 0 at that count, and 1 if it
+   * is orphaned. It prints the status too, for a seeder that ignores SIGCHLD.
    */
   public static void main(String[] words) throws InterruptedException {
+    int status;
     try {
-      System.exit(
-          new RequestCounter(words[0]).await(Long.parseLong(words[1]), Long.parseLong(words[2]))
-              ? 0
-              : 1);
+      RequestCounter counter = new RequestCounter(words[0]);
+      status = counter.await(Long.parseLong(words[1]), Long.parseLong(words[2])) ? 0 : 1;
     } catch (IOException | IllegalArgumentException e) {
       System.err.println("fleetwarm: --counter is wrong: " + e.getMessage());
-      System.exit(2);
+      status = 2;
     }
+    System.out.println(status);
+    System.exit(status);
   }
 
   private boolean await(long requests, long seeder) throws InterruptedException {
