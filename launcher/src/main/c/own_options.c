@@ -26,6 +26,7 @@ static void read_words(OwnOptions *own, const char *table, List words) {
       own->aot = after(option, '=');
     } else if (takes_value || is_listed(table, "flag", option)) {
       own->seeds |= equal(option, "--seed");
+      own->may_seed |= MATCHES(option, "--seed", "--auto-seed");
       ADD(&own->for_agent, option);
     } else {
       own->wrong = format("java has no option %s; the JVM's own arguments go after --", option);
@@ -39,7 +40,7 @@ OwnOptions take_own_options(const char *home, List words) {
   read_words(&own, table, split_words(variable("FLEETWARM_OPTIONS"), OURS));
   unsetenv("FLEETWARM_OPTIONS");
   // A probe or a build step may have got the variable too.
-  if (own.seeds) ADD(&own.for_agent, "--inherited");
+  if (own.may_seed) ADD(&own.for_agent, "--inherited");
   read_words(&own, table, words);
   return own;
 }

@@ -7,7 +7,7 @@ typedef struct {
   List for_agent;     // Each with its value behind "=".
   const char *aot;    // The folder, or the empty text.
   const char *wrong;  // What is wrong with them, or NULL.
-  bool seeds, wants_help;
+  bool seeds, may_seed, wants_help;
 } OwnOptions;
 
 // Reads those in FLEETWARM_OPTIONS, and then these. That variable is for one JVM and not for those

@@ -117,7 +117,9 @@ final class Help {
 
       Options:
         --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE.
-      %s  --seed                 Publish what this JVM compiles, and take no shared code. Give it the
+      %s  --auto-seed            Take shared code, or seed if the cache chooses this instance. Give
+                               every instance this option and a key that may publish.
+        --seed                 Publish what this JVM compiles, and take no shared code. Give it the
                                fleet key, real traffic, and the same JVM options as the instances.
         --name LABEL           A name for this build in status, await and retire.
         --cohort NAME          The traffic mix that this instance expects. Only a hint.
@@ -150,6 +152,7 @@ final class Help {
       More options may stand in FLEETWARM_OPTIONS, with quotes around a value that has spaces.
 
       Examples:
+        fleetwarm java --auto-seed -- -XX:+UseG1GC -jar shop.jar
         fleetwarm java --seed --name v42 --run 1187 --while ./load.sh -- -XX:+UseG1GC -jar shop.jar
         fleetwarm java -- -XX:+UseG1GC -jar shop.jar
       """;

@@ -18,6 +18,7 @@ public sealed interface Answer
         Answer.Found,
         Answer.Acknowledged,
         Answer.Nearest,
+        Answer.Casting,
         Census,
         Answer.Retiring,
         NodeStatus {
@@ -43,6 +44,7 @@ public sealed interface Answer
               new Retiring(Receipt.read(in), in.unsigned(), NodeStatus.Build.read(in));
           case NodeStatus.KIND -> NodeStatus.read(in);
           case Nearest.KIND -> new Nearest(Hash.read(in), in.string(), Traits.parse(in.string()));
+          case Casting.KIND -> Casting.read(in);
           case Census.KIND -> Census.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
@@ -243,6 +245,40 @@ public sealed interface Answer
     public void write(ByteWriter out) {
       receipt.write(out.u8(KIND));
       build.write(out.unsigned(token));
+    }
+  }
+
+  /**
+   * What one node knows of a cohort's seeders.
+   *
+   * @param bar the node wants to hear of a lack of more methods than this
+   */
+  record Casting(Verdict verdict, int bar) implements Answer {
+    /** A bar that no lack passes. */
+    public static final int NO_REPORTS = Integer.MAX_VALUE - 1;
+
+    static final int KIND = 20;
+
+    /** Of several nodes' verdicts, the first in this order counts. It is part of the format. */
+    public enum Verdict {
+      /** The instance that asks is to seed. */
+      CHOSEN,
+      /** It could, but another node has the first say. */
+      VACANT,
+      /** The cohort lacks code, but has no place for this instance now. */
+      TAKEN,
+      /** The cohort needs no more seeders. */
+      SEEDED
+    }
+
+    static Casting read(ByteReader in) {
+      Verdict[] verdicts = Verdict.values();
+      return new Casting(verdicts[in.below(verdicts.length)], Fields.readInt(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND).unsigned(verdict.ordinal()).unsigned(bar);
     }
   }
 

@@ -66,6 +66,7 @@ public final class Incoming {
         || request instanceof Request.FetchName
         || request instanceof Request.Report
         || request instanceof Request.Nearest
+        || (request instanceof Request.Bid bid && bid.stance() == Stance.WATCHING)
         || request instanceof Request.TakeCensus
         || request instanceof Request.Status;
   }

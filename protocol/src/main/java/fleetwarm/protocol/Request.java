@@ -38,6 +38,7 @@ public sealed interface Request {
               throw new MalformedException("this retire is of an earlier release; use the nodes'");
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
+          case Bid.KIND -> Bid.read(in);
           default -> throw new MalformedException("no request is of kind " + kind);
         };
     in.expectEnd();
@@ -162,6 +163,33 @@ public sealed interface Request {
       for (Outcome outcome : outcomes) {
         Fields.writeFlag(out.unsigned(outcome.variant()), outcome.installed());
       }
+    }
+  }
+
+  /**
+   * An instance's word in the choice of its cohort's seeders; answered by {@link Answer.Casting}.
+   *
+   * @param id drawn by the instance
+   * @param lacking how many methods it has optimized that have no entry, or 0 to say nothing
+   */
+  record Bid(Hash fingerprint, String cohort, long id, Stance stance, int lacking)
+      implements OfBuild {
+    static final int KIND = 20;
+
+    static Bid read(ByteReader in) {
+      Stance[] stances = Stance.values();
+      return new Bid(
+          Hash.read(in),
+          Fields.readCohort(in),
+          in.unsigned(),
+          stances[in.below(stances.length)],
+          Fields.readInt(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(cohort).unsigned(id).unsigned(stance.ordinal()).unsigned(lacking);
     }
   }
 

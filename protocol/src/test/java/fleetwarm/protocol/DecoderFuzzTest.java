@@ -42,6 +42,7 @@ class DecoderFuzzTest {
             new Request.Report(BUILD, "mix", List.of(new Request.Outcome(-3, true))),
             new Request.Follow(BUILD, "", Cursor.START, 0, Census.WARM),
             new Request.Nearest(BUILD, Traits.parse("heap\t2 GB\n")),
+            new Request.Bid(BUILD, "mix", -7, Stance.RUNNING, 40),
             new Request.TakeCensus(),
             new Request.Status(),
             new Request.Retire(Request.Retire.Step.VOTE, BUILD, 7, 3, -5, List.of(1L, 9L)))) {
@@ -55,6 +56,7 @@ class DecoderFuzzTest {
   void decodeAnswer_damaged_isRefusedCleanly() {
     for (Answer answer :
         List.of(
+            new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS),
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),
             new Answer.Retiring(

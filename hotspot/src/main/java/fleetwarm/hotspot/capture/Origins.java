@@ -53,7 +53,7 @@ final class Origins {
     Routine routine =
         origin.site != null
             ? origin.site.lambda(origin.site.bci(), memberOf(method))
-            : declared(method);
+            : Routine.of(method);
     return routine.toString().equals(String.valueOf(Routine.parse(routine.toString())))
         ? routine
         : null;
@@ -147,7 +147,7 @@ final class Origins {
         for (VmSite site : holder.method(i).bytecode().sites()) {
           Object appendix = site.opcode == Bytecode.INVOKEDYNAMIC ? site.appendix() : null;
           if (appendix != null && type.refersTo(VmHandles.lambdaMadeBy(appendix))) {
-            Routine method = declared(holder.method(i));
+            Routine method = Routine.of(holder.method(i));
             return new Origin(
                 type, new LambdaAt(method.name(), site.bci), method.lambda(site.bci, ""));
           }
@@ -155,11 +155,6 @@ final class Origins {
       }
     }
     return new Origin(type, null, null);
-  }
-
-  private static Routine declared(VmMethod method) {
-    return new Routine(
-        method.holder.loader().label, method.holder.mirror().getName(), memberOf(method), -1, "");
   }
 
   private static String memberOf(VmMethod method) {

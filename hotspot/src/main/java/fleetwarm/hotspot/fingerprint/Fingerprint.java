@@ -45,6 +45,11 @@ public final class Fingerprint implements Supplier<Hash> {
     this.machine = machine;
   }
 
+  /** For an instance that turns seeder, and so must read its files again. */
+  public Fingerprint withCoverage() {
+    return new Fingerprint(launch, engine, machine, /* seeds= */ true);
+  }
+
   @Override
   public synchronized Hash get() {
     if (hash == null) {

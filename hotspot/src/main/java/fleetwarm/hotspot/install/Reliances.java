@@ -27,6 +27,9 @@ final class Reliances {
   /** It has instructions of the class's, and takes what they name for resolved. */
   static final int RESOLUTIONS = 1;
 
+  /** In place of a reliance, for all shared code. */
+  static final long ANY = 0;
+
   /** Where the list starts in its block. */
   static final int START = Long.BYTES * Unpublished.CODE_PC_CACHE_ROWS;
 
@@ -73,8 +76,6 @@ final class Reliances {
    * under the same lock, and so either fails or has its code in place by then.
    */
   static long discarder() {
-    long functions = Raw.allocate(Long.BYTES);
-    Raw.UNSAFE.putLong(null, functions, marker());
     Procedure p = new Procedure();
     Word hierarchy = p.load(Word.of(Libjvm.symbol("Compile_lock")), 0);
     Word count = Word.of(Vm.REDEFINITIONS);
@@ -84,16 +85,27 @@ final class Reliances {
 
     Word visitor = p.buffer(VISITOR_SCOPE + SCOPE_BYTES);
     Word scope = p.add(visitor, VISITOR_SCOPE);
-    p.store(visitor, 0, Word.of(functions));
     p.store(visitor, VISITOR_RELIANCE, p.argument(0));
     p.call(Libjvm.symbol("_ZN19DeoptimizationScopeC1Ev"), scope);
+    visitAllCode(p, visitor, marker());
+    p.call(Libjvm.symbol("_ZN19DeoptimizationScope17deoptimize_markedEv"), scope);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** Has a function called with the visitor and each compiled method. It sets the first word. */
+  static void visitAllCode(Procedure p, Word visitor, long function) {
+    long functions = Raw.allocate(Long.BYTES);
+    Raw.UNSAFE.putLong(null, functions, function);
+    p.store(visitor, 0, Word.of(functions));
     Word cache = p.load(Word.of(Libjvm.symbol("CodeCache_lock")), 0);
     p.call(InstallProcedure.LOCK_AT_ONCE, cache);
     p.call(Libjvm.symbol("_ZN9CodeCache11nmethods_doEP14NMethodClosure"), visitor);
     p.call(InstallProcedure.UNLOCK, cache);
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScope17deoptimize_markedEv"), scope);
-    p.give(Word.ZERO);
-    return p.finish();
+  }
+
+  static void jumpIfUnloading(Procedure p, Word code, Label target) {
+    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol("_ZN7nmethod12is_unloadingEv"), code), 1), target);
   }
 
   /** It also meets code that takes no more calls, whose frames may still be running. */
@@ -103,13 +115,16 @@ final class Reliances {
     Word visitor = p.argument(0);
     Word code = p.argument(1);
     p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(NAME), done);
-    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol("_ZN7nmethod12is_unloadingEv"), code), 1), done);
+    jumpIfUnloading(p, code, done);
+    Label found = p.label();
+    p.jumpIf(p.load(visitor, VISITOR_RELIANCE), Test.EQUAL, Word.of(ANY), found);
     Word at = p.add(p.load(code, Unpublished.CODE_PC_CACHE), START);
     Label next = p.here();
     Word reliance = p.load(at, 0);
     p.jumpIfZero(reliance, done);
     p.set(at, p.add(at, Long.BYTES));
     p.jumpIf(reliance, Test.UNEQUAL, p.load(visitor, VISITOR_RELIANCE), next);
+    p.mark(found);
     p.call(
         Libjvm.symbol("_ZN19DeoptimizationScope4markEP7nmethodb"),
         p.add(visitor, VISITOR_SCOPE),

@@ -51,6 +51,9 @@ public final class Tripwires {
 
   private static boolean areLaid;
 
+  /** Whether {@code Unsafe} had been asked for a static by then. A receiver may turn seeder. */
+  private static boolean cameLate;
+
   private final Detours detours = new Detours();
   private final long discard = Reliances.discarder();
   private final long locate = locate();
@@ -64,7 +67,8 @@ public final class Tripwires {
       wires.watchStatics();
       wires.watchResolution();
       areLaid = true;
-      if (wasUnsafeAsked()) {
+      cameLate = wasUnsafeAsked();
+      if (cameLate) {
         VmStatics.noteUnmarked();
       }
     }
@@ -76,10 +80,11 @@ public final class Tripwires {
       Tripwires wires = new Tripwires();
       wires.watchStatics();
       areLaid = true;
-      if (wasUnsafeAsked()) {
-        for (Class<?> type : instrumentation.getAllLoadedClasses()) {
-          VmStatics.markIfReflectedOn(type);
-        }
+      cameLate = wasUnsafeAsked();
+    }
+    if (cameLate) {
+      for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+        VmStatics.markIfReflectedOn(type);
       }
     }
   }

@@ -27,7 +27,7 @@ final class Ancestry {
   /** Before main, if there are options that a descendant must not take for its own. */
   static void mark(String options) {
     boolean areOwn =
-        options.contains("--seed")
+        Options.maySeed(options)
             || options.contains("--name")
             || options.contains("--stats")
             || options.contains("--metrics");

@@ -1,13 +1,16 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.sharing.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Starts an instance's {@link Work} anew after the service's heap was full. The error may have cut
- * any change to its tables short, so none of them is used again. Installed code stays.
+ * any change to its tables short, so none of them is used again. Installed code stays. It also
+ * starts it anew as a seeder's, once the instance is chosen.
  */
 final class Comeback {
   /** Each wait is twice as long as the last, so a service that lives at its limit is left alone. */
@@ -32,7 +35,12 @@ final class Comeback {
   void share(Options options, Fingerprint build) throws InterruptedException {
     for (long waitNs = FIRST_WAIT_NS; ; waitNs *= 2) {
       try {
-        work(options, build);
+        // One whose heap has been full is not fit to seed.
+        if (options.autoSeed && waitNs == FIRST_WAIT_NS) {
+          volunteer(options, build);
+        } else {
+          work(options, build, null);
+        }
         return;
       } catch (OutOfMemoryError e) {
         limit.lift();
@@ -47,9 +55,35 @@ final class Comeback {
     }
   }
 
-  private void work(Options options, Fingerprint build) throws InterruptedException {
+  /** It takes code until it is chosen, so that no start waits for the choice. */
+  private void volunteer(Options options, Fingerprint build) throws InterruptedException {
+    boolean isDeclared = !options.evidence.mayBeAnotherProgram();
+    try (Volunteer volunteer =
+        new Volunteer(
+            options.configFor(build), isDeclared, new Work.Wake(instance), instance.log)) {
+      work(options, build, volunteer);
+      if (instance.exiting || (monitor.hasReceivedCode() && !clearAway())) {
+        return;
+      }
+      Fingerprint covered = build.withCoverage();
+      if (covered.get().equals(build.get())) {
+        instance.log.println("fleetwarm: this instance was chosen to seed its build");
+        options.startSeeding(instance.log);
+        SharedCode.dropAll(); // It collects no profile.
+        work(options, covered, volunteer);
+      } else {
+        instance.log.println(
+            "fleetwarm: not seeding: its code's files have changed since its start");
+        volunteer.quit();
+        work(options, build, null);
+      }
+    }
+  }
+
+  private void work(Options options, Fingerprint build, @Nullable Volunteer volunteer)
+      throws InterruptedException {
     Transport transport = monitor.connect(options, build, instance.log);
-    Work work = new Work(instance, options, build, transport, memory);
+    Work work = new Work(instance, options, build, transport, memory, volunteer);
     started = transport;
     work.run(monitor, limit);
   }

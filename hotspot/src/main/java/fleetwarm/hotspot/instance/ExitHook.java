@@ -3,7 +3,6 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.wire.Wire;
 import java.lang.StackWalker.StackFrame;
-import java.lang.instrument.Instrumentation;
 import java.lang.reflect.Method;
 import java.util.Iterator;
 import java.util.function.Function;
@@ -16,19 +15,18 @@ import java.util.stream.Stream;
 final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit> {
   private static final String LIVE_FRAME = "java.lang.LiveStackFrame";
 
-  private final Instrumentation instrumentation;
+  private final Instance instance;
   private Exit exit = Exit.OTHER;
 
-  private ExitHook(OwnThreads group, Runnable body, Instrumentation instrumentation) {
-    super(group, body, "fleetwarm-exit", OwnThreads.STACK_BYTES, false);
-    this.instrumentation = instrumentation;
+  private ExitHook(OwnThreads group, Instance instance) {
+    super(group, instance, "fleetwarm-exit", OwnThreads.STACK_BYTES, false);
+    this.instance = instance;
   }
 
-  /** Of this type, so that an instance that is no seeder need not load this class. */
-  static Thread create(
-      OwnThreads group, Runnable body, Thread gate, Instrumentation instrumentation) {
-    Thread exit = OwnThreads.setApart(new ExitHook(group, body, instrumentation));
-    return OwnThreads.setApart(new LastHook(group, exit, gate));
+  /** Of this type, so that an instance that will never seed need not load this class. */
+  static Thread create(OwnThreads group, Instance instance, Thread gate) {
+    Thread exit = OwnThreads.setApart(new ExitHook(group, instance));
+    return OwnThreads.setApart(new LastHook(group, instance, exit, gate));
   }
 
   /** Only on such a hook's own thread. */
@@ -39,8 +37,10 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
   @Override
   public void start() {
     try {
-      Wire.open(instrumentation, "java.lang");
-      exit = ((StackWalker) method(LIVE_FRAME, "getStackWalker").invoke(null)).walk(this);
+      if (instance.seeds()) {
+        Wire.open(instance.instrumentation, "java.lang");
+        exit = ((StackWalker) method(LIVE_FRAME, "getStackWalker").invoke(null)).walk(this);
+      }
     } catch (Throwable unknown) {
       // As with a full heap. Were it thrown, the service's own hooks might not run.
     }

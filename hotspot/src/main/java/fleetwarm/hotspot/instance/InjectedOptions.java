@@ -21,8 +21,8 @@ final class InjectedOptions {
 
   static String complete(String variable, String own, String commandLine) {
     List<String> words = wordsOf(variable);
-    boolean ownSeed = ";".concat(own).concat(";").contains(";--seed;");
-    if (words.contains("--seed") || (ownSeed && !commandLine.contains("agent.jar=".concat(own)))) {
+    if (Options.maySeed(String.join(";", words))
+        || (Options.maySeed(own) && !commandLine.contains("agent.jar=".concat(own)))) {
       words.add("--inherited");
     }
     if (!own.isEmpty()) {

@@ -15,7 +15,6 @@ import fleetwarm.hotspot.wire.Child;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
-import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.CannotSeed;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
@@ -27,6 +26,7 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -74,7 +74,6 @@ public final class Instance implements Runnable {
   private final OwnThreads threads = new OwnThreads(log);
   private final Thread gate = threads.newThread("gate", this);
   private final Monitor monitor = new Monitor();
-  private volatile long exitWaitMs = STATISTICS_WAIT_MS;
   private volatile @Nullable Options given;
   private volatile @Nullable SignOfLife awaited;
   private volatile @Nullable Fingerprint fingerprint;
@@ -120,7 +119,7 @@ public final class Instance implements Runnable {
       Ancestry.mark(words);
       JdkClasses.start();
       Wire.startEngines(instrumentation);
-      if (isToldToSeed()) {
+      if (Options.maySeed(words)) {
         Definitions.start();
       }
     } catch (RuntimeException | LinkageError e) {
@@ -131,8 +130,8 @@ public final class Instance implements Runnable {
     }
     Runtime.getRuntime()
         .addShutdownHook(
-            isToldToSeed()
-                ? ExitHook.create(threads, this, gate, instrumentation)
+            Options.maySeed(words)
+                ? ExitHook.create(threads, this, gate)
                 : threads.newThread("exit", this));
     gate.start();
   }
@@ -178,10 +177,6 @@ public final class Instance implements Runnable {
 
   private void live(Options options) throws InterruptedException {
     given = options;
-    exitWaitMs =
-        options.seed
-            ? SEEDER_WAIT_MS
-            : options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS;
     if (options.metrics != null) {
       MetricsPort port = new MetricsPort(options.metrics, options.cache.name(), monitor, log);
       threads.newThread("metrics", port).start();
@@ -207,6 +202,12 @@ public final class Instance implements Runnable {
     }
   }
 
+  /** Any thread may call this. */
+  boolean seeds() {
+    Options options = given;
+    return isToldToSeed() || (options != null && options.seed);
+  }
+
   /** For a seeder that finds that it can publish nothing. It tells {@code await} too. */
   void cannotSeed(String why) {
     log.println("fleetwarm: not seeding: " + why);
@@ -229,7 +230,7 @@ public final class Instance implements Runnable {
 
   /** The options may not have been read. */
   private boolean isToldToSeed() {
-    return ";".concat(words).concat(";").contains(";--seed;");
+    return Options.has(words, "--seed");
   }
 
   private void tellAwait(String why) {
@@ -282,7 +283,7 @@ public final class Instance implements Runnable {
 
   /** Lets a seeder save its work, and writes the statistics. */
   private void exit() throws InterruptedException {
-    exit = isToldToSeed() ? ExitHook.exit() : null;
+    exit = Options.maySeed(words) ? ExitHook.exit() : null;
     exiting = true;
     SignOfLife life = awaited;
     if (life != null) {
@@ -290,20 +291,30 @@ public final class Instance implements Runnable {
     }
     wake();
     long startNs = System.nanoTime();
-    while (gate.isAlive() && (System.nanoTime() - startNs) / 1_000_000 < exitWaitMs) {
+    while (gate.isAlive() && (System.nanoTime() - startNs) / 1_000_000 < exitWaitMs()) {
       gate.join(EXIT_CHECK_MS);
     }
     Options options = given;
     if (options != null && options.statsFile != null) {
-      writeStatistics(options.statsFile, options.cache);
+      writeStatistics(options.statsFile, options);
     }
   }
 
-  private void writeStatistics(File file, CacheOptions cache) {
+  private long exitWaitMs() {
+    Options options = given;
+    if (options != null && options.seed) {
+      return SEEDER_WAIT_MS;
+    }
+    return options == null || options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS;
+  }
+
+  private void writeStatistics(File file, Options options) {
     Fingerprint build = fingerprint;
     try {
-      Hash hash = build != null ? cache.place(build.get()) : Hash.wrap(new byte[Hash.BYTES]);
-      StatisticsFile.write(file, hash, monitor.latest());
+      Hash hash =
+          build != null ? options.cache.place(build.get()) : Hash.wrap(new byte[Hash.BYTES]);
+      Map<String, String> role = Map.of("role", options.seed ? "seeder" : "instance");
+      StatisticsFile.write(file, hash, role, monitor.latest());
     } catch (IOException | UncheckedIOException e) {
       log.println("fleetwarm: cannot write " + file + ": " + e.getMessage());
     }

@@ -19,12 +19,14 @@ final class LastHook extends Thread {
   private static final int MOST_BLOCKED_LOOKS = 100;
 
   private final OwnThreads own;
+  private final Instance instance;
   private final Thread exit;
   private final Thread gate;
 
-  LastHook(OwnThreads own, Thread exit, Thread gate) {
+  LastHook(OwnThreads own, Instance instance, Thread exit, Thread gate) {
     super(own, null, "fleetwarm-last", OwnThreads.STACK_BYTES, false);
     this.own = own;
+    this.instance = instance;
     this.exit = exit;
     this.gate = gate;
   }
@@ -34,7 +36,7 @@ final class LastHook extends Thread {
     exit.start();
     try {
       Runnable[] slots = (Runnable[]) ofShutdown("hooks");
-      if (slots[slots.length - 1] == null) {
+      if (instance.seeds() && slots[slots.length - 1] == null) {
         slots[slots.length - 1] = this;
         return;
       }

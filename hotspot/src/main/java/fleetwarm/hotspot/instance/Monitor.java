@@ -1,15 +1,11 @@
 package fleetwarm.hotspot.instance;
 
-import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.protocol.Census;
-import fleetwarm.protocol.Traits;
 import fleetwarm.sharing.ClientTransport;
-import java.io.IOException;
 import java.io.PrintStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +32,7 @@ final class Monitor {
 
   /** Makes the way to the cache. The client's thread will read the key and the service's code. */
   ClientTransport connect(Options options, Fingerprint build, PrintStream log) {
-    Callable<CacheClient.Config> config =
-        new Callable<>() {
-          @Override
-          public CacheClient.Config call() throws IOException {
-            return options.cache.config(build.get(), Traits.of(build.traits()));
-          }
-        };
-    ClientTransport made = new ClientTransport(config, log);
+    ClientTransport made = new ClientTransport(options.configFor(build), log);
     seeding = options.seed;
     if (seeding) {
       made.expectNoEntries();
@@ -72,6 +61,10 @@ final class Monitor {
     if (transport != null) {
       transport.reportCold(cold);
     }
+  }
+
+  boolean hasReceivedCode() {
+    return latest.getOrDefault("entries_received", 0).longValue() > 0;
   }
 
   /** Until the next sample, the instance does not follow the cache. This takes no heap. */

@@ -1,8 +1,11 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Declared;
+import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.wire.Environment;
+import fleetwarm.protocol.Traits;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.Evidence;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** The options of {@code fleetwarm java}. */
@@ -21,16 +25,24 @@ final class Options {
   final Evidence evidence = new Evidence();
   final List<String> publicPatterns = new ArrayList<>();
   final Declared files = new Declared(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+
+  /** Whether this JVM seeds. With {@code --auto-seed}, that is from when it is chosen. */
   volatile boolean seed;
+
+  boolean autoSeed;
   @Nullable File statsFile;
   @Nullable Address metrics;
 
+  private final String program;
+
   /** Takes the text of {@link Arguments#ofAgent}, and the main class or jar with its arguments. */
   Options(String words, String program, PrintStream log) throws UsageException {
+    this.program = program;
     Arguments arguments = Arguments.ofAgent(words);
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
       switch (option) {
         case "--seed" -> seed = true;
+        case "--auto-seed" -> autoSeed = true;
         case "--public" -> publicPatterns.add(arguments.value());
         case "--code" -> files.code().add(path(option, arguments.value()));
         case "--plugin-path" -> files.plugins().add(path(option, arguments.value()));
@@ -47,7 +59,8 @@ final class Options {
     }
     arguments.expectEnd();
     evidence.checkForJava();
-    dropIfInherited(words, program, log);
+    autoSeed &= !seed;
+    dropIfInherited(words, log);
     if (statsFile != null) {
       StatisticsFile.writable(statsFile);
     }
@@ -57,15 +70,40 @@ final class Options {
       }
     }
     cache.check();
-    if (seed && !cache.namesACache()) {
+    if ((seed || autoSeed) && !cache.namesACache()) {
       seed = false;
+      autoSeed = false;
       log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
     } else if (seed) {
-      cache.startSeeding(evidence, program);
-      if (evidence.mayBeAnotherProgram() && !evidence.source().isEmpty()) {
-        log.println("fleetwarm: await will fail: options in the environment need --program");
-      }
+      startSeeding(log);
     }
+  }
+
+  /** Whether the agent's words, which may be wrong, have {@code --seed} or {@code --auto-seed}. */
+  static boolean maySeed(String words) {
+    return has(words, "--seed") || has(words, "--auto-seed");
+  }
+
+  static boolean has(String words, String flag) {
+    return ";".concat(words).concat(";").contains(";".concat(flag).concat(";"));
+  }
+
+  void startSeeding(PrintStream log) {
+    cache.startSeeding(evidence, program);
+    seed = true;
+    if (evidence.mayBeAnotherProgram() && !evidence.source().isEmpty()) {
+      log.println("fleetwarm: await will fail: options in the environment need --program");
+    }
+  }
+
+  /** The thread that calls it reads the key and the service's code. */
+  Callable<CacheClient.Config> configFor(Fingerprint build) {
+    return new Callable<>() {
+      @Override
+      public CacheClient.Config call() throws IOException {
+        return cache.config(build.get(), Traits.of(build.traits()));
+      }
+    };
   }
 
   /** An empty one, as from a variable that is not set, would stand for the current folder. */
@@ -88,8 +126,8 @@ final class Options {
    * A probe, or a JVM that the service starts, may take code, but is not the one that these were
    * meant for.
    */
-  private void dropIfInherited(String words, String program, PrintStream log) {
-    if (!seed && statsFile == null && metrics == null && cache.name().isEmpty()) {
+  private void dropIfInherited(String words, PrintStream log) {
+    if (!seed && !autoSeed && statsFile == null && metrics == null && cache.name().isEmpty()) {
       return;
     }
     int ancestor = Ancestry.jvmWithOptions(words);
@@ -101,6 +139,7 @@ final class Options {
         log.println("fleetwarm: not seeding: --seed is inherited from process " + ancestor);
       }
       seed = false;
+      autoSeed = false;
       statsFile = null;
       metrics = null;
       cache.setName("");

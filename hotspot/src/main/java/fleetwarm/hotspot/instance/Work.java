@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.codec.Memory;
+import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
@@ -13,15 +14,29 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Wires together the parts that share code, and runs them on the gate's thread until the exit. */
+/**
+ * Wires together the parts that share code, and runs them on the gate's thread until the exit, or
+ * until the instance is chosen to seed.
+ */
 final class Work implements Monitor.Source {
   private final Instance instance;
   private final Role role;
   private final Runnable wake;
+  private final boolean seeds;
+  private final @Nullable Volunteer volunteer;
 
-  Work(Instance instance, Options options, Fingerprint build, Transport transport, Memory memory) {
+  Work(
+      Instance instance,
+      Options options,
+      Fingerprint build,
+      Transport transport,
+      Memory memory,
+      @Nullable Volunteer volunteer) {
     this.instance = instance;
+    this.volunteer = volunteer;
+    seeds = options.seed;
     wake = new Wake(instance);
     Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, NativeMemory.BUDGET_BYTES);
     role = options.seed ? seeder(options, build, wiring) : new Receiver(wiring);
@@ -44,9 +59,17 @@ final class Work implements Monitor.Source {
     Explainer explainer = new Explainer(role, wake);
     try {
       while (!instance.exiting) {
+        if (volunteer != null && !seeds && volunteer.isChosen()) {
+          return;
+        }
         long pauseNs = role.work(System.nanoTime());
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
+        if (volunteer != null && seeds) {
+          volunteer.follow(role, System.nanoTime());
+        } else if (volunteer != null) {
+          volunteer.watch(role.sharing(), System.nanoTime());
+        }
         // An interrupt from the service would end every pause at once.
         var unused = Thread.interrupted();
         if (!role.sharing().hasWork()) {
@@ -54,6 +77,9 @@ final class Work implements Monitor.Source {
         }
       }
       role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
+      if (volunteer != null && seeds) {
+        volunteer.finish(role);
+      }
     } catch (OutOfMemoryError e) {
       limit.lift(); // Closing fails several times more.
       throw e;
@@ -86,11 +112,14 @@ final class Work implements Monitor.Source {
     public void accept(String why) {
       transport.reportRun(Run.State.UNABLE, why);
       instance.cannotSeed(why);
+      if (volunteer != null) {
+        volunteer.quit();
+      }
     }
   }
 
   /** The client keeps it, and must not keep the role by that. */
-  private static final class Wake implements Runnable {
+  static final class Wake implements Runnable {
     private final Instance instance;
 
     Wake(Instance instance) {

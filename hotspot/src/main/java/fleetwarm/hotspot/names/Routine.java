@@ -15,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Routine(
     String loader, String className, String member, int bci, String lambdaMember) {
+  /** For a method of a class that has a name. */
+  public static Routine of(VmMethod method) {
+    VmClass holder = method.holder;
+    String member = method.name() + method.descriptor();
+    return new Routine(holder.loader().label, holder.mirror().getName(), member, -1, "");
+  }
+
   /** Null if the text is not that of a routine. */
   public static @Nullable Routine parse(String text) {
     int in = text.indexOf(" in ");

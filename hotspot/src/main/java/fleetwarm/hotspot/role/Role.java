@@ -16,7 +16,22 @@ public interface Role extends AutoCloseable {
     OTHER
   }
 
+  /**
+   * How far a seeder has got.
+   *
+   * @param methods how many it has published, but for the JDK's, which the agent's work makes hot
+   *     too
+   * @param hasMoreToCome whether it knows of hot code that is not saved yet
+   * @param isComplete whether it has saved all that is hot, on its evidence or at its exit
+   */
+  record Output(int methods, boolean hasMoreToCome, boolean isComplete) {}
+
   Sharing<World> sharing();
+
+  /** Only a seeder is asked. */
+  default Output output() {
+    return new Output(0, false, false);
+  }
 
   /** Does all that is due, and returns for how many nanoseconds nothing more will be. */
   long work(long nowNs);

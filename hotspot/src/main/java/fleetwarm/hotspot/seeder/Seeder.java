@@ -8,6 +8,7 @@ import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
@@ -59,6 +60,7 @@ public final class Seeder implements Role {
   private final Eagerness eagerness = new Eagerness();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
+  private int serviceMethods;
   private boolean askedToDrain;
   private boolean isSeeded;
   private boolean gaveUp;
@@ -83,6 +85,16 @@ public final class Seeder implements Role {
   @Override
   public Sharing<World> sharing() {
     return sharing;
+  }
+
+  @Override
+  public Output output() {
+    boolean isSaved = isAllSaved();
+    return new Output(
+        serviceMethods,
+        !isSaved || Reader.isC2Busy(),
+        !published.isEmpty()
+            && (isSeeded || (reader.complete && reader.sawServiceCode && isSaved)));
   }
 
   @Override
@@ -119,6 +131,7 @@ public final class Seeder implements Role {
     setup.log.println("fleetwarm: the build was retired, so this seeder compiles its code again");
     reader.startsOver = true;
     published.clear();
+    serviceMethods = 0;
     unsaved.clear();
     askedToDrain = false;
     isSeeded = false;
@@ -149,6 +162,9 @@ public final class Seeder implements Role {
     int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
     sharing.publish(
         number, finished.entry(), grade, Integer.MAX_VALUE - finished.compileId(), nowNs);
+    if (!published.get(number) && !finished.entry().routine().loader().equals(VmLoader.BOOT)) {
+      serviceMethods++;
+    }
     unsaved.set(number);
     published.set(number);
   }

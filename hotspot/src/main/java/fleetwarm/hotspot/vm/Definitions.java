@@ -37,7 +37,8 @@ public final class Definitions {
   private static final int LAST = 0;
   private static final int COUNT = 8;
   private static final int HAS_ALL = 16;
-  private static final int MUTEX = 24;
+  private static final int IS_STOPPED = 24;
+  private static final int MUTEX = 32;
   private static final long HEAD = Raw.allocate(MUTEX + 64);
 
   // A note.
@@ -61,6 +62,18 @@ public final class Definitions {
       Raw.UNSAFE.putLong(HEAD + HAS_ALL, 1);
     } catch (UnsupportedJvm builtAnotherWay) {
       // The seeder makes do with the classes that stay loaded.
+    }
+  }
+
+  /** Frees the notes and takes no more, in a JVM that will never seed. */
+  public static void stop() {
+    Raw.UNSAFE.putLongVolatile(null, HEAD + IS_STOPPED, 1);
+    for (long note = take().first; note != 0; ) {
+      long next = Raw.word(note + BEFORE);
+      for (long block : new long[] {Raw.word(note + NAME), Raw.word(note + URL), note}) {
+        Native.call(FREE, block, 0, 0);
+      }
+      note = next;
     }
   }
 
@@ -126,6 +139,7 @@ public final class Definitions {
     Word head = Word.of(HEAD);
     long copy = Native.function("strdup");
     p.jumpIfZero(p.argument(URL_ARGUMENT), done);
+    p.jumpUnlessZero(p.load(head, IS_STOPPED), lost);
     p.jumpIf(p.load(head, COUNT), Test.NOT_BELOW, Word.of(MOST_NOTES), lost);
     Word note = p.call(Native.function("calloc"), Word.ONE, Word.of(NOTE_BYTES));
     p.jumpIfZero(note, lost);

@@ -34,6 +34,7 @@ public final class Service {
   private final Usage usage;
   private final WarmUp warmUp;
   private final NoteReader notes;
+  private final Elections elections;
   private final Attendance attendance = new Attendance();
   private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
@@ -47,6 +48,7 @@ public final class Service {
     channels = new Channels(shop);
     usage = new Usage(shop, wallClock);
     notes = new NoteReader(shop.shelf());
+    elections = new Elections(shop);
     warmUp = new WarmUp(shop, usage, channels);
     shop.replica().withReplica(replica -> replica.share(usage));
   }
@@ -54,6 +56,7 @@ public final class Service {
   /** Call every {@link #BEAT_MS}, from one thread. */
   public void beat() {
     channels.beat();
+    elections.beat(standing.get().isReady());
     if (standing.get().serves()) {
       warmUp.advance();
     }
@@ -149,6 +152,8 @@ public final class Service {
       report(report, reply);
     } else if (request instanceof Request.Nearest nearest) {
       findNearest(nearest, reply);
+    } else if (request instanceof Request.Bid bid) {
+      elections.hear(bid, reply);
     }
   }
 

@@ -46,12 +46,25 @@ public final class StatisticsFile {
 
   public static void write(File file, Hash fingerprint, Map<String, ? extends Number> statistics)
       throws IOException {
+    write(file, fingerprint, Map.of(), statistics);
+  }
+
+  /** The {@code words} are our own, and need no escape. */
+  public static void write(
+      File file,
+      Hash fingerprint,
+      Map<String, String> words,
+      Map<String, ? extends Number> statistics)
+      throws IOException {
     Map<String, Number> all = new LinkedHashMap<>();
     for (String key : PROMISED) {
       all.put(key, 0);
     }
     all.putAll(statistics);
     StringBuilder json = new StringBuilder("{\n  \"fingerprint\": \"" + fingerprint + "\"");
+    for (Map.Entry<String, String> word : words.entrySet()) {
+      json.append(",\n  \"" + word.getKey() + "\": \"" + word.getValue() + "\"");
+    }
     for (Map.Entry<String, Number> statistic : all.entrySet()) {
       json.append(",\n  \"" + statistic.getKey() + "\": " + statistic.getValue());
     }

@@ -1,0 +1,181 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Answer.Casting;
+import fleetwarm.protocol.Request.Bid;
+import fleetwarm.protocol.Stance;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that carries a {@link Candidate}'s bids. It outlives the {@link CacheClient}, which an
+ * instance replaces when it becomes a seeder. Any thread may call it, and only {@link #close}
+ * waits.
+ */
+public final class Candidacy implements Runnable, AutoCloseable {
+  /** Is called on the candidacy's thread. */
+  public interface Listener {
+    /** Takes the stance after each bid. */
+    void heard(Stance stance);
+
+    /** Takes a line for the log. */
+    void warn(String message);
+  }
+
+  private static final int LAST_WORD_MS = 500;
+  private static final int LONGEST_SLEEP_MS = 3_600_000;
+  private static final int FULL_HEAP_MS = 1_000;
+  private static final int SILENCES_UNTIL_TOLD = 8;
+
+  private final Callable<CacheClient.Config> config;
+  private final int delayMs;
+  private final Listener listener;
+  private final Meters meters = new Meters();
+  private final long startNs = System.nanoTime();
+  private volatile @Nullable Thread thread;
+  private volatile @Nullable Candidate candidate;
+  private volatile @Nullable Network network;
+  private volatile boolean closed;
+  private int silences;
+
+  private Candidacy(Callable<CacheClient.Config> config, int delayMs, Listener listener) {
+    this.config = config;
+    this.delayMs = delayMs;
+    this.listener = listener;
+  }
+
+  /** Returns at once. Its thread calls {@code config}, and asks for a place after the delay. */
+  public static Candidacy start(
+      Callable<CacheClient.Config> config, int delayMs, Listener listener) {
+    Candidacy candidacy = new Candidacy(config, delayMs, listener);
+    candidacy.thread = Threads.start("candidacy", candidacy);
+    return candidacy;
+  }
+
+  public Stance stance() {
+    Candidate known = candidate;
+    return known == null ? Stance.STARTING : known.stance();
+  }
+
+  /** See {@link Candidate#bar}. */
+  public int bar() {
+    Candidate known = candidate;
+    return known == null ? Casting.NO_REPORTS : known.bar();
+  }
+
+  /** See {@link Candidate#reportLack}. */
+  public void reportLack(int methods) {
+    Candidate known = candidate;
+    if (known != null) {
+      known.reportLack(methods, nowMs());
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** See {@link Candidate#report}. */
+  public void report(Stance stance, int unshared) {
+    Candidate known = candidate;
+    if (known != null) {
+      known.report(stance, unshared, nowMs());
+      LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public void run() {
+    CacheClient.Config known;
+    try {
+      known = config.call();
+    } catch (Exception | Error noKey) {
+      return; // The cache's client has the same trouble, and says so.
+    }
+    Network opened = new Network(known.addresses(), known.key(), new Resolver(), meters);
+    List<Link> links = opened.newShuffledLinks();
+    boolean maySeed = known.key().mayPublish();
+    Candidate own =
+        new Candidate(known.fingerprint(), known.cohort(), maySeed, Chance.RANDOM, delayMs);
+    network = opened;
+    candidate = own;
+    while (!closed) {
+      try {
+        if (nowMs() < own.dueMs()) {
+          Threads.sleep(Math.min(own.dueMs() - nowMs(), LONGEST_SLEEP_MS));
+        } else {
+          speak(own, opened, links);
+        }
+      } catch (Throwable fullHeap) {
+        Threads.sleep(FULL_HEAP_MS);
+      }
+    }
+  }
+
+  private void speak(Candidate own, Network opened, List<Link> links) {
+    List<Casting> answers = new ArrayList<>();
+    Bid bid = own.speak(nowMs());
+    try {
+      opened.sealer(); // Slow to set up, which is no silence of the nodes.
+      long deadlineNs = Clock.after(own.patienceMs());
+      if (own.isForAll()) {
+        askAll(bid, links, deadlineNs, answers);
+      } else {
+        answers.add(
+            new Fetcher(links, silences % links.size()).fetch(bid, Casting.class, deadlineNs));
+      }
+    } catch (IOException | InterruptedException nobodyAnswered) {
+      meters.problem = String.valueOf(nobodyAnswered.getMessage());
+    } finally {
+      own.hear(bid, answers, answers.size() == links.size(), nowMs());
+    }
+    if (answers.isEmpty() && !own.isChosen() && ++silences == SILENCES_UNTIL_TOLD && !closed) {
+      listener.warn("not seeding for now, as no node says whether to: " + meters.problem);
+    }
+    if (!own.stance().holdsAPlace()) {
+      for (Link link : links) {
+        link.closeIdle();
+      }
+    }
+    listener.heard(own.stance());
+  }
+
+  /** One node's choice is enough, so the others are not waited for then. */
+  private static void askAll(Bid bid, List<Link> links, long deadlineNs, List<Casting> answers)
+      throws InterruptedException {
+    Broadcast broadcast = new Broadcast(links, bid, deadlineNs);
+    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
+      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Casting answer) {
+        answers.add(answer);
+        if (answer.verdict() == Casting.Verdict.CHOSEN) {
+          return;
+        }
+      }
+    }
+  }
+
+  private long nowMs() {
+    return Clock.msSince(startNs);
+  }
+
+  /** A seeder gives its place back first, which takes half a second at most. */
+  @Override
+  public void close() {
+    closed = true;
+    report(Stance.QUIT, 0);
+    Candidate own = candidate;
+    Network opened = network;
+    if (own == null || opened == null) {
+      return;
+    }
+    try {
+      if (own.isChosen()) {
+        askAll(own.speak(nowMs()), opened.newLinks(), Clock.after(LAST_WORD_MS), new ArrayList<>());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      opened.close();
+    }
+  }
+}

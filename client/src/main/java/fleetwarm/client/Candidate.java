@@ -1,0 +1,168 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Answer.Casting;
+import fleetwarm.protocol.Answer.Casting.Verdict;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Request.Bid;
+import fleetwarm.protocol.Stance;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * An instance's side of the choice of seeders: what to say, to whom and when. Only a node's word
+ * makes it a seeder. It is handed the time and does no I/O. Any thread may call it.
+ */
+public final class Candidate {
+  /** In place of a time. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final int HOLD_MS = Stance.LEASE_MS / 5;
+  private static final int VACANCY_MS = 1_000;
+  private static final int SHORTEST_PAUSE_MS = 3_000;
+  private static final int LONGEST_PAUSE_MS = 60_000;
+
+  /** An instance asks less often with age, so a vacant place mostly goes to a young one. */
+  private static final int AGES_PER_PAUSE = 8;
+
+  private static final int START_MS = 60_000;
+  private static final int SHORTEST_PATIENCE_MS = 2_000;
+
+  /** An answer that took longer could name a place whose lease is about to end. */
+  private static final int LONGEST_PATIENCE_MS = Stance.LEASE_MS / 2;
+
+  private static final int LAST_WORD_TRIES = 20;
+
+  private final Hash fingerprint;
+  private final String cohort;
+  private final Random random;
+  private final long id;
+  private final long startMs;
+  private Stance stance;
+  private long dueMs;
+  private long spokeAtMs;
+  private int patienceMs = SHORTEST_PATIENCE_MS;
+  private boolean seesVacancy;
+  private int lacking;
+  private int bar = Casting.NO_REPORTS;
+  private int lastWords;
+
+  /** It first speaks at {@code startMs}. */
+  public Candidate(Hash fingerprint, String cohort, boolean maySeed, Random random, long startMs) {
+    this.fingerprint = fingerprint;
+    this.cohort = cohort;
+    this.random = random;
+    this.startMs = startMs;
+    id = random.nextLong();
+    stance = maySeed ? Stance.STARTING : Stance.WATCHING;
+    dueMs = startMs;
+  }
+
+  /** When the next bid is to go, or {@link #NEVER}. */
+  public synchronized long dueMs() {
+    return dueMs;
+  }
+
+  /** Gives the bid that is due. Its answers must then be {@link #hear heard}, even if none came. */
+  public synchronized Bid speak(long nowMs) {
+    if (stance == Stance.STARTING && nowMs - startMs > START_MS) {
+      stance = Stance.RUNNING;
+    }
+    dueMs = NEVER;
+    spokeAtMs = nowMs;
+    return new Bid(fingerprint, cohort, id, stance, lacking);
+  }
+
+  /** Whether every node must hear the bid. Otherwise any one will do. */
+  public synchronized boolean isForAll() {
+    return seesVacancy || lacking > 0 || isChosen();
+  }
+
+  /** For how long answers may be awaited. */
+  public synchronized int patienceMs() {
+    return isChosen() ? HOLD_MS : patienceMs;
+  }
+
+  /** Takes the answers to a bid, which are all that there can be if {@code areAll}. */
+  public synchronized void hear(Bid bid, List<Casting> answers, boolean areAll, long nowMs) {
+    Verdict verdict = null;
+    int lowestBar = Casting.NO_REPORTS;
+    for (Casting answer : answers) {
+      if (verdict == null || answer.verdict().compareTo(verdict) < 0) {
+        verdict = answer.verdict();
+      }
+      lowestBar = Math.min(lowestBar, answer.bar());
+    }
+    if (bid.stance().isLastWord()) {
+      speakAfter(areAll || ++lastWords == LAST_WORD_TRIES ? NEVER : HOLD_MS, nowMs);
+    } else if (bid.stance().holdsAPlace()) {
+      speakAfter(verdict == Verdict.SEEDED ? NEVER : HOLD_MS, spokeAtMs);
+    } else if (verdict == null) {
+      speakAfter(scattered(Math.max(patienceMs / 2, pauseMs(nowMs) - SHORTEST_PAUSE_MS)), nowMs);
+      patienceMs = Math.min(2 * patienceMs, LONGEST_PATIENCE_MS);
+    } else {
+      lacking -= lacking == bid.lacking() ? lacking : 0;
+      bar = lowestBar;
+      obey(verdict, nowMs);
+    }
+  }
+
+  private void obey(Verdict verdict, long nowMs) {
+    boolean sawVacancy = seesVacancy;
+    seesVacancy = verdict == Verdict.VACANT;
+    if (stance == Stance.WATCHING || verdict == Verdict.SEEDED) {
+      stance = Stance.WATCHING;
+    } else if (verdict == Verdict.CHOSEN) {
+      stance = Stance.SEEDING;
+      speakAfter(0, nowMs);
+    } else if (seesVacancy) {
+      speakAfter(sawVacancy ? scattered(VACANCY_MS) : 0, nowMs);
+    } else {
+      stance = Stance.RUNNING;
+      speakAfter(scattered(pauseMs(nowMs)), nowMs);
+    }
+  }
+
+  private long pauseMs(long nowMs) {
+    long pauseMs = Math.max(SHORTEST_PAUSE_MS, (nowMs - startMs) / AGES_PER_PAUSE);
+    return Math.min(pauseMs, LONGEST_PAUSE_MS);
+  }
+
+  private long scattered(long ms) {
+    return ms + random.nextInt((int) ms);
+  }
+
+  private void speakAfter(long pauseMs, long fromMs) {
+    dueMs = Math.min(dueMs, pauseMs == NEVER ? NEVER : fromMs + pauseMs);
+  }
+
+  public synchronized Stance stance() {
+    return stance;
+  }
+
+  /** Once it is, it stays so. */
+  public synchronized boolean isChosen() {
+    return stance.holdsAPlace() || stance.isLastWord();
+  }
+
+  /** The nodes want to hear of a lack of more methods than this. */
+  public synchronized int bar() {
+    return bar;
+  }
+
+  /** For an instance: it has optimized so many methods that have no entry. */
+  public synchronized void reportLack(int methods, long nowMs) {
+    if (!isChosen() && methods > bar) {
+      lacking = methods;
+      speakAfter(0, nowMs);
+    }
+  }
+
+  /** For a seeder: how far it has got, and how many of its methods it could not share. */
+  public synchronized void report(Stance next, int unshared, long nowMs) {
+    if (stance.holdsAPlace() && next != stance) {
+      stance = next;
+      lacking = unshared;
+      speakAfter(0, nowMs);
+    }
+  }
+}

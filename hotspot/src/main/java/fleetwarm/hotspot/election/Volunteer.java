@@ -1,0 +1,124 @@
+package fleetwarm.hotspot.election;
+
+import fleetwarm.client.CacheClient;
+import fleetwarm.client.Candidacy;
+import fleetwarm.hotspot.role.Role;
+import fleetwarm.hotspot.vm.Definitions;
+import fleetwarm.hotspot.vm.Marking;
+import fleetwarm.hotspot.wire.Linux;
+import fleetwarm.protocol.Answer.Casting;
+import fleetwarm.protocol.Stance;
+import fleetwarm.sharing.Sharing;
+import java.io.PrintStream;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands for election as a seeder. Until it is chosen it tells what the cache lacks, and from then
+ * on how far it has got.
+ */
+public final class Volunteer implements Candidacy.Listener, AutoCloseable {
+  /** A probe or a build step that has inherited the options is mostly over by then. */
+  private static final int UNDECLARED_DELAY_MS = 5_000;
+
+  private static final long FIRST_LOOK_NS = 4_000_000_000L;
+  private static final long LONGEST_GAP_NS = 600_000_000_000L;
+  private static final long JUDGE_NS = 1_000_000_000L;
+
+  /** A lack counts if it is of more methods than this, and than a twentieth of the cache's. */
+  private static final int FEW_METHODS = 2;
+
+  private static final int ROUTINES_PER_LACK = 20;
+
+  private final Runnable wake;
+  private final PrintStream log;
+  private final Candidacy candidacy;
+  private final long startNs = System.nanoTime();
+  private long dueNs = startNs + FIRST_LOOK_NS;
+  private @Nullable Progress progress;
+  private @Nullable Lack lack;
+
+  /** Starts to ask, on another thread. That calls {@code wake} once this instance is chosen. */
+  public Volunteer(
+      Callable<CacheClient.Config> config, boolean isDeclared, Runnable wake, PrintStream log) {
+    this.wake = wake;
+    this.log = log;
+    candidacy = Candidacy.start(config, isDeclared ? 0 : UNDECLARED_DELAY_MS, this);
+  }
+
+  @Override
+  public void heard(Stance stance) {
+    if (stance == Stance.WATCHING) {
+      Definitions.stop();
+    } else if (stance == Stance.SEEDING) {
+      wake.run();
+    }
+  }
+
+  @Override
+  public void warn(String message) {
+    log.println("fleetwarm: " + message);
+  }
+
+  public boolean isChosen() {
+    return candidacy.stance().holdsAPlace();
+  }
+
+  /** For an instance that takes code. It looks ever less often. */
+  public void watch(Sharing<?> sharing, long nowNs) {
+    int bar = candidacy.bar();
+    boolean knowsTheCache = !sharing.awaitsPack() && !sharing.hasWork() && sharing.crowd() > 0;
+    if (nowNs - dueNs >= 0 && bar != Casting.NO_REPORTS && knowsTheCache && !Marking.isUnderWay()) {
+      dueNs = nowNs + Math.min((nowNs - startNs) / 2, LONGEST_GAP_NS);
+      int least = Math.max(FEW_METHODS, sharing.routineCount() / ROUTINES_PER_LACK);
+      int lacking = lack().above(Math.max(bar, least), sharing);
+      if (lacking > 0) {
+        candidacy.reportLack(lacking);
+      }
+    }
+  }
+
+  /** For a seeder. */
+  public void follow(Role seeder, long nowNs) {
+    if (!isChosen() || (progress != null && nowNs - dueNs < 0)) {
+      return;
+    }
+    progress = progress != null ? progress : new Progress(nowNs);
+    dueNs = nowNs + JUDGE_NS;
+    Role.Output output = seeder.output();
+    Stance stance = progress.judge(output.methods(), output.hasMoreToCome(), Linux.cpuNs(), nowNs);
+    report(output.isComplete() ? Stance.DONE : stance, seeder.sharing());
+  }
+
+  /** For a seeder that has done all that it does at its exit. */
+  public void finish(Role seeder) {
+    if (isChosen() && seeder.output().isComplete()) {
+      report(Stance.DONE, seeder.sharing());
+    }
+  }
+
+  private void report(Stance stance, Sharing<?> sharing) {
+    candidacy.report(stance, stance == Stance.DONE ? lack().above(0, sharing) : 0);
+    if (stance == Stance.DONE) {
+      warn("this seeder has saved the code for its traffic so far");
+    }
+  }
+
+  /** Made late, as a start has better things to do. */
+  private Lack lack() {
+    if (lack == null) {
+      lack = new Lack();
+    }
+    return lack;
+  }
+
+  /** For a seeder that can publish nothing more. Any thread may call it. */
+  public void quit() {
+    candidacy.report(Stance.QUIT, 0);
+  }
+
+  @Override
+  public void close() {
+    candidacy.close();
+  }
+}

@@ -1,0 +1,193 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.protocol.Answer.Casting;
+import fleetwarm.protocol.Answer.Casting.Verdict;
+import fleetwarm.protocol.Request.Bid;
+import fleetwarm.protocol.Stance;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What one node knows of the seeders of one build and cohort. It is handed the time, and belongs to
+ * one thread at a time.
+ *
+ * <p>Nodes do not talk about it. The first in a fixed order gives places away at once, and a seeder
+ * tells every node that it holds one. Each later node steps in only when a place has stayed vacant
+ * for a while longer. So a herd is settled by one node, and a disagreement costs a seeder too many.
+ * A <em>round</em> lasts until one of its seeders is done. See journal/choosing-seeders.md.
+ */
+final class Election {
+  static final int PLACES = 2;
+
+  /** For each node that comes before this one. */
+  static final long DEFERENCE_MS = 10_000;
+
+  /** Seeding may be what kills them, so after so many losses each replacement waits longer. */
+  private static final int FREE_LOSSES = 4;
+
+  private static final long FIRST_PAUSE_MS = 30_000;
+  private static final int MOST_DOUBLINGS = 7;
+
+  /** So many reports of a lack, each within a day of the last, call for a new round. */
+  private static final int REPORTS = 2;
+
+  private static final long REPORT_LIFE_MS = 24 * 3_600_000;
+  private static final int MOST_REMEMBERED = 64;
+
+  /** The stance is that of the question until the seeder has confirmed that it is one. */
+  private record Place(Stance stance, long heardAtMs) {}
+
+  private final Map<Long, Place> places = new HashMap<>();
+
+  /** Former seeders, whose words may come late. */
+  private final Set<Long> former = new LinkedHashSet<>();
+
+  private boolean isOpen;
+  private boolean hasCode;
+  private boolean takesRunning;
+  private int losses;
+  private long replacesAtMs = Long.MIN_VALUE;
+  private long vacantSinceMs;
+  private long wantedUntilMs = Long.MIN_VALUE;
+  private int bar;
+  private int reports;
+  private long reportedAtMs;
+  private int reseedings;
+  private long reseedsAtMs = Long.MIN_VALUE;
+
+  /**
+   * Answers a bid.
+   *
+   * @param rank how many nodes that are in touch come before this one
+   * @param findsCode looks whether the store has code of this cohort
+   */
+  Casting hear(Bid bid, int rank, BooleanSupplier findsCode, long nowMs) {
+    for (Map.Entry<Long, Place> place : List.copyOf(places.entrySet())) {
+      if (nowMs - place.getValue().heardAtMs >= Stance.LEASE_MS) {
+        lose(place.getKey(), nowMs);
+      }
+    }
+    Verdict verdict;
+    if (former.contains(bid.id())) {
+      verdict = Verdict.SEEDED;
+    } else if (bid.stance().holdsAPlace()) {
+      seat(bid, nowMs);
+      verdict = Verdict.TAKEN;
+    } else if (bid.stance().isLastWord()) {
+      leave(bid, nowMs);
+      verdict = Verdict.SEEDED;
+    } else {
+      noteLack(bid, nowMs);
+      verdict = bid.stance() == Stance.WATCHING ? Verdict.SEEDED : ask(bid, rank, findsCode, nowMs);
+    }
+    return new Casting(verdict, verdict == Verdict.SEEDED || !isBusy() ? bar : Casting.NO_REPORTS);
+  }
+
+  private Verdict ask(Bid bid, int rank, BooleanSupplier findsCode, long nowMs) {
+    Place own = places.get(bid.id());
+    if (own != null && own.stance.holdsAPlace()) {
+      return Verdict.CHOSEN; // The question was held up on its way.
+    }
+    // Its last answer may have been lost, and its place given away by another node since.
+    if (places.remove(bid.id()) != null && places.size() < PLACES) {
+      seat(bid, nowMs);
+      return Verdict.CHOSEN;
+    }
+    if (!isOpen && !hasCode) {
+      hasCode = findsCode.getAsBoolean();
+      isOpen = !hasCode;
+      takesRunning = isOpen;
+    }
+    boolean isStart = bid.stance() == Stance.STARTING;
+    boolean isVacant =
+        isOpen && places.size() < PLACES && nowMs >= replacesAtMs && (isStart || takesRunning);
+    if (!isVacant && !(isStart && callsForARound(nowMs))) {
+      return isOpen ? Verdict.TAKEN : Verdict.SEEDED;
+    }
+    if (nowMs > wantedUntilMs) {
+      vacantSinceMs = nowMs;
+    }
+    wantedUntilMs = nowMs + DEFERENCE_MS;
+    if (nowMs - vacantSinceMs < rank * DEFERENCE_MS) {
+      return Verdict.VACANT;
+    }
+    seat(bid, nowMs);
+    return Verdict.CHOSEN;
+  }
+
+  private void seat(Bid bid, long nowMs) {
+    if (!places.containsKey(bid.id())) {
+      if (callsForARound(nowMs)) {
+        List.copyOf(places.keySet()).forEach(this::dismiss);
+        reseedsAtMs = nowMs + pauseMs(2 * reseedings++);
+        takesRunning = false;
+      }
+      isOpen = true;
+      reports = 0;
+      wantedUntilMs = Long.MIN_VALUE;
+    }
+    if (places.size() < MOST_REMEMBERED || places.containsKey(bid.id())) {
+      places.put(bid.id(), new Place(bid.stance(), nowMs));
+    }
+  }
+
+  private void leave(Bid bid, long nowMs) {
+    if (bid.stance() == Stance.DONE) {
+      isOpen = false;
+      takesRunning = false;
+      losses = 0;
+      replacesAtMs = Long.MIN_VALUE;
+      reports = 0;
+      // What a seeder could not share, no later one will.
+      bar = (int) Math.min(bid.lacking() * 3L / 2, Casting.NO_REPORTS);
+    } else {
+      lose(bid.id(), nowMs);
+    }
+    dismiss(bid.id());
+  }
+
+  private void lose(long id, long nowMs) {
+    Place place = places.remove(id);
+    if (place != null && isOpen) {
+      takesRunning = true;
+      wantedUntilMs = Long.MIN_VALUE;
+      if (place.stance.holdsAPlace() && ++losses > FREE_LOSSES) {
+        replacesAtMs = nowMs + pauseMs(losses - FREE_LOSSES - 1);
+      }
+    }
+  }
+
+  private void dismiss(long id) {
+    places.remove(id);
+    if (former.add(id) && former.size() > MOST_REMEMBERED) {
+      former.remove(former.iterator().next());
+    }
+  }
+
+  /** While code is coming, instances are bound to be ahead of the cache. */
+  private void noteLack(Bid bid, long nowMs) {
+    if (nowMs - reportedAtMs > REPORT_LIFE_MS) {
+      reports = 0;
+    }
+    if (bid.lacking() > bar && !isBusy()) {
+      reports = Math.min(reports + 1, REPORTS);
+      reportedAtMs = nowMs;
+    }
+  }
+
+  private boolean callsForARound(long nowMs) {
+    return reports == REPORTS && !isBusy() && nowMs >= Math.max(reseedsAtMs, replacesAtMs);
+  }
+
+  private boolean isBusy() {
+    return places.values().stream().anyMatch(place -> place.stance != Stance.IDLE);
+  }
+
+  private static long pauseMs(int doublings) {
+    return FIRST_PAUSE_MS << Math.min(doublings, MOST_DOUBLINGS);
+  }
+}

@@ -1,0 +1,223 @@
+package fleetwarm.node.serve;
+
+import static fleetwarm.node.serve.SimElection.LOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.node.serve.SimElection.Instance;
+import fleetwarm.protocol.Stance;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ElectionTest {
+  private static final int HERD = 800;
+  private static final int SEEDS = Integer.getInteger("election.seeds", 10);
+  private static final long MINUTE_MS = 60_000;
+
+  private static void forEachSeed(Consumer<SimElection> scenario) {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      try {
+        scenario.accept(new SimElection(seed));
+      } catch (AssertionError e) {
+        throw new AssertionError("with the seed " + seed, e);
+      }
+    }
+  }
+
+  private static void tell(SimElection sim, List<Instance> seeders, Stance stance, int unshared) {
+    sim.hasCode = true;
+    seeders.forEach(seeder -> seeder.candidate.report(stance, unshared, sim.nowMs));
+    sim.run(5_000);
+  }
+
+  private static void lack(SimElection sim, List<Instance> instances, int methods) {
+    instances.forEach(instance -> instance.candidate.reportLack(methods, sim.nowMs));
+    sim.run(5_000);
+  }
+
+  private static List<Instance> later(SimElection sim, int count) {
+    List<Instance> started = sim.start(count, true);
+    sim.run(5_000);
+    return started.stream().filter(instance -> instance.candidate.isChosen()).toList();
+  }
+
+  @Test
+  void herd_quickNodes_twoSeedWithinASecond() {
+    forEachSeed(
+        sim -> {
+          sim.start(HERD, true);
+          sim.run(1_000);
+          assertThat(sim.seeders()).hasSize(2);
+          sim.run(2 * MINUTE_MS);
+          assertThat(sim.seeders()).hasSize(2);
+        });
+  }
+
+  @Test
+  void herd_nodesTakeSecondsAndLoseAFifth_twoOrThreeSeed() {
+    forEachSeed(
+        sim -> {
+          sim.delayMs = node -> sim.random.nextInt(5) == 0 ? LOST : sim.random.nextInt(2_500);
+          sim.start(HERD, true);
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).hasSizeBetween(2, 3);
+        });
+  }
+
+  @Test
+  void herd_everyAnswerComesTooLate_noneSeedsUntilTheNodesRecover() {
+    forEachSeed(
+        sim -> {
+          sim.delayMs = node -> 4_000 + sim.random.nextInt(4_000);
+          sim.start(HERD, true);
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).isEmpty();
+          sim.delayMs = node -> 1;
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).hasSizeBetween(2, 3);
+        });
+  }
+
+  @Test
+  void herd_firstTwoNodesAreDead_twoSeedWithinSeconds() {
+    forEachSeed(
+        sim -> {
+          sim.isInTouch[sim.node(0)] = false;
+          sim.isInTouch[sim.node(1)] = false;
+          sim.delayMs = node -> sim.isInTouch[node] ? 1 : LOST;
+          sim.start(HERD, true);
+          sim.run(3_000);
+          assertThat(sim.seeders()).hasSize(2);
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).hasSize(2);
+        });
+  }
+
+  @Test
+  void herd_onlyItsPeersReachTheFirstNode_anotherStepsIn() {
+    forEachSeed(
+        sim -> {
+          sim.delayMs = node -> node == sim.node(0) ? LOST : 1;
+          sim.start(HERD, true);
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).hasSize(2);
+        });
+  }
+
+  @Test
+  void herd_nodesRestartInTurn_noMoreSeed() {
+    forEachSeed(
+        sim -> {
+          sim.start(HERD, true);
+          sim.run(5_000);
+          sim.hasCode = sim.random.nextBoolean();
+          for (int node = 0; node < SimElection.NODES; node++) {
+            sim.restart(node);
+            sim.run(10_000);
+          }
+          assertThat(sim.seeders()).hasSize(2);
+        });
+  }
+
+  @Test
+  void seeder_cutOff_isReplacedByARunningInstance() {
+    forEachSeed(
+        sim -> {
+          sim.start(HERD, true);
+          sim.run(MINUTE_MS);
+          sim.hasCode = true;
+          Instance lost = sim.seeders().get(0);
+          lost.isCutOff = true;
+          sim.run(Stance.LEASE_MS + 2_000);
+          assertThat(sim.seeders()).hasSize(3);
+          lost.isCutOff = false;
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).hasSize(3);
+        });
+  }
+
+  @Test
+  void seeders_allDieOfSeeding_theFleetIsSpared() {
+    SimElection sim = new SimElection(1);
+    sim.start(100, true);
+    for (int second = 0; second < 1_800; second += 5) {
+      sim.run(5_000);
+      sim.seeders().forEach(seeder -> seeder.isCutOff = true);
+    }
+    assertThat(sim.seeders()).hasSizeBetween(6, 14);
+  }
+
+  @Test
+  void start_seededBuild_asksOnceAndTakesCode() {
+    SimElection sim = new SimElection(1);
+    sim.hasCode = true;
+    sim.start(HERD, true);
+    sim.run(10 * MINUTE_MS);
+    assertThat(sim.seeders()).isEmpty();
+    assertThat(sim.bids).isEqualTo(HERD);
+  }
+
+  @Test
+  void readers_aloneOnAnEmptyBuild_neverSeed() {
+    SimElection sim = new SimElection(1);
+    sim.start(HERD, false);
+    sim.run(MINUTE_MS);
+    assertThat(sim.seeders()).isEmpty();
+  }
+
+  @Test
+  void seeders_oneIsDoneAndBothEnd_areNotReplaced() {
+    forEachSeed(
+        sim -> {
+          sim.start(20, true);
+          sim.run(5_000);
+          tell(sim, sim.seeders().subList(0, 1), Stance.DONE, 0);
+          sim.seeders().forEach(seeder -> seeder.isCutOff = true);
+          sim.run(MINUTE_MS);
+          assertThat(later(sim, 20)).isEmpty();
+          assertThat(sim.seeders()).hasSize(2);
+        });
+  }
+
+  @Test
+  void lack_afterTheSeedersAreDone_twoLaterStartsSeed() {
+    forEachSeed(
+        sim -> {
+          List<Instance> first = sim.start(20, true);
+          sim.run(5_000);
+          lack(sim, first, 500);
+          assertThat(later(sim, 20)).as("while code is coming").isEmpty();
+          tell(sim, sim.seeders(), Stance.DONE, 100);
+          sim.run(10_000);
+          lack(sim, first, 120);
+          assertThat(later(sim, 20)).as("for what no seeder can share").isEmpty();
+          lack(sim, first, 500);
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).as("no running instance").hasSize(2);
+          assertThat(later(sim, HERD)).hasSize(2);
+        });
+  }
+
+  @Test
+  void lack_seedersGetNoTraffic_laterStartsSeed() {
+    SimElection sim = new SimElection(1);
+    List<Instance> first = sim.start(20, true);
+    sim.run(5_000);
+    tell(sim, sim.seeders(), Stance.IDLE, 0);
+    assertThat(later(sim, 20)).isEmpty();
+    lack(sim, first, 500);
+    assertThat(later(sim, 20)).hasSize(2);
+  }
+
+  @Test
+  void lack_thatNoSeederMends_bringsEverFewerRounds() {
+    SimElection sim = new SimElection(1);
+    sim.hasCode = true;
+    List<Instance> first = sim.start(5, true);
+    while (sim.nowMs < 60 * MINUTE_MS) {
+      lack(sim, first, 500);
+      tell(sim, later(sim, 1), Stance.DONE, 0);
+    }
+    assertThat(sim.seeders()).hasSizeBetween(2, 6);
+  }
+}

@@ -1,0 +1,178 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.client.Candidate;
+import fleetwarm.protocol.Answer.Casting;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Request.Bid;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** The real {@link Election}s of five nodes and real {@link Candidate}s, on a simulated network. */
+final class SimElection {
+  static final int NODES = 5;
+  static final int LOST = -1;
+
+  private static final int LOOK_MS = 50;
+
+  private record Event(long atMs, long order, Runnable action) {}
+
+  /** One JVM, with what its candidacy's thread does. */
+  final class Instance {
+    final Candidate candidate;
+    boolean isCutOff;
+    long chosenAtMs = -1;
+
+    Instance(boolean maySeed) {
+      candidate = new Candidate(build, "", maySeed, new Random(random.nextLong()), nowMs);
+    }
+
+    private void look() {
+      if (nowMs < candidate.dueMs()) {
+        after(Math.min(candidate.dueMs() - nowMs, 20 * LOOK_MS), this::look);
+      } else {
+        new Round(this).send();
+      }
+    }
+  }
+
+  /** One bid, until its answers are there or its time is up. */
+  private final class Round {
+    private final Instance instance;
+    private final Bid bid;
+    private final List<Casting> answers = new ArrayList<>();
+    private final boolean isForAll;
+    private boolean isOver;
+
+    Round(Instance instance) {
+      this.instance = instance;
+      bid = instance.candidate.speak(nowMs);
+      isForAll = instance.candidate.isForAll();
+    }
+
+    /** A bid for any one node goes on to the next after a silence, as in a race. */
+    void send() {
+      int first = random.nextInt(NODES);
+      for (int i = 0; i < NODES; i++) {
+        int node = (first + i) % NODES;
+        after(isForAll ? 0 : 200L * i, () -> sendTo(node));
+      }
+      after(instance.candidate.patienceMs(), this::end);
+    }
+
+    private void sendTo(int node) {
+      if (!isOver || isForAll) {
+        bids++;
+        travel(node, () -> answer(node));
+      }
+    }
+
+    private void answer(int node) {
+      if (nowMs < listensUntilMs[node] && !bid.stance().holdsAPlace()) {
+        return;
+      }
+      int rank = Elections.rank(bid, node, Arrays.asList(isInTouch));
+      Casting answer = nodes[node].hear(bid, rank, () -> hasCode, nowMs);
+      travel(node, () -> take(answer));
+    }
+
+    private void travel(int node, Runnable arrival) {
+      int delay = instance.isCutOff ? LOST : delayMs.applyAsInt(node);
+      if (delay != LOST) {
+        after(delay, arrival);
+      }
+    }
+
+    private void take(Casting answer) {
+      if (!isOver) {
+        answers.add(answer);
+        if (!isForAll || answers.size() == NODES || answer.verdict() == Casting.Verdict.CHOSEN) {
+          end();
+        }
+      }
+    }
+
+    private void end() {
+      if (!isOver) {
+        isOver = true;
+        instance.candidate.hear(bid, answers, answers.size() == NODES, nowMs);
+        if (instance.chosenAtMs < 0 && instance.candidate.isChosen()) {
+          instance.chosenAtMs = nowMs;
+        }
+        instance.look();
+      }
+    }
+  }
+
+  final Random random;
+
+  /** Whether its peers hear each node. */
+  final Boolean[] isInTouch = new Boolean[NODES];
+
+  final List<Instance> instances = new ArrayList<>();
+
+  /** Of one message to or from a node, or {@link #LOST}. */
+  IntUnaryOperator delayMs = node -> 1;
+
+  boolean hasCode;
+  long nowMs;
+  long bids;
+
+  private final Hash build;
+  private final Election[] nodes = new Election[NODES];
+  private final long[] listensUntilMs = new long[NODES];
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
+  private long order;
+
+  SimElection(long seed) {
+    random = new Random(seed);
+    build = Hash.of(new byte[] {(byte) seed});
+    Arrays.setAll(nodes, node -> new Election());
+    Arrays.fill(isInTouch, true);
+  }
+
+  /** It forgets all, and takes no question for a while, as {@link Elections} has it. */
+  void restart(int node) {
+    nodes[node] = new Election();
+    listensUntilMs[node] = nowMs + Elections.LISTEN_MS;
+  }
+
+  /** The node of this rank, while all are in touch. */
+  int node(int rank) {
+    return Math.floorMod(Math.floorMod(build.prefix(), NODES) + rank, NODES);
+  }
+
+  /** They all start within a second. */
+  List<Instance> start(int count, boolean maySeed) {
+    List<Instance> started =
+        IntStream.range(0, count).mapToObj(i -> new Instance(maySeed)).toList();
+    started.forEach(instance -> after(random.nextInt(1_000), instance::look));
+    instances.addAll(started);
+    return started;
+  }
+
+  /** All that have ever been chosen. */
+  List<Instance> seeders() {
+    return instances.stream().filter(instance -> instance.candidate.isChosen()).toList();
+  }
+
+  void run(long ms) {
+    long endMs = nowMs + ms;
+    while (!events.isEmpty() && events.element().atMs <= endMs) {
+      Event event = events.remove();
+      nowMs = event.atMs;
+      event.action.run();
+    }
+    nowMs = endMs;
+  }
+
+  private void after(long ms, Runnable action) {
+    events.add(new Event(nowMs + ms, order++, action));
+  }
+}
