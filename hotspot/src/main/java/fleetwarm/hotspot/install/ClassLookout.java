@@ -27,7 +27,9 @@ public final class ClassLookout extends Lookout {
   private static long look() {
     Looking each = new Looking();
     Procedure p = each.vm.code;
-    Word klass = p.call(VmLoader.FIND, each.vm.thread, p.load(each.row, 0), each.vm.one);
+    Word name = p.load(each.row, 0);
+    each.heed(VmEvents.slotOfAddress(p, name));
+    Word klass = p.call(VmLoader.FIND, each.vm.thread, name, each.vm.one);
     p.jumpIfZero(klass, each.notDue);
     p.jumpIf(p.load(klass, VmClass.STATE, 1), Test.NOT_BELOW, Word.of(VmClass.LINKED), each.due);
     return each.finish();

@@ -136,11 +136,7 @@ public final class Installation {
       if ((i == 0 || image.forms()[i] == Image.INLINED)
           && found[i] instanceof VmMethod method
           && VmClass.isLinked(method.holder.mirror())) {
-        for (VmSite site : method.bytecode().sites()) {
-          if (site.loadsObject() && site.loadsLiteral()) {
-            loads.add(site);
-          }
-        }
+        method.bytecode().addLoadsOfLiterals(loads);
       }
     }
     return loads;

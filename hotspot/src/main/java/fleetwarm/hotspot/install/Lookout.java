@@ -3,6 +3,7 @@ package fleetwarm.hotspot.install;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmProcedure;
@@ -10,16 +11,25 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Things to wait for, off the heap. The VM reports no events that are cheap to hear, so a procedure
- * looks at all rows, for a few nanoseconds each, and moves those that are due to the end.
+ * Things to wait for, off the heap. A procedure goes over the rows, and moves those that are due to
+ * the end. To test a row takes several misses of the processor's cache, so it passes over those of
+ * which {@link VmEvents} has heard nothing.
  */
 abstract class Lookout {
-  /** A row has a word for its subject, then the caller's number and one more {@code int}. */
+  /** A row has a word for its subject, the caller's number, one more {@code int}, and a slot. */
   static final int NUMBER = 8;
 
   static final int DETAIL = 12;
-  private static final int ROW = 16;
+  private static final int SLOT = 16;
+  private static final int ROW = 24;
 
+  /** So often it tests all rows, for the events that no hook has heard. */
+  private static final long SWEEP_NS = 500_000_000;
+
+  /** The time of the last look, in a form that the procedure can take. */
+  private final long[] since = new long[1];
+
+  private long sweptNs = System.nanoTime();
   private long rows;
   private int capacity;
   private int size;
@@ -56,12 +66,20 @@ abstract class Lookout {
     due = 0;
     Raw.UNSAFE.putLong(null, row, subject);
     Raw.UNSAFE.putLong(null, row + NUMBER, (long) detail << 32 | number);
+    Raw.UNSAFE.putLong(null, row + SLOT, VmEvents.ALWAYS);
   }
 
   /** Runs a procedure from {@link Looking}, and returns how many rows are due. They are removed. */
   final int look(long procedure, @Nullable Object argument) {
     long end = rows + (long) ROW * size;
-    due = size == 0 ? 0 : (int) ((end - Native.run(procedure, argument, null, rows, end)) / ROW);
+    long nowNs = System.nanoTime();
+    if (!VmEvents.areHeard() || nowNs - sweptNs >= SWEEP_NS) {
+      since[0] = 0;
+      sweptNs = nowNs;
+    }
+    long time = VmEvents.tick();
+    due = size == 0 ? 0 : (int) ((end - Native.run(procedure, argument, since, rows, end)) / ROW);
+    since[0] = time;
     size -= due;
     return due;
   }
@@ -72,10 +90,18 @@ abstract class Lookout {
     final Word row = vm.a;
     final Label due = vm.code.label();
     final Label notDue = vm.code.label();
+    private final Word since = vm.code.load(vm.code.load(vm.other, 0), Raw.LONGS);
     private final Label loop = vm.code.here();
 
     Looking() {
-      vm.giveIfZero(vm.code.subtract(vm.b, row), vm.b);
+      Procedure p = vm.code;
+      vm.giveIfZero(p.subtract(vm.b, row), vm.b);
+      p.jumpIf(VmEvents.timeIn(p, p.load(row, SLOT)), Test.BELOW, since, notDue);
+    }
+
+    /** From now on the row is tested only after an event in this slot of {@link VmEvents}. */
+    void heed(Word slot) {
+      vm.code.store(row, SLOT, slot);
     }
 
     long finish() {

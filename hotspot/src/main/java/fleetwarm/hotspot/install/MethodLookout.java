@@ -45,6 +45,7 @@ public final class MethodLookout extends Lookout {
     Word code = p.load(method, VmMethod.CODE);
     Word detail = p.load(each.row, DETAIL, 4);
     p.jumpUnlessZero(p.shift(detail, -31), forCalls);
+    each.heed(VmEvents.slotOfNumber(p, detail));
     p.jumpIfZero(code, each.due);
     p.jumpIf(p.load(code, Header.COMPILE_ID, 4), Test.UNEQUAL, detail, each.due);
     p.jump(each.notDue);
@@ -52,7 +53,9 @@ public final class MethodLookout extends Lookout {
     p.mark(forCalls);
     p.jumpUnlessZero(code, each.due);
     Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
+    each.heed(VmEvents.slotOfAddress(p, method));
     p.jumpIfZero(counters, each.notDue);
+    each.heed(Word.of(VmEvents.ALWAYS)); // Later calls are no events.
     p.jumpUnlessZero(p.load(method, VmTables.offset("Method::_method_data")), each.due);
     Word calls =
         p.shift(p.load(counters, VmTables.offset("MethodCounters::_invocation_counter"), 4), -1);

@@ -1,52 +1,80 @@
 package fleetwarm.hotspot.install;
 
-import fleetwarm.hotspot.vm.Unpublished;
-import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmCompilers;
-import fleetwarm.hotspot.vm.VmLoader;
-import fleetwarm.hotspot.vm.VmMethod;
-import java.util.Objects;
 
 /**
  * Has C1 alone compile our own classes. C2 would spend most of a warm start on them, and a profile
  * that it never reads would only make C1's code slower.
  */
 public final class OwnCode {
-  private static final ClassLoader LOADER = Objects.requireNonNull(OwnCode.class.getClassLoader());
+  private static final long LOADER_DATA = VmTables.offset("Klass::_class_loader_data");
 
-  /** Well before the JVM would ask for code that profiles. */
-  private static final int BUSY_CALLS = 150;
+  /** The interpreter reports a method at every 128th call. */
+  private static final int BUSY_CALLS = 100;
 
   private static final int WITHOUT_PROFILE = 1;
 
-  private final MethodLookout interpreted = new MethodLookout();
-  private int marked;
+  private OwnCode() {}
 
   public static boolean has(Class<?> type) {
-    return type.getClassLoader() == LOADER;
+    return type.getClassLoader() == OwnCode.class.getClassLoader();
   }
 
-  /** Marks the classes that have been loaded since the last call, and compiles what is busy. */
-  public void leaveToC1(Vm vm) {
-    for (Class<?> type;
-        (type = VmLoader.classAt(LOADER, marked)) != null
-            && VmClass.stateOf(type) >= VmClass.LOADED;
-        marked++) {
-      VmClass own = vm.classOf(type);
-      for (int i = 0; i < own.methodCount(); i++) {
-        VmMethod method = own.method(i);
-        method.addFlags(Unpublished.METHOD_NOT_FOR_C2);
-        if (method.codeSize() > 0) {
-          interpreted.awaitCalls(method.id(), 0, BUSY_CALLS);
-        }
-      }
+  /** For a hook on requests to the compilers: changes the level of one for our own method. */
+  static void keepFromC2(Procedure p, Word handle, Word level) {
+    Label other = p.label();
+    jumpUnlessOwn(p, p.load(handle, 0), other);
+    if (VmCompilers.hasCompilerFor(WITHOUT_PROFILE)) {
+      p.set(level, Word.of(WITHOUT_PROFILE));
+    } else {
+      p.give(Word.ZERO);
     }
-    for (int i = 0, due = interpreted.look(); i < due; i++) {
-      VmMethod method = vm.methodWith(interpreted.method(i));
-      if (method != null && !method.hasCode()) {
-        VmCompilers.compile(method, WITHOUT_PROFILE);
-      }
+    p.mark(other);
+  }
+
+  /**
+   * Hooks the interpreter's reports, so that our methods need not reach the JVM's thresholds. Those
+   * are raised while code is coming in, which is when our methods are busy.
+   */
+  static void compileEarly() {
+    if (!VmCompilers.hasCompilerFor(WITHOUT_PROFILE)) {
+      return;
     }
+    long original =
+        Libjvm.symbol(
+            "_ZN17CompilationPolicy5eventERK12methodHandleS2_ii9CompLevelP7nmethodP10JavaThread");
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Word method = p.load(p.argument(0), 0);
+    jumpUnlessOwn(p, method, usual);
+    p.jumpIf(p.withSign(p.argument(2)), Test.UNEQUAL, Word.of(-1), usual); // A loop's report.
+    Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
+    p.jumpIfZero(counters, usual);
+    Word calls = p.load(counters, VmTables.offset("MethodCounters::_invocation_counter"), 4);
+    p.jumpIf(p.shift(calls, -1), Test.BELOW, Word.of(BUSY_CALLS), usual);
+    VmCompilers.request(p, p.argument(0), Word.of(WITHOUT_PROFILE), p.argument(6));
+    p.give(Word.ZERO);
+    p.mark(usual);
+    p.passTo(original);
+    new Detours()
+        .redirectIn(
+            original, p.finish(), "_ZN18InterpreterRuntime32frequency_counter_overflow_inner");
+  }
+
+  private static void jumpUnlessOwn(Procedure p, Word method, Label target) {
+    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
+    Word pool = p.load(body, VmTables.offset("ConstMethod::_constants"));
+    Word data = p.load(p.load(pool, VmTables.offset("ConstantPool::_pool_holder")), LOADER_DATA);
+    long own = Raw.word(VmClass.addressOf(OwnCode.class) + LOADER_DATA);
+    p.jumpIf(data, Test.UNEQUAL, Word.of(own), target);
   }
 }

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.VmCompilers;
 
 /**
  * The thread that makes a method hot asks C2 for it, and first loads the classes in its descriptor,
@@ -20,16 +21,15 @@ public final class OwnRequests {
 
   private OwnRequests() {}
 
-  /** For the threads in this group, and for good. */
+  /** For the threads in this group, and for good. It also puts {@link OwnCode}'s rules in force. */
   public static void filter(ThreadGroup own) {
-    long original =
-        Libjvm.symbol(
-            "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread");
+    long original = VmCompilers.REQUEST;
     Procedure p = new Procedure();
     Label ask = p.label();
     Word method = p.argument(0);
     Word level = p.argument(2);
     Word thread = p.argument(5);
+    OwnCode.keepFromC2(p, method, level);
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), ask);
     Word asker = p.call(Libjvm.symbol("_ZNK10JavaThread9threadObjEv"), thread);
     p.jumpIfZero(asker, ask);
@@ -38,7 +38,7 @@ public final class OwnRequests {
     jumpIfAllAreLoaded(p, p.load(method, 0), thread, ask);
     p.give(Word.ZERO);
     p.mark(ask);
-    p.give(p.call(original, method, p.argument(1), level, p.argument(3), p.argument(4), thread));
+    p.passTo(original);
     new Detours()
         .redirectIn(
             original,
@@ -46,6 +46,7 @@ public final class OwnRequests {
             "_ZN17CompilationPolicy7compileE",
             "_ZN17CompilationPolicy19compile_if_required",
             "_ZN17CompilationPolicy19maybe_compile_early");
+    OwnCode.compileEarly();
   }
 
   /** Where the collector keeps the object's address from now on. */

@@ -202,6 +202,15 @@ public final class Procedure {
     emit(0xC3C9, 2); // leave; ret
   }
 
+  /** Ends this procedure by going on in a function, with all its arguments as they are now. */
+  public void passTo(long function) {
+    for (int i = 0; i < arguments.length; i++) {
+      fetch(ARGUMENTS[i], arguments[i]);
+    }
+    fetch(11, Word.of(function));
+    emit(0xE3FF41C9L, 4); // leave; jmp r11
+  }
+
   public Label label() {
     Label label = new Label();
     labels.add(label);

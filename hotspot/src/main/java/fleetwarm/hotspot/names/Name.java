@@ -70,9 +70,14 @@ public abstract class Name {
   }
 
   private static final class Received extends Name {
+    /** A claim that waits looks again and again. */
+    private @Nullable Name decoded;
+
     @Override
     protected @Nullable Object find(World world) {
-      return Names.decode(encoded()).find(world);
+      Name name = decoded != null ? decoded : Names.decode(encoded());
+      decoded = name;
+      return name.find(world);
     }
 
     @Override

@@ -6,8 +6,8 @@ import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.install.Installation;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
-import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
+import fleetwarm.hotspot.install.VmEvents;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.names.World;
@@ -27,7 +27,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * An instance that takes code. The VM reports no events, so it looks: less often as less happens.
+ * An instance that takes code. It looks for what has happened in the VM: less often as less
+ * happens.
  *
  * <p>All that it knows of names and claims is in one {@link World} and its ledger, which it can
  * drop at any time. It does so when an agent redefines a class or a redeploy brings a new loader,
@@ -39,6 +40,9 @@ public final class Receiver implements Role, Observer<World> {
 
   private static final int RECHECK_SHARE = 30;
   private static final long LONGEST_RECHECK_NS = 50_000_000;
+
+  /** New loaders are rare, and the search for them passes one for each form of a method handle. */
+  private static final long SURVEY_NS = 30_000_000;
 
   /** A look that finds so many changes came late. */
   private static final int BUSY = 24;
@@ -56,7 +60,6 @@ public final class Receiver implements Role, Observer<World> {
 
   private final Loaders loaders = new Loaders();
   private final Totals totals = new Totals();
-  private final OwnCode ownCode = new OwnCode();
   private final MethodLookout unused = new MethodLookout();
   private final Search search = new Search(unused);
   private final Losses losses = new Losses(totals);
@@ -69,6 +72,7 @@ public final class Receiver implements Role, Observer<World> {
   private int looks;
   private int arrivals;
   private long nextRecheckNs = nextLookNs;
+  private long nextSurveyNs = nextLookNs;
   private long installsBraked;
   private long installsSeen;
   private long lastInstallNs = nextLookNs;
@@ -78,6 +82,7 @@ public final class Receiver implements Role, Observer<World> {
 
   public Receiver(Sharing.Wiring wiring) {
     Tripwires.lay();
+    VmEvents.listen();
     sharing = Sharing.start(newLedger(), this, wiring, System.nanoTime());
   }
 
@@ -146,8 +151,10 @@ public final class Receiver implements Role, Observer<World> {
 
   private int look(long nowNs) {
     long startNs = System.nanoTime();
-    ownCode.leaveToC1(world.vm);
-    followLoaders();
+    if (nowNs - nextSurveyNs >= 0) {
+      nextSurveyNs = nowNs + SURVEY_NS;
+      followLoaders();
+    }
     int changes = search.look(sharing, world);
     int due = unused.look();
     for (int i = 0; i < due; i++) {

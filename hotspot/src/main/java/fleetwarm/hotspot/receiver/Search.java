@@ -47,10 +47,11 @@ final class Search {
     if (number >= earlier.length) {
       earlier = Arrays.copyOf(earlier, 2 * number);
     }
-    int[] last = lastOfClass.get(keyOf(routine));
+    long key = keyOf(routine);
+    int[] last = lastOfClass.get(key);
     if (last == null) {
       last = new int[] {END};
-      lastOfClass.put(keyOf(routine), last);
+      lastOfClass.put(key, last);
     }
     if (last[0] == END) {
       ClassLookout lookout = byLoader.get(routine.loader());

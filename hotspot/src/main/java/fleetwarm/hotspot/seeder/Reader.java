@@ -59,7 +59,6 @@ final class Reader implements Runnable {
   private final Runnable wake;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
   private final Loaders loaders = new Loaders();
-  private final OwnCode ownCode = new OwnCode();
   private final Replacements replacements = new Replacements();
   private LongMap<Integer> recompiles = new LongMap<>();
   private volatile boolean finishing;
@@ -169,7 +168,6 @@ final class Reader implements Runnable {
             lastNs = System.nanoTime();
           }
           replacements.askAgain(session.vm);
-          ownCode.leaveToC1(session.vm);
           session.vm.release();
           boolean hasRecord = tap.await(finishing || draining ? 10 : IDLE_MS);
           if (!classes.glance()) {

@@ -96,6 +96,18 @@ public final class Bytecode {
     return sites;
   }
 
+  /** Adds the instructions that push a literal to a list. */
+  public void addLoadsOfLiterals(List<VmSite> loads) {
+    for (int at = 0; at < bytes.length; at = next(at)) {
+      if (opcode(at) == LDC || opcode(at) == LDC_W) {
+        VmSite site = new VmSite(this, at);
+        if (site.loadsObject() && site.loadsLiteral()) {
+          loads.add(site);
+        }
+      }
+    }
+  }
+
   /** The internal names of the classes that it catches. */
   public List<String> caught() {
     List<String> names = new ArrayList<>();

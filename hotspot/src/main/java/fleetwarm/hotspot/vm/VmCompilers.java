@@ -2,6 +2,7 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 
@@ -9,6 +10,11 @@ import fleetwarm.hotspot.machine.Raw;
 public final class VmCompilers {
   /** Where the VM has the addresses of C1 and C2. */
   private static final long COMPILERS = Libjvm.symbol("_ZN13CompileBroker10_compilersE");
+
+  /** {@code CompileBroker::compile_method(method, bci, level, count, reason, thread)}. */
+  public static final long REQUEST =
+      Libjvm.symbol(
+          "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread");
 
   private static final int FIRST_OF_C2 = 4;
   private static final long COMPILE = compileProcedure();
@@ -29,17 +35,15 @@ public final class VmCompilers {
     return Raw.word(COMPILERS + (level < FIRST_OF_C2 ? 0 : Long.BYTES)) != 0;
   }
 
+  /** Has a procedure that runs in the VM do what {@link #compile} does, for a handle. */
+  public static void request(Procedure p, Word method, Word level, Word thread) {
+    Word reason = Word.of(Unpublished.REASON_FOR_GOOD);
+    p.call(REQUEST, method, Word.of(-1), level, Word.ZERO, reason, thread);
+  }
+
   private static long compileProcedure() {
     VmProcedure vm = new VmProcedure();
-    vm.code.call(
-        Libjvm.symbol(
-            "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread"),
-        vm.handleOf(vm.a),
-        Word.of(-1),
-        vm.b,
-        Word.ZERO,
-        Word.of(Unpublished.REASON_FOR_GOOD),
-        vm.thread);
+    request(vm.code, vm.handleOf(vm.a), vm.b, vm.thread);
     vm.clearException();
     return vm.finish();
   }

@@ -47,6 +47,19 @@ public final class VmSymbol {
 
   /** The bytes of the symbol for a text. */
   static byte[] bytesOf(String text) {
+    // Nearly all names are ASCII. The streams would be slow for those, and would keep C2 busy.
+    byte[] bytes = new byte[text.length()];
+    for (int i = 0; i < bytes.length; i++) {
+      char letter = text.charAt(i);
+      if (letter == 0 || letter > Byte.MAX_VALUE || i == Character.MAX_VALUE) {
+        return encode(text);
+      }
+      bytes[i] = (byte) letter;
+    }
+    return bytes;
+  }
+
+  private static byte[] encode(String text) {
     ByteArrayOutputStream framed = new ByteArrayOutputStream(FRAME + text.length());
     try {
       new DataOutputStream(framed).writeUTF(text);

@@ -1,0 +1,127 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
+
+/**
+ * Hooks that note when a class is linked, a method is first called, or code is dropped, so that a
+ * {@link Lookout} need not read all that it waits for. See journal/a-cheap-agent.md.
+ *
+ * <p>A hook writes the time into the slot that its subject hashes to. It takes no lock and keeps no
+ * pointer. A slot only tells where to look: subjects share slots, and a rare event has no hook.
+ */
+public final class VmEvents {
+  /** The slot whose time is always recent. */
+  static final int ALWAYS = 0;
+
+  private static final int SLOTS = 1 << 12;
+
+  /** It advances with each look. */
+  private static final long CLOCK = Raw.allocate((2L + SLOTS) * Long.BYTES);
+
+  private static final long TIMES = CLOCK + Long.BYTES;
+
+  private static boolean wereTried;
+  private static volatile boolean areHeard;
+
+  static {
+    Raw.UNSAFE.putLong(TIMES + ALWAYS, Long.MAX_VALUE);
+  }
+
+  private VmEvents() {}
+
+  /** For good. In a JVM that is built otherwise, lookouts go on to read everything. */
+  public static synchronized void listen() {
+    if (wereTried) {
+      return;
+    }
+    wereTried = true;
+    try {
+      Detours detours = new Detours();
+      hearLinks(detours);
+      hearFirstCalls(detours);
+      hearLosses(detours);
+      areHeard = true;
+    } catch (UnsupportedJvm builtOtherwise) {
+      // The hooks that are in place do no harm.
+    }
+  }
+
+  static boolean areHeard() {
+    return areHeard;
+  }
+
+  /** An event that a look which starts now can miss will have this time, or a later one. */
+  static long tick() {
+    return Raw.UNSAFE.getAndAddLong(null, CLOCK, 1) + 1;
+  }
+
+  /** Of a class's name, or of a method. */
+  static Word slotOfAddress(Procedure p, Word address) {
+    return slotOfNumber(p, p.add(p.shift(address, -3), p.shift(address, -15)));
+  }
+
+  /** Of HotSpot's number for some code. */
+  static Word slotOfNumber(Procedure p, Word number) {
+    return p.shift(p.add(p.and(number, SLOTS - 1), 1), 3);
+  }
+
+  static Word timeIn(Procedure p, Word slot) {
+    return p.load(p.add(slot, TIMES), 0);
+  }
+
+  private static void hearLinks(Detours detours) {
+    long original = Libjvm.symbol("_ZN13InstanceKlass15link_class_implEP10JavaThread");
+    Procedure p = new Procedure();
+    Word result = p.call(original, p.argument(0), p.argument(1));
+    note(p, slotOfAddress(p, p.load(p.argument(0), VmTables.offset("Klass::_name"))));
+    p.give(result);
+    detours.redirectIn(
+        original,
+        p.finish(),
+        "_ZN13InstanceKlass10link_classE",
+        "_ZN13InstanceKlass15link_class_implE",
+        "_ZN13InstanceKlass15initialize_implE");
+  }
+
+  /** The interpreter makes a method's counters at its first call, unless a compiler has. */
+  private static void hearFirstCalls(Detours detours) {
+    long original = Libjvm.symbol("_ZN6Method21build_method_countersEP6ThreadPS_");
+    Procedure p = new Procedure();
+    Word counters = p.call(original, p.argument(0), p.argument(1));
+    note(p, slotOfAddress(p, p.argument(1)));
+    p.give(counters);
+    detours.redirectIn(
+        original,
+        p.finish(),
+        "_ZN18InterpreterRuntime21build_method_countersE",
+        "_ZN8ciMethod22ensure_method_countersE");
+  }
+
+  private static void hearLosses(Detours detours) {
+    long original = Libjvm.symbol("_ZN6Method11unlink_codeEP7nmethod");
+    Procedure p = new Procedure();
+    p.call(original, p.argument(0), p.argument(1));
+    note(p, slotOfNumber(p, p.load(p.argument(1), Header.COMPILE_ID, 4)));
+    p.give(Word.ZERO);
+    detours.redirectIn(
+        original, p.finish(), "_ZN7nmethod16make_not_entrantE", "_ZN7nmethod6unlinkE");
+  }
+
+  /** A look that began meanwhile may have passed the slot, so it is then written again. */
+  private static void note(Procedure p, Word slot) {
+    Label again = p.here();
+    Word now = p.load(Word.of(CLOCK), 0);
+    p.store(p.add(slot, TIMES), 0, now);
+    p.fence();
+    p.jumpIf(p.load(Word.of(CLOCK), 0), Test.UNEQUAL, now, again);
+  }
+}
