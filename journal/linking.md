@@ -74,6 +74,18 @@ It is not free. Lanternpay has no stranger, but its pools have 842,000 entries, 
 
 We took the walk for the cost, twice. It is decoding and looking up the names. We accepted a start that is about a tenth slower, since the other choice was a wrong answer. `prepare -cp` stores the result, so a prepared build pays only the 5 ms.
 
+### Checking a class as a whole
+
+One difference was left: `TypeFlow` ran as a routine was decoded, so a stale method failed alone, where `java` refuses its class. It now runs on all routines before their class is initialized,
+and a class that fails goes to the host's verifier. We had put that off because verifying every class costs 244 ms, and had not timed this cheaper way.
+
+| Lanternpay, not prepared: CPU time on one core of a busy machine, median and best | Before | After |
+| --- | --- | --- |
+| Interpreted, 200 requests; 9 alternating runs | 960 and 840 ms | 1,000 and 870 ms |
+| Warm, 5,000 requests; 11 alternating runs | 1,670 and 1,410 ms | 1,790 and 1,620 ms |
+
+A warm start pays more, since it now decodes routines that it never interprets. `prepare -cp` stores the verdicts, so a prepared build runs no `TypeFlow` at all.
+
 ### Other checks
 
 The other checks (supertypes, access, kinds of member) run on every class. In 25 alternating runs of the same start they

@@ -10,6 +10,6 @@
 The messages of a null and of a bad cast are built as HotSpot builds them, once for each failing instruction; 34 kinds are compared with `java`'s, cold and hot.
 We first guessed that HotSpot calls a parameter `<local1>`. The comparison showed `<parameter1>`, unless it has been written.
 
-**What is left.** The messages of linkage errors and of failures inside the library, and [a stale jar's `VerifyError`](stale-jar-stops-one-method.md).
+**What is left.** The messages of linkage errors and of failures inside the library. [A stale jar's `VerifyError`](stale-jar-stops-one-method.md) was fixed later.
 
 **Test.** `faults/small/guest-differs-in-its-errors`.

@@ -58,7 +58,7 @@ final class BodyDecoder {
   Body decode() {
     try {
       Body body = read();
-      if (!routine.module.isLibrary() && !routine.module.needsVerification()) {
+      if (routine.module.siteHost != null) {
         TypeFlow.check(routine, body);
       }
       return body;

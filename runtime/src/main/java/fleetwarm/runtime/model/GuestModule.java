@@ -128,26 +128,27 @@ public final class GuestModule {
   }
 
   /**
-   * Tells whether this or a supertype is a plugin, or names {@link Strangers}. That is the same in
-   * every instance. The rest has only {@link TypeFlow}.
+   * Tells whether this or a supertype is a plugin, names {@link Strangers} or fails {@link
+   * TypeFlow}. That is the same in every instance.
    */
   public boolean needsVerification() {
     Boolean known = needsVerification;
     if (known == null) {
-      known = !isLibrary() && siteHost == null && !isArray() && reachesPastBuild();
+      known = !isLibrary() && siteHost == null && !isArray() && mayBeStale();
       needsVerification = known;
     }
     return known;
   }
 
-  private boolean reachesPastBuild() {
+  private boolean mayBeStale() {
     for (GuestModule ancestor : ancestors) {
       if (ancestor != this && ancestor.needsVerification()) {
         return true;
       }
     }
     return !plugins.isEmpty()
-        || (!modules.source.isSelfContained(name) && Strangers.areNamedBy(this));
+        || (!modules.source.isSelfContained(name)
+            && (Strangers.areNamedBy(this) || !TypeFlow.passes(this)));
   }
 
   /** Tells whether any of the given access flags is set. */

@@ -33,6 +33,20 @@ final class TypeFlow {
     this.slots = new DeclaredTypes[body.slots];
   }
 
+  /** Checks routines that never run too, since the stock JVM refuses a class as a whole. */
+  static boolean passes(GuestModule module) {
+    try {
+      for (Routine routine : module.routines) {
+        if (routine.hasBody()) {
+          check(routine, routine.body());
+        }
+      }
+      return true;
+    } catch (LinkException | IndexOutOfBoundsException | IllegalArgumentException e) {
+      return false;
+    }
+  }
+
   /** Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes. */
   static void check(Routine routine, Body body) {
     if (Mentions.areSeveral(routine, body)) {
