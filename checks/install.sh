@@ -1,8 +1,8 @@
 # shellcheck shell=sh
-# Installs the programs that the checks need, and exports JAVA25_HOME and OTHER_JDK.
+# Installs the programs that the checks need, and exports JAVA25_HOME, OTHER_JDK and KUBERNETES_BIN.
 
 missing=
-for tool in shellcheck shfmt black flake8 mypy curl git python3 gcc gdb busybox clang-format musl-gcc:musl-tools mvn:maven ip:iproute2 \
+for tool in shellcheck shfmt black flake8 mypy curl git python3 gcc gdb openssl busybox clang-format musl-gcc:musl-tools mvn:maven ip:iproute2 \
   qemu-x86_64:qemu-user systemd-analyze:systemd; do
   command -v "${tool%:*}" >/dev/null || missing="$missing ${tool#*:}"
 done
@@ -24,17 +24,27 @@ for JAVA25_HOME in "${JAVA25_HOME-}" "${JAVA_HOME-}" /usr/lib/jvm/*25*; do
 done
 export JAVA25_HOME="${JAVA25_HOME:?no JDK 25 was found: install one, or name it here}"
 
+# from_conda VARIABLE FOLDER FILE PACKAGE...: installs them, unless that folder of the cache has the file.
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/fleetwarm-tests
+from_conda() {
+  variable=$1 folder=$cache/$2 file=$3
+  shift 3
+  [ ! -x "$folder/$file" ] || return 0
+  command -v micromamba >/dev/null || {
+    echo "check: install micromamba, or name conda-forge's $* in $variable" >&2
+    exit 2
+  }
+  micromamba create --quiet --yes --prefix "$folder" --channel conda-forge "$@"
+}
+
 # A second build of JDK 25, whose C++ compiler has inlined other functions.
 if [ -z "${OTHER_JDK-}" ]; then
-  package=openjdk=25.0.2=h1602c4f_26
-  folder=${XDG_CACHE_HOME:-$HOME/.cache}/fleetwarm-tests/conda-jdk-25.0.2
-  OTHER_JDK=$folder/lib/jvm
-  if [ ! -x "$OTHER_JDK/bin/java" ]; then
-    command -v micromamba >/dev/null || {
-      echo "check: install micromamba, or name conda-forge's $package in OTHER_JDK" >&2
-      exit 2
-    }
-    micromamba create --quiet --yes --prefix "$folder" --channel conda-forge "$package"
-  fi
+  from_conda OTHER_JDK conda-jdk-25.0.2 lib/jvm/bin/java openjdk=25.0.2=h1602c4f_26
+  OTHER_JDK=$cache/conda-jdk-25.0.2/lib/jvm
 fi
-export OTHER_JDK
+
+if [ -z "${KUBERNETES_BIN-}" ]; then
+  from_conda KUBERNETES_BIN kubernetes-1.34.3 bin/helm kubernetes-server=1.34.3 kubernetes-client=1.34.3 kubernetes-helm=4.2.0 etcd=3.4.16
+  KUBERNETES_BIN=$cache/kubernetes-1.34.3/bin
+fi
+export OTHER_JDK KUBERNETES_BIN

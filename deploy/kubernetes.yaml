@@ -1,4 +1,4 @@
-# Five cache nodes. docs/runbook.md says how to apply this and how far it was tested.
+# Five cache nodes, as the Helm chart has them by default. docs/runbook.md says how far this was tested.
 # It needs the image of deploy/Dockerfile, and the fleet key:
 #   kubectl create secret generic fleetwarm-key --from-file=fleet.key
 apiVersion: v1

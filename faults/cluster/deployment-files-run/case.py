@@ -9,7 +9,7 @@ import urllib.request
 from pathlib import Path
 
 import yaml
-from boxes import PATH, Image, Network, run
+from boxes import PATH, SHOP, Image, Network, run
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
 home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
@@ -57,7 +57,7 @@ def build_images():
     run("cp", "-a", home, work / "distribution")
     run("rm", "-rf", work / "distribution/class-data")
     build("fleetwarm:0.1.0", deploy / "Dockerfile", work / "distribution")
-    run(jdk25 / "bin/javac", "-d", work / "classes", Path(__file__).with_name("Shop.java"))
+    run(jdk25 / "bin/javac", "-d", work / "classes", SHOP)
     run(jdk25 / "bin/jar", "cfe", work / "shop.jar", "Shop", "-C", work / "classes", ".")
     build("shop:v42", deploy / "service.Dockerfile", work, JAR="shop.jar")
 

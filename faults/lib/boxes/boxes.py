@@ -9,6 +9,7 @@ from pathlib import Path
 
 JDK = "/opt/java/openjdk"
 PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+SHOP = Path(__file__).with_name("Shop.java")
 
 
 def run(*command):
@@ -19,12 +20,13 @@ class Network:
     """Hosts with a network stack each, on one switch."""
 
     def __init__(self):
-        self.hosts = {}
+        self.hosts, self.aliases = {}, {}
         run("mount", "-t", "tmpfs", "none", "/run")
         run("ip", "link", "add", "switch", "up", "type", "bridge")
         run("ip", "address", "add", "192.0.2.1/24", "dev", "switch")
 
-    def add(self, name):
+    def add(self, name, *aliases):
+        self.aliases[name] = aliases
         number = 10 + len(self.hosts)
         self.hosts[name] = f"192.0.2.{number}"
         run("ip", "netns", "add", name)
@@ -77,12 +79,16 @@ class Image:
                 raise NotImplementedError(line)
 
     def start(self, host, command, user, env=None, volumes=(), writable=False):
-        """The command is the first process of its namespace. A volume is a folder, a place and "ro" or "rw"."""
-        self.path("etc/hosts").write_text("".join(f"{ip} {name}\n" for name, ip in self.network.hosts.items()))
+        """The command is the first process of its namespace. A volume is a path, a place and "ro" or "rw"."""
+        hosts = [" ".join([ip, name, *self.network.aliases[name]]) for name, ip in self.network.hosts.items()]
+        self.path("etc/hosts").write_text("\n".join(hosts) + "\n")
         mounts = [(self.root, "/", "rw" if writable else "ro"), ("/usr", "/usr", "ro"), (self.jdk, JDK, "ro")]
         steps = []
         for source, place, mode in [*mounts, *volumes]:
-            self.path(place).mkdir(parents=True, exist_ok=True)
+            is_file = Path(source).is_file()
+            (self.path(place).parent if is_file else self.path(place)).mkdir(parents=True, exist_ok=True)
+            if is_file:
+                self.path(place).touch()
             steps.append(["mount", "--bind", "-o", mode, source, self.path(place)])
         for device in "null", "random", "urandom":
             self.path(f"dev/{device}").touch()

@@ -1,0 +1,82 @@
+{{/* Adds to an annotated pod what deploy/opt-in.yaml adds by hand. */}}
+{{- with $version := include "fleetwarm.policyVersion" . }}
+{{- $name := print $.Release.Name "." $.Release.Namespace }}
+apiVersion: {{ $version }}
+kind: MutatingAdmissionPolicy
+metadata: {name: {{ $name }}}
+spec:
+  # A pod that cannot be changed starts as it is.
+  failurePolicy: Ignore
+  reinvocationPolicy: Never
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+  matchConditions:
+    - name: opts-in
+      expression: object.metadata.?annotations["fleetwarm/key-secret"].hasValue()
+    - name: has-that-container
+      expression: >
+        !("fleetwarm/container" in object.metadata.?annotations.orValue({})) ||
+        object.spec.containers.exists(c, c.name == object.metadata.annotations["fleetwarm/container"])
+    - name: lacks-the-agent
+      expression: '!object.spec.?volumes.orValue([]).exists(v, v.name == "fleetwarm-agent")'
+  variables:
+    - name: annotations
+      expression: object.metadata.annotations
+    - name: index
+      expression: >
+        "fleetwarm/container" in variables.annotations
+          ? object.spec.containers.map(c, c.name).indexOf(variables.annotations["fleetwarm/container"]) : 0
+    - name: container
+      expression: object.spec.containers[variables.index]
+    - name: at
+      expression: '"/spec/containers/" + string(variables.index)'
+    - name: own
+      expression: variables.container.?env.orValue([]).map(e, e.name)
+  mutations:
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >
+          (has(object.spec.volumes) ? [] : [JSONPatch{op: "add", path: "/spec/volumes", value: []}]) +
+          (has(object.spec.initContainers) ? [] : [JSONPatch{op: "add", path: "/spec/initContainers", value: []}]) +
+          [
+            JSONPatch{op: "add", path: "/spec/volumes/-", value: Object.spec.volumes{
+              name: "fleetwarm-agent", emptyDir: Object.spec.volumes.emptyDir{}}},
+            JSONPatch{op: "add", path: "/spec/volumes/-", value: Object.spec.volumes{
+              name: "fleetwarm-key",
+              secret: Object.spec.volumes.secret{secretName: variables.annotations["fleetwarm/key-secret"], optional: true}}},
+            JSONPatch{op: "add", path: "/spec/initContainers/-", value: Object.spec.initContainers{
+              name: "fleetwarm",
+              image: {{ quote $.Values.image }},
+              command: ["/bin/sh", "/opt/fleetwarm/deploy/copy-agent.sh", "/opt/fleetwarm-agent"],
+              volumeMounts: [Object.spec.initContainers.volumeMounts{name: "fleetwarm-agent", mountPath: "/opt/fleetwarm-agent"}],
+              resources: Object.spec.initContainers.resources{
+                requests: {"cpu": "100m", "memory": "32Mi"}, limits: {"cpu": "100m", "memory": "32Mi"}},
+              securityContext: Object.spec.initContainers.securityContext{
+                runAsNonRoot: true, runAsUser: 10001, allowPrivilegeEscalation: false, readOnlyRootFilesystem: true,
+                capabilities: Object.spec.initContainers.securityContext.capabilities{drop: ["ALL"]},
+                seccompProfile: Object.spec.initContainers.securityContext.seccompProfile{type: "RuntimeDefault"}}}}
+          ]
+    - patchType: JSONPatch
+      jsonPatch:
+        # The container's own variables win, and its own LD_PRELOAD is extended.
+        expression: >
+          (has(variables.container.env) ? [] : [JSONPatch{op: "add", path: variables.at + "/env", value: []}]) +
+          (has(variables.container.volumeMounts) ? [] : [JSONPatch{op: "add", path: variables.at + "/volumeMounts", value: []}]) +
+          [
+            ["FLEETWARM_CACHE", {{ include "fleetwarm.cache" $ | quote }}],
+            ["FLEETWARM_KEY_FILE", "/etc/fleetwarm-agent/key"],
+            ["FLEETWARM_OPTIONS", "--auto-seed"],
+            ["LD_PRELOAD", ("LD_PRELOAD" in variables.own ? "$(LD_PRELOAD):" : "") + "/opt/fleetwarm-agent/lib/libfleetwarm.so"]
+          ].map(e, e[0] == "LD_PRELOAD" || !(e[0] in variables.own),
+            JSONPatch{op: "add", path: variables.at + "/env/-", value: Object.spec.containers.env{name: e[0], value: e[1]}}) +
+          [["fleetwarm-agent", "/opt/fleetwarm-agent"], ["fleetwarm-key", "/etc/fleetwarm-agent"]].map(m,
+            JSONPatch{op: "add", path: variables.at + "/volumeMounts/-", value: Object.spec.containers.volumeMounts{
+              name: m[0], mountPath: m[1], readOnly: true}})
+---
+apiVersion: {{ $version }}
+kind: MutatingAdmissionPolicyBinding
+metadata: {name: {{ $name }}}
+spec:
+  policyName: {{ $name }}
+{{- end }}

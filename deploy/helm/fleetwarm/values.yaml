@@ -1,0 +1,30 @@
+# docs/kubernetes.md says how to install this chart.
+
+# The image of deploy/Dockerfile.
+image: fleetwarm:0.1.0
+
+# A secret in the release's namespace that has the fleet key as "fleet.key".
+fleetKeySecret: fleetwarm-key
+
+nodes:
+  # 3, 5 or 7. It cannot change after the install.
+  count: 5
+  # More words for "fleetwarm node", such as [--disk-quota, 100G].
+  options: []
+  # The default --disk-quota of 20G, up to 10G of packs, and slack.
+  storage: 40Gi
+  # Empty for the default class.
+  storageClassName: ""
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+    limits: {memory: 1536Mi}
+
+keys:
+  # Each gets the secrets fleetwarm-NAME and fleetwarm-NAME-reader in its namespace:
+  #   - {name: shop, namespace: production}
+  services: []
+  # Needed for those: an image that you trust, whose entry point is kubectl. It never sees the fleet key.
+  kubectlImage: ""
+
+# Whether a pod can opt in with an annotation, where Kubernetes has MutatingAdmissionPolicy.
+annotation: true

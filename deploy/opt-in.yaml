@@ -1,0 +1,37 @@
+# Starts a pod's JVM on shared code, with its image and command as they are. docs/kubernetes.md explains it.
+# Put your container, secret and cache here, and then:
+#   kubectl patch deployment shop --patch-file opt-in.yaml
+spec:
+  template:
+    spec:
+      containers:
+        - name: shop
+          env:
+            - name: FLEETWARM_CACHE
+              value: fleetwarm-0.fleetwarm.fleetwarm.svc:7400,fleetwarm-1.fleetwarm.fleetwarm.svc:7400,fleetwarm-2.fleetwarm.fleetwarm.svc:7400,fleetwarm-3.fleetwarm.fleetwarm.svc:7400,fleetwarm-4.fleetwarm.fleetwarm.svc:7400
+            - {name: FLEETWARM_KEY_FILE, value: /etc/fleetwarm-agent/key}
+            - {name: FLEETWARM_OPTIONS, value: --auto-seed}
+            - {name: LD_PRELOAD, value: /opt/fleetwarm-agent/lib/libfleetwarm.so}
+          volumeMounts:
+            - {name: fleetwarm-agent, mountPath: /opt/fleetwarm-agent, readOnly: true}
+            - {name: fleetwarm-key, mountPath: /etc/fleetwarm-agent, readOnly: true}
+      initContainers:
+        - name: fleetwarm
+          image: fleetwarm:0.1.0
+          command: [/bin/sh, /opt/fleetwarm/deploy/copy-agent.sh, /opt/fleetwarm-agent]
+          volumeMounts:
+            - {name: fleetwarm-agent, mountPath: /opt/fleetwarm-agent}
+          resources:
+            requests: {cpu: 100m, memory: 32Mi}
+            limits: {cpu: 100m, memory: 32Mi}
+          securityContext:
+            runAsNonRoot: true
+            runAsUser: 10001
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+            seccompProfile: {type: RuntimeDefault}
+      volumes:
+        - {name: fleetwarm-agent, emptyDir: {}}
+        # Without this secret the service starts cold.
+        - {name: fleetwarm-key, secret: {secretName: fleetwarm-shop, optional: true}}

@@ -1,0 +1,151 @@
+"""Follows docs/kubernetes.md."""
+
+import base64
+import json
+import os
+import re
+import sys
+import urllib.request
+from pathlib import Path
+
+import yaml
+from boxes import SHOP, Image, Network, run
+from kubernetes import BIN, ControlPlane, Kubelet, eventually
+
+launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
+home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+deploy, jdk = home / "deploy", Path(os.environ["JAVA_HOME"])
+chart = deploy / "helm/fleetwarm"
+web = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+SERVICES = '--set-json=keys.services=[{"name":"shop","namespace":"production"}]'
+OPT_IN = {"fleetwarm/key-secret": "fleetwarm-shop"}
+
+
+def get(box, port, path):
+    assert box.process.poll() is None, f"{box.name} has ended"
+    try:
+        return web.open(f"http://{box.address}:{port}{path}", timeout=10).read().decode()
+    except OSError:
+        return None
+
+
+def build_images():
+    images = {
+        name: Image(work / name.replace(":", "-"), jdk, network) for name in ("fleetwarm:0.1.0", "kubectl", "shop")
+    }
+    run("cp", "-a", home, work / "distribution")
+    run("rm", "-rf", work / "distribution/class-data")
+    images["fleetwarm:0.1.0"].build(deploy / "Dockerfile", work / "distribution", {}, images)
+    run("cp", BIN / "kubectl", images["kubectl"].path("kubectl"))
+    images["kubectl"].entry = ["/kubectl"]
+    run(jdk / "bin/javac", "-d", work / "classes", SHOP)
+    run(jdk / "bin/jar", "cfe", images["shop"].path("shop.jar"), "Shop", "-C", work / "classes", ".")
+    images["shop"].entry, images["shop"].user = ["java", "-XX:+UseSerialGC", "-Xmx128m", "-jar", "/shop.jar"], 4711
+    return images
+
+
+def check_templates():
+    def objects(text):
+        return {document["kind"]: document for document in yaml.safe_load_all(text) if document}
+
+    rendered = api.must("helm template fleetwarm", chart)
+    assert objects(rendered) == objects((deploy / "kubernetes.yaml").read_text()), "kubernetes.yaml is not the chart's"
+    for wrong, cause in ("--set=nodes.count=4", "count"), ("--set=node.count=3", "node"), (SERVICES, "kubectlImage"):
+        done = api.call("helm template fleetwarm", chart, wrong)
+        assert done.returncode != 0 and cause in done.stderr, f"{wrong}: {done.stderr}"
+
+
+def install():
+    for namespace in "fleetwarm", "production":
+        api.must(f"kubectl create namespace {namespace}")
+    api.must("kubectl label namespace fleetwarm production pod-security.kubernetes.io/enforce=restricted")
+    run(home / "fleetwarm", "keygen", work / "fleet.key")
+    api.must(f"kubectl create secret generic fleetwarm-key -n fleetwarm --from-file={work}/fleet.key")
+    notes = api.must("helm install fleetwarm -n fleetwarm --set=keys.kubectlImage=kubectl", chart, SERVICES)
+    assert "with the annotation" in notes, notes
+    pods = [api.pods("fleetwarm", f"fleetwarm-{i}")[0] for i in range(5)]
+    for pod in pods:
+        kubelet.give_address(pod)
+    for node in [kubelet.start(pod) for pod in pods]:
+        eventually(f"{node.name} is ready", lambda: get(node, 7400, "/ready"))
+
+    assert kubelet.start(api.pods("fleetwarm", "fleetwarm-keys-1")[0]).process.wait() == 0, "the keys were not stored"
+    upgrade = "helm upgrade fleetwarm -n fleetwarm --reuse-values"
+    api.must(upgrade, chart)
+    assert "cannot change from 5" in api.call(upgrade, chart, "--set=nodes.count=3").stderr
+    for name, options in ("fleetwarm-shop", []), ("fleetwarm-shop-reader", ["--reader"]):
+        run(home / "fleetwarm", "keygen", "--key-file", work / "fleet.key", "--service", "shop", *options, work / name)
+        stored = api.get("production", f"secret/{name}")["data"]["key"]
+        assert base64.b64decode(stored) == (work / name).read_bytes(), f"{name} is another key"
+
+
+def template(annotations, **env):
+    security = {"runAsNonRoot": True, "allowPrivilegeEscalation": False, "capabilities": {"drop": ["ALL"]}}
+    container = {"name": "shop", "image": "shop", "env": [{"name": name, "value": env[name]} for name in env]}
+    container["securityContext"] = security | {"seccompProfile": {"type": "RuntimeDefault"}}
+    spec = {"automountServiceAccountToken": False, "containers": [container]}
+    return {"metadata": {"annotations": annotations, "labels": {"app": "shop"}}, "spec": spec}
+
+
+def create(name, pod, *options):
+    pod = pod | {"apiVersion": "v1", "kind": "Pod", "metadata": pod["metadata"] | {"name": name}}
+    done = api.call("kubectl create -n production -o json -f -", *options, text=json.dumps(pod))
+    return json.loads(done.stdout) if done.returncode == 0 else print(done.stderr) or {"spec": {}}
+
+
+def check_opting_in():
+    def admitted(pod):
+        return create("probe", pod, "--dry-run=server")["spec"]
+
+    annotated = eventually("the policy is in force", lambda: (s := admitted(template(OPT_IN))).get("volumes") and s)
+    assert "initContainers" not in admitted(template({})), "a pod without the annotation was changed"
+    env = admitted(template(OPT_IN, LD_PRELOAD="own.so"))["containers"][0]["env"]
+    preloads = [variable["value"] for variable in env if variable["name"] == "LD_PRELOAD"]
+    assert preloads == ["own.so", "$(LD_PRELOAD):/opt/fleetwarm-agent/lib/libfleetwarm.so"], preloads
+    two = template(OPT_IN | {"fleetwarm/container": "shop"})
+    two["spec"]["containers"].insert(0, two["spec"]["containers"][0] | {"name": "proxy"})
+    assert ["env" in container for container in admitted(two)["containers"]] == [False, True]
+
+    spec = {"replicas": 0, "selector": {"matchLabels": {"app": "shop"}}, "template": template({})}
+    deployment = {"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "shop"}, "spec": spec}
+    api.must("kubectl create -n production -f -", text=json.dumps(deployment))
+    api.must(f"kubectl patch -n production deployment shop --patch-file {deploy}/opt-in.yaml")
+    patched = admitted(api.get("production", "deployment/shop")["spec"]["template"])
+    assert patched == annotated, f"opt-in.yaml gives\n{patched}\nand the annotation\n{annotated}"
+
+
+def roll_out():
+    keyless = kubelet.start(create("keyless", template({"fleetwarm/key-secret": "missing"})))
+    answer = eventually("a pod without its secret serves", lambda: get(keyless, 8080, "/"))
+    first = kubelet.start(create("first", template(OPT_IN)))
+    eventually("the first pod serves", lambda: get(first, 8080, "/"))
+    reading = template({"fleetwarm/key-secret": "fleetwarm-shop-reader"}, FLEETWARM_OPTIONS="--metrics 0.0.0.0:9404")
+    second = kubelet.start(create("second", reading))
+    eventually("the second pod serves", lambda: get(second, 8080, "/"))
+
+    def has_code():
+        for box in [first] * 50 + [second]:
+            assert get(box, 8080, "/") == answer, f"{box.name} answers otherwise"
+        return re.search(
+            r"^fleetwarm_instance_installed_from_cache\S* [1-9]", get(second, 9404, "/metrics") or "", re.M
+        )
+
+    eventually("the second pod runs the first's code", has_code)
+
+
+os.umask(0o022)
+run("mount", "-t", "tmpfs", "none", work)
+network = Network()
+network.add("builder")
+api = ControlPlane(work)
+kubelet = Kubelet(api, network, build_images(), work)
+try:
+    check_templates()
+    install()
+    check_opting_in()
+    roll_out()
+except Exception as failure:
+    print(f"failed: {failure}")
+    for box in kubelet.boxes:
+        print(f"== {box.name}\n{box.output()}")
+    sys.exit(1 if isinstance(failure, AssertionError) else 2)
