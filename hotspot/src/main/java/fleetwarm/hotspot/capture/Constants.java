@@ -262,8 +262,7 @@ final class Constants {
     Class<?> type = object instanceof Class<?> mirror ? mirror : object.getClass();
     boolean isPrivate = !Privacy.mayBeConstant(object, path.level, recipes);
     if (isPrivate && path.culprit != null && Privacy.leadsToHandle(node.constant)) {
-      // A handle that is no constant is many times slower, so each JVM's C2 is left to fold it.
-      throw new Refusal(Reason.PRIVATE, "it calls a private handle from " + describe(path.culprit));
+      throw refusalOfHandle(path.culprit);
     }
     if (isPrivate
         || !(naming.canName(type)
@@ -343,6 +342,14 @@ final class Constants {
 
   private void readField(Path holder, Object object, Read read) throws Refusal {
     VmField field = fieldAt(object, read.offset());
+    if (object instanceof String text && Privacy.isPieceOfASite(text, field, holder.level)) {
+      // Its text is claimed, and so are its encoding and length. C2 reads none of its bytes.
+      Name bytes = new FieldOf(naming.of(String.class), field.name(), holder.name);
+      if (read.value() != null) {
+        claim(new Path(bytes, Level.SHAPE, null), read);
+      }
+      return;
+    }
     if (Privacy.isNeverFolded(field)) {
       hide(field);
       return;
@@ -370,7 +377,7 @@ final class Constants {
         && counts.length == 2) {
       // The profile of a test in a method handle: a guess, which the code guards.
       value.explained = true;
-      level = Level.LENGTH;
+      level = Level.SHAPE;
     }
     claim(new Path(name, level, culprit), read);
   }
@@ -387,9 +394,19 @@ final class Constants {
     }
   }
 
-  private void hide(@Nullable VmField culprit) {
+  /** A handle that is no constant is many times slower, so each JVM's C2 is left to fold it. */
+  private Refusal refusalOfHandle(VmField holder) {
+    return new Refusal(Reason.PRIVATE, "it calls a private handle from " + describe(holder));
+  }
+
+  private void hide(@Nullable VmField culprit) throws Refusal {
     if (culprit == null) {
       isBeyondMending = true;
+    } else if (culprit.isStatic()
+        && !Origins.isOfTheJdk(culprit.holder.mirror())
+        && Statics.isAccessor(culprit.read(culprit.holder.mirror()))) {
+      // This code may only pass it on, but its other users would be shared with it unfolded.
+      throw refusalOfHandle(culprit);
     } else {
       Steering.hide(culprit);
       hidden.add(describe(culprit));

@@ -3,16 +3,15 @@ package fleetwarm.hotspot.capture;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.secrets.NamedMember;
-import fleetwarm.hotspot.secrets.Provenance;
+import fleetwarm.hotspot.secrets.Making;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmHandles;
 import fleetwarm.hotspot.vm.VmProcedure;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Modifier;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Layouts {
   private static final String ARRAY_HANDLE = "java.lang.invoke.VarHandle";
+  private static final String VIEW_HANDLE = ARRAY_HANDLE + "ByteArrayAs";
   private static final Class<?>[] PRIMITIVE_ARRAYS = {
     boolean[].class,
     byte[].class,
@@ -35,38 +35,61 @@ final class Layouts {
   private static final long MODIFIERS = modifiers();
 
   private final Vm vm;
-  private final Provenance provenance;
 
-  /** For the statics of classes that are never unloaded. */
-  private final Map<String, NamedMember> named = new HashMap<>();
-
-  Layouts(Vm vm, Provenance provenance) {
+  Layouts(Vm vm) {
     this.vm = vm;
-    this.provenance = provenance;
   }
 
-  /** Tells whether a static of the JDK's says where what its initializer names really lies. */
-  boolean agreesWithStatic(VmField field, long number) {
-    NamedMember member = named.get(field.toString());
-    if (member == null) {
-      member = NamedMember.before(field.holder.mirror(), field.name(), provenance);
-      if (member == null) {
-        return false;
+  /** Tells whether a static says where a field or an array that its initializer names lies. */
+  boolean agreesWithStatic(VmField field, Making making, long number) {
+    for (String name : making.classes()) {
+      if (name.startsWith("[")) {
+        Class<?> array = Object[].class;
+        for (Class<?> primitives : PRIMITIVE_ARRAYS) {
+          array = primitives.getName().equals(name) ? primitives : array;
+        }
+        if (number == Raw.UNSAFE.arrayBaseOffset(array)
+            || number == Raw.UNSAFE.arrayIndexScale(array)
+            || number == shiftOf(array)) {
+          return true;
+        }
+      } else if (isNamed(fieldAt(field.holder.loader().asked(name), number), making)) {
+        return true;
       }
-      named.put(field.toString(), member);
     }
-    if (member.type().startsWith("[")) {
-      Class<?> array = Object[].class;
-      for (Class<?> primitives : PRIMITIVE_ARRAYS) {
-        array = primitives.getName().equals(member.type()) ? primitives : array;
-      }
-      return number == Raw.UNSAFE.arrayBaseOffset(array)
-          || number == Raw.UNSAFE.arrayIndexScale(array)
-          || number == shiftOf(array);
+    return false;
+  }
+
+  /**
+   * Tells whether a static's handle reaches the very member or array that its initializer names.
+   */
+  boolean reachesWhatIsNamed(Object handle, Class<?> holder, Making making) {
+    if (handle instanceof VarHandle variable && reachedBy(handle) == null) {
+      return reachesNamedArray(variable, making);
     }
-    Class<?> type = field.holder.loader().asked(member.type());
-    VmField target = type == null ? null : vm.classOf(type).field(member.name());
-    return target != null && target.offset == number;
+    if (!(reachedBy(handle) instanceof Class<?> type && (type == holder || making.names(type)))) {
+      return false;
+    }
+    if (partOf(handle, "fieldOffset", "staticOffset", "offset") instanceof VmField.Bits offset) {
+      return isNamed(fieldAt(type, offset.value()), making);
+    }
+    return partOf(partOf(handle, "member"), "name") instanceof String name
+        && (name.equals("<init>") || making.names().contains(name));
+  }
+
+  /** A view of bytes as numbers also has an order. */
+  private boolean reachesNamedArray(VarHandle handle, Making making) {
+    if (partOf(handle, "be") instanceof VmField.Bits isBig) {
+      return making.names(arrayReachedBy(handle))
+          && making.names().contains(isBig.value() == 0 ? "LITTLE_ENDIAN" : "BIG_ENDIAN");
+    }
+    Class<?> array =
+        partOf(handle, "arrayType") instanceof Class<?> type ? type : arrayReachedBy(handle);
+    return partOf(handle, "abase") != null && making.names(array);
+  }
+
+  private static boolean isNamed(@Nullable VmField field, Making making) {
+    return field != null && making.names().contains(field.name());
   }
 
   /** The same for a number in a class's object, in a handle or in a field updater. */
@@ -79,7 +102,8 @@ final class Layouts {
     }
     return Privacy.isHandle(object)
         && switch (name) {
-          case "fieldOffset", "staticOffset", "offset" -> hasFieldAt(reachedBy(object), number);
+          case "fieldOffset", "staticOffset", "offset" ->
+              fieldAt(reachedBy(object), number) != null;
           case "abase" -> number == Raw.UNSAFE.arrayBaseOffset(arrayReachedBy(object));
           case "ashift" -> number == shiftOf(arrayReachedBy(object));
           default -> false;
@@ -88,41 +112,50 @@ final class Layouts {
 
   /** The class with the field that a handle reaches. Each kind keeps it under another name. */
   private @Nullable Object reachedBy(Object handle) {
-    for (Class<?> type = handle.getClass(); type != null; type = type.getSuperclass()) {
+    Object next = partOf(handle, "receiverType", "base", "staticBase", "tclass", "member", "clazz");
+    return next != null && VmHandles.isMember(next) ? reachedBy(next) : next;
+  }
+
+  /** The reference, or the bits of the number, in the first field that has one of these names. */
+  private @Nullable Object partOf(@Nullable Object handle, String... names) {
+    Class<?> type = handle == null ? null : handle.getClass();
+    for (; type != null; type = type.getSuperclass()) {
       for (VmField field : vm.classOf(type).fields()) {
-        switch (field.name()) {
-          case "receiverType", "base", "staticBase", "tclass", "member", "clazz" -> {
-            Object next =
-                field.isStatic() || !field.descriptor().startsWith("L")
-                    ? null
-                    : Raw.UNSAFE.getReference(handle, field.offset);
-            return next != null && VmHandles.isMember(next) ? reachedBy(next) : next;
-          }
-          default -> {}
+        if (!field.isStatic() && List.of(names).contains(field.name())) {
+          return switch (field.descriptor()) {
+            case "Z" -> new VmField.Bits(Raw.UNSAFE.getByte(handle, field.offset));
+            case "I" -> new VmField.Bits(Raw.UNSAFE.getInt(handle, field.offset));
+            case "J" -> new VmField.Bits(Raw.UNSAFE.getLong(handle, field.offset));
+            default ->
+                field.descriptor().startsWith("L")
+                    ? Raw.UNSAFE.getReference(handle, field.offset)
+                    : null;
+          };
         }
       }
     }
     return null;
   }
 
-  private boolean hasFieldAt(@Nullable Object reached, long offset) {
+  private @Nullable VmField fieldAt(@Nullable Object reached, long offset) {
     if (!(reached instanceof Class<?> type) || type.isArray() || type.isPrimitive()) {
-      return false;
+      return null;
     }
     for (VmField field : vm.classOf(type).fields()) {
       if (field.offset == offset) {
-        return true;
+        return field;
       }
     }
-    return hasFieldAt(type.getSuperclass(), offset);
+    return fieldAt(type.getSuperclass(), offset);
   }
 
-  /** Such a handle's class is {@code VarHandleInts$Array} or the like. */
+  /** Such a handle's class is {@code VarHandleInts$Array}, {@code ...AsInts$...} or the like. */
   private static Class<?> arrayReachedBy(Object handle) {
+    String kind = handle.getClass().getName();
+    int start = kind.startsWith(VIEW_HANDLE) ? VIEW_HANDLE.length() : ARRAY_HANDLE.length();
     for (Class<?> array : PRIMITIVE_ARRAYS) {
       String element = array.componentType().getName();
-      String kind = handle.getClass().getName();
-      if (kind.regionMatches(true, ARRAY_HANDLE.length(), element, 0, element.length())) {
+      if (kind.regionMatches(true, start, element, 0, element.length())) {
         return array;
       }
     }

@@ -4,8 +4,8 @@ package fleetwarm.hotspot.capture;
 enum Level {
   /** Nothing: it may come from outside the build. */
   PRIVATE,
-  /** An array's length, but none of its elements. */
-  LENGTH,
+  /** An object's class and an array's length, but nothing that either holds. */
+  SHAPE,
   /** A number, or which object it is: its class, and an array's length. Never a text or a box. */
   VALUE,
   /**
@@ -18,6 +18,6 @@ enum Level {
 
   /** Tells whether a number, a null or which constant it is may be published. */
   boolean isShown() {
-    return this != PRIVATE && this != LENGTH;
+    return this != PRIVATE && this != SHAPE;
   }
 }

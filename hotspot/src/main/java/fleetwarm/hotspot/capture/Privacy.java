@@ -9,10 +9,9 @@ import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmField;
-import fleetwarm.hotspot.vm.VmStatics;
+import fleetwarm.hotspot.vm.VmStrings;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
@@ -50,11 +49,13 @@ final class Privacy {
   private final Vm vm;
   private final Publicity publicity;
   private final Layouts layouts;
+  private final Statics statics;
 
   Privacy(Vm vm, Publicity publicity) {
     this.vm = vm;
     this.publicity = publicity;
-    layouts = new Layouts(vm, publicity.provenance());
+    layouts = new Layouts(vm);
+    statics = new Statics(publicity, layouts);
   }
 
   void hideAhead() {
@@ -70,6 +71,13 @@ final class Privacy {
       }
     }
     return false;
+  }
+
+  /** Tells whether C2 was allowed to read a field of a string. The operator's count as such too. */
+  static boolean isPieceOfASite(String text, VmField field, Level level) {
+    return (level == Level.LINKED || level == Level.DEEP)
+        && (field.name().equals("value") || field.name().equals("coder"))
+        && !VmStrings.mayBeLiteral(text);
   }
 
   /** How much may be published of a value that C2 has read from a field of an object or class. */
@@ -116,37 +124,9 @@ final class Privacy {
           ? ofHolder
           : shownIf(value instanceof Class || isHandle(value));
     }
-    // An instance takes no code that folds a static of a located class, as sun.misc.Unsafe is.
-    return shownIf(
-        publicity.isEnumConstant(type, field.name(), value)
-            || (Origins.isOfTheJdk(type) && !VmStatics.isLocated(type) && isClean(field, read)));
-  }
-
-  /** Tells whether a static of the JDK's is known to hold the same before any service has run. */
-  private boolean isClean(VmField field, Read read) {
-    String clean = CleanValues.of(field.toString());
-    if (clean != null) {
-      return isAmong(clean, read);
-    }
-    if (!read.isReference()) {
-      return layouts.agreesWithStatic(field, read.bits());
-    }
-    Object value = objectOf(read);
-    return value != null && Origins.isOfTheJdk(value.getClass()) && isMeans(field, value);
-  }
-
-  /** The objects through which the JDK reaches members, memory and its own other packages. */
-  private static boolean isMeans(VmField field, Object value) {
-    String kind = value.getClass().getName();
-    return value instanceof MethodHandle
-        || value instanceof VarHandle
-        || value instanceof MethodType
-        || kind.endsWith("FieldUpdaterImpl")
-        || kind.endsWith("FieldUpdater$CASUpdater")
-        || kind.endsWith(".misc.Unsafe")
-        || kind.equals("jdk.internal.misc.ScopedMemoryAccess")
-        || (field.descriptor().startsWith("Ljdk/internal/access/") && !value.getClass().isArray())
-        || (value instanceof Class<?> type && type.isPrimitive() && field.name().equals("TYPE"));
+    return read.isReference()
+        ? statics.ofReference(field, value)
+        : statics.ofNumber(field, read.bits());
   }
 
   /** A concatenation keeps the length of its texts. A record's methods are bound to 0 or 1. */
@@ -212,8 +192,8 @@ final class Privacy {
       return level == Level.LINKED && recipes.spell(text);
     }
     return object.getClass().isArray()
-        ? Array.getLength(object) <= MOST_ELEMENTS
-        : level.isShown() && !isBox(object);
+        ? level == Level.SHAPE || Array.getLength(object) <= MOST_ELEMENTS
+        : !isBox(object);
   }
 
   /** Tells whether an object is a handle on a member, or a part of one. */

@@ -19,7 +19,6 @@ import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmPool;
 import fleetwarm.hotspot.vm.VmProcedure;
 import fleetwarm.hotspot.vm.VmStatics;
-import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.Modifier;
 
@@ -39,8 +38,8 @@ public final class Tripwires {
   /** A member's flags hold its kind of reference above its modifiers. */
   private static final int KIND_SHIFT = 24;
 
-  private static final int KIND_BITS = 0xF << KIND_SHIFT;
-  private static final int SETS_STATIC_FINAL =
+  public static final int KIND_AND_FINAL = 0xF << KIND_SHIFT | Modifier.FINAL;
+  public static final int SETS_STATIC_FINAL =
       MethodHandleInfo.REF_putStatic << KIND_SHIFT | Modifier.FINAL;
 
   /** The word that describes a class's layout is negative for an array. */
@@ -49,10 +48,14 @@ public final class Tripwires {
   /** It then has this bit too if the elements are primitive. */
   private static final long OF_PRIMITIVES = 1L << 30;
 
-  private static boolean areLaid;
+  /** For a question that may be about any of a class's fields. */
+  private static final Word ANY_FIELD = Word.of(-1);
 
-  /** Whether {@code Unsafe} had been asked for a static by then. A receiver may turn seeder. */
-  private static boolean cameLate;
+  /** How often a static has been located that was trusted. */
+  private static final long TRIPS = Raw.allocate(Long.BYTES);
+
+  private static boolean watchesStatics;
+  private static boolean watchesResolution;
 
   private final Detours detours = new Detours();
   private final long discard = Reliances.discarder();
@@ -62,45 +65,26 @@ public final class Tripwires {
 
   /** Call it before any claim is checked. They stay for good. */
   public static synchronized void lay() {
-    if (!areLaid) {
-      Tripwires wires = new Tripwires();
-      wires.watchStatics();
-      wires.watchResolution();
-      areLaid = true;
-      cameLate = wasUnsafeAsked();
-      if (cameLate) {
-        VmStatics.noteUnmarked();
-      }
+    layForStatics();
+    if (!watchesResolution) {
+      new Tripwires().watchResolution();
+      watchesResolution = true;
     }
   }
 
   /** For a seeder, which must know whose statics its instances will not trust. */
-  public static synchronized void layForStatics(Instrumentation instrumentation) {
-    if (!areLaid) {
+  public static synchronized void layForStatics() {
+    if (!watchesStatics) {
       Tripwires wires = new Tripwires();
       wires.watchStatics();
-      areLaid = true;
-      cameLate = wasUnsafeAsked();
-    }
-    if (cameLate) {
-      for (Class<?> type : instrumentation.getAllLoadedClasses()) {
-        VmStatics.markIfReflectedOn(type);
-      }
+      EarlyQuestions.markAll(wires.locate);
+      watchesStatics = true;
     }
   }
 
-  private static boolean wasUnsafeAsked() {
-    Vm vm = new Vm(new Loaders());
-    try {
-      VmMethod asker =
-          vm.classOf(Raw.UNSAFE.getClass())
-              .method("staticFieldOffset", "(Ljava/lang/reflect/Field;)J");
-      return asker == null || MethodState.callsOf(asker) > 0;
-    } catch (Redefined e) {
-      return wasUnsafeAsked();
-    } finally {
-      vm.release();
-    }
+  /** A number that changes when the service locates a static that code may have folded. */
+  public static long trips() {
+    return Raw.UNSAFE.getLongVolatile(null, TRIPS);
   }
 
   private void watchStatics() {
@@ -120,11 +104,10 @@ public final class Tripwires {
     Word member = p.argument(0);
     p.jumpIfZero(member, other);
     Word flags = p.call(Libjvm.symbol(MEMBER + "5flagsEP7oopDesc"), member);
-    p.jumpIf(
-        p.and(flags, KIND_BITS | Modifier.FINAL), Test.UNEQUAL, Word.of(SETS_STATIC_FINAL), other);
+    p.jumpIf(p.and(flags, KIND_AND_FINAL), Test.UNEQUAL, Word.of(SETS_STATIC_FINAL), other);
     Word holder = p.load(p.call(Libjvm.symbol(MEMBER + "5clazzEP7oopDesc"), member), VmClass.KLASS);
     Word offset = p.call(original, member, p.argument(1), p.argument(2));
-    p.call(locate, holder);
+    p.call(locate, holder, ANY_FIELD);
     p.give(offset);
     p.mark(other);
     p.give(p.call(original, member, p.argument(1), p.argument(2)));
@@ -135,7 +118,7 @@ public final class Tripwires {
   private void watchUnsafe() {
     long original = Libjvm.symbol(FIELD_INFO);
     Procedure p = new Procedure();
-    p.call(locate, p.argument(1));
+    p.call(locate, p.argument(1), p.low(p.argument(2), 4));
     p.give(p.call(original, p.argument(0), p.argument(1), p.argument(2)));
     detours.redirectIn(original, p.finish(), "Unsafe_StaticFieldOffset0");
   }
@@ -177,7 +160,7 @@ public final class Tripwires {
     p.jumpIf(p.load(p.add(entries, entry), 0), Test.UNEQUAL, name, next);
     vm.giveIfZero(
         p.and(p.load(field, Unpublished.FIELD_INFO_ACCESS, 2), Modifier.STATIC), Word.ZERO);
-    p.call(locate, holder);
+    p.call(locate, holder, index);
     return vm.finish();
   }
 
@@ -207,7 +190,7 @@ public final class Tripwires {
   private void watchNativeCode() {
     long original = Libjvm.symbol("_ZN13InstanceKlass10jni_id_forEi");
     Procedure p = new Procedure();
-    p.call(locate, p.argument(0));
+    p.call(locate, p.argument(0), ANY_FIELD);
     p.give(p.call(original, p.argument(0), p.argument(1)));
     detours.redirectIn(original, p.finish(), "jni_GetStaticFieldID", "jni_FromReflectedField");
   }
@@ -264,16 +247,36 @@ public final class Tripwires {
   }
 
   /**
-   * Takes the class of a static. Trust ends only once the code is gone, for a second asker's sake.
+   * Takes the class of a static, and its index. An offset tells those of its neighbours, so all the
+   * class's fields count. Only in the boot loader's classes does one count alone, since libraries
+   * read some of those, and much code folds others.
    */
   private long locate() {
     Procedure p = new Procedure();
+    Label all = p.label();
+    Label go = p.label();
     Label done = p.label();
-    Word statuses = p.load(p.argument(0), Unpublished.CLASS_FIELD_STATUS);
-    p.setBits(statuses, VmStatics.MARKS, VmStatics.LOCATED, true);
-    p.jumpIfZero(p.and(p.load(statuses, VmStatics.MARKS, 1), VmStatics.TRUSTED), done);
-    p.call(discard, p.add(p.argument(0), Reliances.STATICS));
-    p.setBits(statuses, VmStatics.MARKS, VmStatics.TRUSTED, false);
+    Word klass = p.argument(0);
+    Word statuses = p.load(klass, Unpublished.CLASS_FIELD_STATUS);
+    Word index = p.argument(1);
+    Word end = p.add(index, 1);
+    Word data = p.load(klass, VmTables.offset("Klass::_class_loader_data"));
+    p.jumpIf(index, Test.EQUAL, ANY_FIELD, all);
+    p.jumpIfZero(p.load(data, VmTables.offset("ClassLoaderData::_class_loader")), go);
+    p.mark(all);
+    p.set(index, Word.ZERO);
+    p.set(end, p.load(statuses, 0, 4));
+    p.mark(go);
+    p.jumpIf(index, Test.NOT_BELOW, end, done);
+    Word marks = p.add(p.add(statuses, index), VmStatics.MARKS);
+    p.set(index, p.add(index, 1));
+    p.setBitsOfByte(marks, VmStatics.LOCATED, true);
+    p.jumpIfZero(p.and(p.load(marks, 0, 1), VmStatics.TRUSTED), go);
+    p.call(discard, p.add(klass, Reliances.STATICS));
+    p.store(Word.of(TRIPS), 0, p.add(p.load(Word.of(TRIPS), 0), 1));
+    // Trust ends only once the code is gone, for a second asker's sake.
+    p.setBitsOfByte(marks, VmStatics.TRUSTED, false);
+    p.jump(go);
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();

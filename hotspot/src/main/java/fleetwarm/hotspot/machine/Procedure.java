@@ -133,6 +133,14 @@ public final class Procedure {
     emit(on ? bits : ~bits, 4);
   }
 
+  /** The same for one byte, which lies in one line of the cache wherever it is. */
+  public void setBitsOfByte(Word address, int bits, boolean on) {
+    fetch(RAX, address);
+    emit(0x80F0, 2);
+    atRax(on ? 1 : 4, 0);
+    emit(on ? bits : ~bits, 1);
+  }
+
   public void fence() {
     emit(0x00240483F0L, 5); // lock add [rsp], 0
   }

@@ -28,9 +28,7 @@ public final class FieldOf extends Name {
       return null;
     }
     if (object == null) {
-      return Jdk.initialize(type) && VmStatics.trust(type.mirror())
-          ? field.read(type.mirror())
-          : null;
+      return Jdk.initialize(type) && VmStatics.trust(field) ? field.read(type.mirror()) : null;
     }
     Object instance = world.resolve(object);
     return instance != null && type.mirror().isInstance(instance) ? field.read(instance) : null;

@@ -13,8 +13,8 @@ import java.nio.file.Path;
  * Writes {@code heap.so}, which adds room for the agent to the JVM's heap. A heap cannot grow past
  * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
  * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
- * service. If it is given any option, it has {@link WideStacks} too. In a JVM that it does not
- * know, it does nothing.
+ * service. It also takes {@link QuestionNotes}, and has {@link WideStacks} if it is given any
+ * option. In a JVM that it does not know, it does nothing.
  */
 public final class HeapLibrary {
   /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
@@ -38,7 +38,8 @@ public final class HeapLibrary {
     HeapLibrary heap = new HeapLibrary();
     int hook = heap.library.add("fleetwarm_create_heap", heap.createLargerHeap());
     int widenStacks = new WideStacks(heap.library, heap.symbols).export();
-    heap.library.add("Agent_OnLoad", heap.onLoad(hook, widenStacks));
+    int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
+    heap.library.add("Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions));
     heap.limits.export();
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
   }
@@ -77,11 +78,12 @@ public final class HeapLibrary {
   }
 
   /** The collector's {@code GCArguments} get a copy of their virtual functions, with the hook. */
-  private Procedure onLoad(int hook, int widenStacks) {
+  private Procedure onLoad(int hook, int widenStacks, int noteQuestions) {
     Procedure p = new Procedure();
     Label done = p.label();
     Label heap = p.label();
     symbols.find(p, done);
+    p.call(library.address(p, noteQuestions));
     p.jumpIfZero(p.argument(1), heap);
     p.call(library.address(p, widenStacks));
     p.mark(heap);

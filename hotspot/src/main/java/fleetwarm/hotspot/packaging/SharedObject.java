@@ -62,9 +62,14 @@ final class SharedObject {
 
   /** Adds and exports a procedure, and returns its place. */
   int add(String name, Procedure procedure) {
+    addSymbol(name, end);
+    return addHidden(procedure);
+  }
+
+  /** The same for one that only the library calls. */
+  int addHidden(Procedure procedure) {
     byte[] code = procedure.bytes();
     file.put(end, code);
-    addSymbol(name, end);
     end += code.length;
     return end - code.length;
   }

@@ -12,10 +12,10 @@ import fleetwarm.hotspot.vm.Unpublished;
 import java.lang.reflect.Modifier;
 
 /**
- * The hook that keeps the compilers from folding the JDK's statics. Nothing sees a store by {@code
- * Unsafe} into a final, so shared code loads them. It folds only the means by which the JDK reaches
- * members and memory, as an access through an unknown handle or offset is many times slower. Of
- * these, a seeder later hides each whose value it does not know to be that of a clean JVM.
+ * The hook that keeps the compilers from folding what lies behind the JDK's statics. Nothing sees a
+ * store into a table, a string or a box, so shared code loads what these hold. The JDK's internals
+ * are exempt, as an access through an unknown handle is many times slower. Of all that C2 may still
+ * fold, a seeder later hides each static whose value it does not know to be that of a clean JVM.
  */
 final class Folding {
   private static final String[] INTERNAL_PACKAGES = {
@@ -29,32 +29,11 @@ final class Folding {
     "jdk/incubator/vector/"
   };
 
-  /** Handles, the internals' own objects, and offsets. */
-  private static final String[] DESCRIPTORS = {
-    "Ljava/lang/invoke/",
-    "Ljava/lang/foreign/",
-    "Ljava/util/concurrent/atomic/AtomicIntegerFieldUpdater;",
-    "Ljava/util/concurrent/atomic/AtomicLongFieldUpdater;",
-    "Ljava/util/concurrent/atomic/AtomicReferenceFieldUpdater;",
-    "Ljdk/internal/access/",
-    "Ljdk/internal/misc/ScopedMemoryAccess;",
-    "Ljdk/internal/misc/Unsafe;",
-    "Lsun/misc/Unsafe;",
-    "J"
-  };
+  /** The JDK makes some handles on their first use. */
+  private static final String[] HANDLES = {"Ljava/lang/invoke/", "Ljava/lang/foreign/"};
 
-  /** Its classes also keep an {@code int} for where an array's elements lie. */
-  private static final String[] WITH_SCALES = {"java/util/concurrent/"};
-
-  /** {@code byte.class} is a static there. C2's vector intrinsics crash unless it is a constant. */
-  private static final String[] WITH_PRIMITIVE_CLASSES = {
-    "java/lang/Byte",
-    "java/lang/Short",
-    "java/lang/Integer",
-    "java/lang/Long",
-    "java/lang/Float",
-    "java/lang/Double"
-  };
+  /** These are never published, so to fold one would only cost a second compile. */
+  private static final String[] PRIVATE_KINDS = {"Ljava/lang/String;", "Ljava/lang/Boolean;"};
 
   private Folding() {}
 
@@ -78,36 +57,16 @@ final class Folding {
     Word name = p.load(holder, VmTables.offset("Klass::_name"));
     Word descriptor =
         p.load(p.load(field, Unpublished.CI_FIELD_DESCRIPTOR), Unpublished.CI_SUBJECT);
-    Label isInt = p.label();
-    Label isClass = p.label();
     jumpIfStarts(p, name, INTERNAL_PACKAGES, done);
-    jumpIfStarts(p, descriptor, DESCRIPTORS, done);
-    jumpIfStarts(p, descriptor, new String[] {"I"}, isInt);
-    jumpIfStarts(p, descriptor, new String[] {"Ljava/lang/Class;"}, isClass);
-    p.jump(hide);
-    p.mark(isClass);
-    if (hasVectors()) {
-      jumpIfStarts(p, name, WITH_PRIMITIVE_CLASSES, done);
-    }
-    p.jump(hide);
-    p.mark(isInt);
-    jumpIfStarts(p, name, WITH_SCALES, done);
+    jumpIfStarts(p, descriptor, HANDLES, done);
+    p.store(field, Unpublished.CI_FIELD_IS_STABLE, Word.ZERO, 1);
+    jumpIfStarts(p, descriptor, PRIVATE_KINDS, hide);
+    p.jumpUnlessZero(p.and(p.load(field, Unpublished.CI_FIELD_ACCESS, 2), Modifier.FINAL), done);
     p.mark(hide);
     p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ZERO, 1);
-    p.store(field, Unpublished.CI_FIELD_IS_STABLE, Word.ZERO, 1);
     p.mark(done);
     p.give(Word.ZERO);
     new Detours().redirectIn(original, p.finish(), "_ZN7ciFieldC1E", "_ZN7ciFieldC2E");
-  }
-
-  /** {@code findModule} would load the JDK's classes for streams on our thread. */
-  private static boolean hasVectors() {
-    for (Module module : ModuleLayer.boot().modules()) {
-      if (module.getName().equals("jdk.incubator.vector")) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static void jumpIfStarts(Procedure p, Word symbol, String[] prefixes, Label target) {

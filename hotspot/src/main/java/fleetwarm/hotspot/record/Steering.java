@@ -28,8 +28,6 @@ public final class Steering {
   static void prepare() {
     // What C2 finds out about callees that it does not inline has no dependency.
     VmFlags.set("EstimateArgEscape", 0);
-    // It makes a new string where an empty builder gives the literal.
-    VmFlags.set("OptimizeStringConcat", 0);
     // It takes a box from the JDK's caches to hold the number that it was asked for.
     VmFlags.set("EliminateAutoBox", 0);
     // The JVM's library may be out of a short call's reach in another process.
@@ -38,6 +36,7 @@ public final class Steering {
     // objects do not escape. That changes no instruction, so all shared code says it.
     Raw.UNSAFE.putByteVolatile(null, MAY_WALK_HEAP, (byte) 1);
     Folding.restrict();
+    Joining.install();
     Processor.deny(Processor.setOf(UNCOMMON));
   }
 

@@ -17,9 +17,16 @@ public final class CleanValues {
   static final String[] TABLE =
       """
       *.$assertionsDisabled 1
+      java.lang.Character$CharacterCache.cache [128
+      java.lang.Integer$IntegerCache.cache [256
+      java.lang.Integer$IntegerCache.high 127
+      java.lang.Long$LongCache.cache [256
       java.lang.Math.negativeZeroDoubleBits -9223372036854775808
       java.lang.Math.negativeZeroFloatBits -2147483648
+      java.lang.String.COMPACT_STRINGS 1
       java.lang.StringConcatHelper$StringConcatBase.coder 0,1
+      java.lang.StringUTF16.HI_BYTE_SHIFT 0
+      java.lang.StringUTF16.LO_BYTE_SHIFT 8
       java.lang.foreign.ValueLayout.* jdk.internal.foreign.layout.ValueLayouts$Of*
       java.lang.invoke.*ViewVarHandle.be 0,1
       java.lang.invoke.DirectMethodHandle.crackable 0,1
@@ -45,6 +52,16 @@ public final class CleanValues {
       java.lang.invoke.VarHandle.methodHandleTable [31
       java.lang.invoke.VarHandle.methodTypeTable [5
       java.lang.invoke.VarHandleByteArrayBase.BE 0
+      java.nio.Bits.UNALIGNED 1
+      java.nio.Buffer.IOOBE_FORMATTER jdk.internal.util.Preconditions$4
+      java.nio.ByteOrder.NATIVE_ORDER java.nio.ByteOrder
+      java.nio.Direct*Buffer*.UNALIGNED 1
+      java.nio.charset.StandardCharsets.* sun.nio.cs.*
+      java.util.ImmutableCollections.EMPTY java.lang.Object
+      java.util.stream.StreamOpFlag.*MASK* 32,85,170,16777248,83886271,251658495
+      java.util.stream.StreamOpFlag.INITIAL_OPS_VALUE 255
+      java.util.stream.StreamOpFlag.IS_* 1,4,16,64,16777216,67108864
+      java.util.stream.StreamOpFlag.NOT_* 2,8,32,128
       jdk.internal.foreign.HeapMemorySegmentImpl.MAX_ALIGN_BYTE_ARRAY 1
       jdk.internal.foreign.HeapMemorySegmentImpl.MAX_ALIGN_SHORT_ARRAY 2
       jdk.internal.foreign.HeapMemorySegmentImpl.MAX_ALIGN_INT_ARRAY 4
@@ -72,6 +89,8 @@ public final class CleanValues {
       jdk.internal.util.HexDigits.DIGITS [256
       jdk.internal.util.Preconditions.*_FORMATTER jdk.internal.util.Preconditions$4
       jdk.internal.vm.ContinuationSupport.SUPPORTED 1
+      sun.misc.Unsafe.MEMORY_ACCESS_OPTION sun.misc.Unsafe$MemoryAccessOption
+      sun.misc.Unsafe.MEMORY_ACCESS_WARNED_BASE java.lang.Class
       """
           .replace('\n', ' ')
           .split(" ", 0);

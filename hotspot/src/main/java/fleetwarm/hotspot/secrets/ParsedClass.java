@@ -80,6 +80,12 @@ final class ParsedClass {
       return at < 0 ? 0 : reader.readInt(at + 4);
     }
 
+    /** Tells whether a method returns at once, with nothing or with false. */
+    boolean doesNothing() {
+      return (codeLength() == 1 && reader.readByte(codeStart()) == Opcodes.RETURN)
+          || (codeLength() == 2 && reader.readByte(codeStart()) == Opcodes.ICONST_0);
+    }
+
     private int codeStart() {
       return attribute(start + 6, "Code") + 8;
     }

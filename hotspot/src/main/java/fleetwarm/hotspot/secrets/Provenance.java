@@ -74,9 +74,17 @@ public final class Provenance {
     if (isMadeForASite(type)) {
       return new Wording(this, type).strangerIn(method) == null;
     }
+    if (isEvent(type) && method.doesNothing()) {
+      return true; // What the VM gives such a class while JFR is off.
+    }
     ParsedClass original = original(type);
     Member before = original == null ? null : original.method(method.name(), method.descriptor());
     return before != null && method.hasInstructionsOf(before);
+  }
+
+  private static boolean isEvent(@Nullable Class<?> type) {
+    return type != null
+        && (type.getName().equals("jdk.internal.event.Event") || isEvent(type.getSuperclass()));
   }
 
   private static boolean isMadeForASite(Class<?> type) {

@@ -4,12 +4,15 @@ import static org.objectweb.asm.Opcodes.ACC_ENUM;
 
 import fleetwarm.hotspot.secrets.ParsedClass.Member;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which values of any class are public: by the operator's word, or by its class file. */
 public final class Publicity {
   private final Patterns patterns;
   private final Provenance provenance;
+  private final Map<Class<?>, Map<String, Making>> makings = new WeakHashMap<>();
 
   /** The operator's patterns name classes, or fields as {@code CLASS.FIELD}; * is a wildcard. */
   public Publicity(ClassFiles files, List<String> operatorPatterns) {
@@ -49,6 +52,16 @@ public final class Publicity {
       }
     }
     return false;
+  }
+
+  /** What the class file says of a static's value. */
+  public Making makingOf(Class<?> holder, String field, String descriptor) {
+    Map<String, Making> known = makings.get(holder);
+    if (known == null) {
+      known = Initializer.read(holder, provenance);
+      makings.put(holder, known);
+    }
+    return known.getOrDefault(field + descriptor, Making.UNKNOWN);
   }
 
   /** Shares this one's class files, and lets the classes travel that the operator has named. */

@@ -30,6 +30,9 @@ final class Wording {
                   + " eventConfiguration startTime duration begin end commit shouldCommit isEnabled")
               .split(" "));
 
+  /** The type of a field that JFR adds to each class of events. It is seldom loaded. */
+  private static final String EVENTS_SETTINGS = "jdk/jfr/internal/event/EventConfiguration";
+
   /** Generators number what they make. Longer numbers may be anything. */
   private static final int MOST_DIGITS = 3;
 
@@ -152,7 +155,9 @@ final class Wording {
   }
 
   private boolean isKnownClass(String name) {
-    if (name.equals(file.name()) || (original != null && original.mentions(name))) {
+    if (name.equals(file.name())
+        || name.equals(EVENTS_SETTINGS)
+        || (original != null && original.mentions(name))) {
       return true;
     }
     Class<?> named = provenance.resolve(type, name);

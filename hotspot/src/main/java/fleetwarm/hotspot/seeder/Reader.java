@@ -101,7 +101,7 @@ final class Reader implements Runnable {
     }
     try (Tap tap = new Tap()) {
       opened = tap;
-      Tripwires.layForStatics(setup.instrumentation());
+      Tripwires.layForStatics();
       read(tap);
     } catch (OutOfMemoryError e) {
       starved = true;
@@ -132,13 +132,15 @@ final class Reader implements Runnable {
       int untraced = Tap.lastCompile();
       Sweep sweep = new Sweep();
       int sweeps = 0;
+      long trips = Tripwires.trips();
       long startNs = System.nanoTime();
       long proxiesNs = startNs;
       for (long lastNs = startNs; tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
         boolean finishes = finishing; // Read first, as no request to start over comes after it.
         boolean draining = drains; // Likewise.
-        if (startsOver) {
+        if (startsOver || trips != Tripwires.trips()) {
+          trips = Tripwires.trips(); // Instances will drop what folds a static that is located.
           startsOver = false;
           untraced = Tap.lastCompile();
           sweep = new Sweep();

@@ -109,6 +109,14 @@ public final class Unpublished {
   public static final int STATE_STACK_START = 0x10;
   public static final int STATE_STACK_DEPTH = 0x20;
   public static final int NODE_INPUTS = 0x8;
+  public static final int NODE_FLAGS = 0x30;
+  public static final int NODE_IS_CONSTANT = 0x10;
+  public static final int TYPE_CONSTANT = 0x30;
+
+  /** Of a {@code StringConcat}. */
+  public static final int CHAIN_OPERANDS = 0x20;
+
+  public static final int CHAIN_MODES = 0x28;
   public static final int COMPILE_ENV = 0x168;
   public static final int ENV_FACTORY = 0x38;
   public static final int ENV_TASK = 0x70;
@@ -134,6 +142,7 @@ public final class Unpublished {
   public static final int CI_FIELD_DESCRIPTOR = 0x18;
   public static final int CI_FIELD_OFFSET = 0x28;
   public static final int CI_FIELD_IS_CONSTANT = 0x2C;
+  public static final int CI_FIELD_BYTES = 0x50;
 
   public static final int REBUILDER_BYTES = 0x60;
   public static final int REBUILDER_TABLES = 0x8;

@@ -150,7 +150,7 @@ public final class VmField {
     return holder.mirror().getName() + "." + name();
   }
 
-  private long status() {
+  long status() {
     return Raw.word(holder.klass + Unpublished.CLASS_FIELD_STATUS) + BYTES + index;
   }
 

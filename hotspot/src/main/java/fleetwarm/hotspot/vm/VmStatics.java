@@ -5,21 +5,20 @@ import fleetwarm.hotspot.machine.VmTables;
 import java.lang.ref.Reference;
 
 /**
- * Whether a class's static finals can be trusted to keep their values. To overwrite one, the
- * service must first ask the VM where it lies, through JNI or through reflection and {@code
- * Unsafe}.
+ * Whether a static final can be trusted to keep its value. To overwrite one, the service must first
+ * ask the VM where it lies, through JNI or through reflection and {@code Unsafe}.
  *
- * <p>Two marks stand in spare bits of the status of the class's first field. Whoever sets one then
- * reads the other, so of a check and an asker at least one sees the other.
+ * <p>Two marks stand in spare bits of each field's status. Whoever sets one then reads the other,
+ * so of a check and an asker at least one sees the other.
  */
 public final class VmStatics {
-  /** The service has asked where one of them lies. */
+  /** The service has asked where it lies. */
   public static final int LOCATED = 0x40;
 
-  /** A verdict, and so shared code, may rest on one's value. */
+  /** A verdict, and so shared code, may rest on its value. */
   public static final int TRUSTED = 0x80;
 
-  /** Where the marks are in a class's table of statuses. */
+  /** Where the first field's marks are in a class's table of statuses. */
   public static final long MARKS = VmTables.offset("Array<u1>::_data");
 
   private static final long NATIVE_IDS = VmTables.offset("InstanceKlass::_jni_ids");
@@ -30,39 +29,24 @@ public final class VmStatics {
   private static final long PUBLIC_FIELDS =
       Raw.UNSAFE.objectFieldOffset(LISTS, "declaredPublicFields");
 
-  private static volatile boolean hasUnmarked;
-
   private VmStatics() {}
 
-  /** Says that {@code Unsafe} was asked for some static before anything marked its class. */
-  public static void noteUnmarked() {
-    hasUnmarked = true;
-  }
-
-  /** Marks a class as located if it has given out its fields, which {@code Unsafe} asks for. */
+  /** Marks a class's fields as located if it has given them out, which {@code Unsafe} asks for. */
   public static void markIfReflectedOn(Class<?> type) {
     if (!type.isArray() && !type.isPrimitive() && gaveOutFields(type)) {
       long statuses = statusesOf(type);
-      if (Raw.i4(statuses) > 0) {
-        Raw.UNSAFE.getAndBitwiseOrByte(null, statuses + MARKS, (byte) LOCATED);
+      for (int i = 0; i < Raw.i4(statuses); i++) {
+        Raw.UNSAFE.getAndBitwiseOrByte(null, statuses + MARKS + i, (byte) LOCATED);
       }
     }
   }
 
-  /** Marks a class that has a static as trusted, unless the service may overwrite one. */
-  public static boolean trust(Class<?> holder) {
-    // Libraries list the fields of many of the JDK's classes, whose statics much code folds.
-    boolean hasTrace = hasUnmarked && holder.getClassLoader() != null && gaveOutFields(holder);
-    long marks = statusesOf(holder) + MARKS;
-    return !hasTrace
-        && !isLocated(holder)
+  /** Marks a static as trusted, unless the service may overwrite it. */
+  public static boolean trust(VmField field) {
+    long marks = field.status();
+    return Raw.word(field.holder.klass + NATIVE_IDS) == 0
+        && (Raw.UNSAFE.getByteVolatile(null, marks) & LOCATED) == 0
         && (Raw.UNSAFE.getAndBitwiseOrByte(null, marks, (byte) TRUSTED) & LOCATED) == 0;
-  }
-
-  /** Tells whether anybody is known to have asked for a static of a class that has one. */
-  public static boolean isLocated(Class<?> holder) {
-    return (Raw.UNSAFE.getByteVolatile(null, statusesOf(holder) + MARKS) & LOCATED) != 0
-        || Raw.word(VmClass.addressOf(holder) + NATIVE_IDS) != 0;
   }
 
   private static long statusesOf(Class<?> type) {

@@ -1,0 +1,226 @@
+package fleetwarm.hotspot.record;
+
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmProcedure;
+
+/**
+ * The hooks that let C2 join strings fast, although shared code takes no text for constant. A
+ * service can overwrite a literal unseen, and the bytes of a concatenation's own pieces too.
+ */
+final class Joining {
+  private static final String PHASE = "_ZN15PhaseStringOpts";
+  private static final String REPLACE = PHASE + "21replace_string_concatEP12StringConcat";
+  private static final String COPY = PHASE + "11copy_stringER8GraphKitP4NodeS3_S3_S3_";
+
+  // What a chain of a builder's calls does with each of its operands.
+  private static final Word STRING = Word.of(0);
+  private static final Word INT = Word.of(1);
+  private static final Word CHAR = Word.of(2);
+  private static final Word FIRST_STRING = Word.of(3);
+
+  private static final long ELEMENTS = VmTables.offset("GrowableArray<int>::_data");
+
+  private final Detours detours = new Detours();
+
+  private Joining() {}
+
+  /** Only during a {@link Pause}. */
+  static void install() {
+    // The end of "testb $IS_CONSTANT, FLAGS(node)", and the start of a far "je".
+    int test = Unpublished.NODE_FLAGS | Unpublished.NODE_IS_CONSTANT << 8 | 0x840F << 16;
+    Hooks.requireUse(Symbols.find(COPY), test);
+    Joining hooks = new Joining();
+    hooks.loadTexts();
+    hooks.leaveChainsThatMayBeEmpty();
+    hooks.foldLengthsOfPieces();
+  }
+
+  /**
+   * C2 replaces a chain of a builder's calls by one allocation, and builds constant strings into
+   * that code. So while it does, their nodes do not say that they are constants.
+   */
+  private void loadTexts() {
+    long copy = Libjvm.symbol(COPY);
+    Procedure c = new Procedure();
+    Word flags = disguise(c, c.argument(2));
+    Word end =
+        c.call(
+            copy,
+            c.argument(0),
+            c.argument(1),
+            c.argument(2),
+            c.argument(3),
+            c.argument(4),
+            c.argument(5));
+    restore(c, c.argument(2), flags);
+    c.give(end);
+    detours.redirectIn(copy, c.finish(), PHASE + "12int_getChars");
+
+    // It calls itself for each operand, so that its frames remember them. The third is an index.
+    Procedure p = new Procedure();
+    Label last = p.label();
+    Label other = p.label();
+    Word chain = p.argument(1);
+    Word index = p.argument(2);
+    p.jumpIf(index, Test.NOT_BELOW, p.load(chain, Unpublished.CHAIN_MODES, 4), last);
+    jumpUnlessString(p, modeAt(p, chain, index), other);
+    Word node = operandAt(p, chain, index);
+    Word before = disguise(p, node);
+    p.call(p.start(), p.argument(0), chain, p.add(index, 1));
+    restore(p, node, before);
+    p.give(Word.ZERO);
+    p.mark(other);
+    p.give(p.call(p.start(), p.argument(0), chain, p.add(index, 1)));
+    p.mark(last);
+    p.give(p.call(Libjvm.symbol(REPLACE), p.argument(0), chain));
+    Procedure first = new Procedure();
+    first.give(first.call(p.finish(), first.argument(0), first.argument(1), Word.ZERO));
+    detours.redirectIn(Libjvm.symbol(REPLACE), first.finish(), PHASE + "C1E");
+  }
+
+  /** Gives the flags that it had. */
+  private static Word disguise(Procedure p, Word node) {
+    Word flags = p.load(node, Unpublished.NODE_FLAGS, 1);
+    p.store(node, Unpublished.NODE_FLAGS, p.and(flags, ~Unpublished.NODE_IS_CONSTANT), 1);
+    return flags;
+  }
+
+  private static void restore(Procedure p, Word node, Word flags) {
+    Word now = p.load(node, Unpublished.NODE_FLAGS, 1);
+    p.store(node, Unpublished.NODE_FLAGS, p.or(now, p.and(flags, Unpublished.NODE_IS_CONSTANT)), 1);
+  }
+
+  /**
+   * An empty builder gives the literal, where C2 would make a new string. So a chain stays as it is
+   * written unless it has a number, a character or a constant text. So does one with a null.
+   */
+  private void leaveChainsThatMayBeEmpty() {
+    long original = Libjvm.symbol(PHASE + "15build_candidateEP18CallStaticJavaNode");
+    Procedure p = new Procedure();
+    Label leave = p.label();
+    Label fills = p.label();
+    Label done = p.label();
+    Word chain = p.call(original, p.argument(0), p.argument(1));
+    p.jumpIfZero(chain, leave);
+    Word result = p.variable(Word.ZERO);
+    Word index = p.variable(Word.of(-1));
+    Label next = p.here();
+    p.set(index, p.add(index, 1));
+    p.jumpIf(index, Test.NOT_BELOW, p.load(chain, Unpublished.CHAIN_MODES, 4), done);
+    Word mode = modeAt(p, chain, index);
+    p.jumpIf(mode, Test.EQUAL, INT, fills);
+    p.jumpIf(mode, Test.EQUAL, CHAR, fills);
+    jumpUnlessString(p, mode, next);
+    Word node = operandAt(p, chain, index);
+    p.jumpIf(p.load(node, 0), Test.UNEQUAL, Word.of(RecordReader.kind("8ConPNode")), next);
+    Word type = p.call(Libjvm.symbol("_ZNK8TypeNode11bottom_typeEv"), node);
+    p.jumpIf(p.load(type, 0), Test.UNEQUAL, Word.of(RecordReader.kind("11TypeInstPtr")), leave);
+    Word view = p.load(type, Unpublished.TYPE_CONSTANT);
+    p.jumpIfZero(p.call(inVm(length()), view), next);
+    p.mark(fills);
+    p.set(result, chain);
+    p.jump(next);
+    p.mark(done);
+    p.give(result);
+    p.mark(leave);
+    p.give(Word.ZERO);
+    detours.redirectIn(original, p.finish(), PHASE + "C1E");
+  }
+
+  /**
+   * A concatenation keeps its pieces in strings of its own, which it never hands out. So C2 may
+   * fold which array holds the bytes of a string that is no literal, and their encoding.
+   */
+  private void foldLengthsOfPieces() {
+    String fold = "_ZN4Type24make_constant_from_fieldEP";
+    long original = Libjvm.symbol(fold + "10ciInstanceib9BasicType");
+    Procedure p = new Procedure();
+    Label other = p.label();
+    Label folds = p.label();
+    Word view = p.argument(0);
+    Word offset = p.low(p.argument(1), 4);
+    Word type = p.call(Libjvm.symbol("_ZN8ciObject5klassEv"), view);
+    Word string = Word.of(VmClass.addressOf(String.class));
+    p.jumpIf(p.load(type, Unpublished.CI_SUBJECT), Test.UNEQUAL, string, other);
+    p.jumpIf(offset, Test.EQUAL, offsetOf("coder"), folds);
+    p.jumpIf(offset, Test.UNEQUAL, offsetOf("value"), other);
+    p.mark(folds);
+    p.jumpUnlessZero(p.call(inVm(isLiteral()), view), other);
+    long find = Libjvm.symbol("_ZN15ciInstanceKlass19get_field_by_offsetEib");
+    Word field = p.buffer(Unpublished.CI_FIELD_BYTES);
+    Word hidden = p.call(find, type, offset, Word.ZERO);
+    p.call(Native.function("memcpy"), field, hidden, Word.of(Unpublished.CI_FIELD_BYTES));
+    p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ONE, 1);
+    p.store(field, Unpublished.CI_FIELD_IS_STABLE, Word.ZERO, 1);
+    long ofField = Libjvm.symbol(fold + "7ciFieldP10ciInstance9BasicTypeb");
+    p.give(p.call(ofField, field, view, p.argument(3), p.argument(2)));
+    p.mark(other);
+    p.give(p.call(original, view, offset, p.argument(2), p.argument(3)));
+    detours.redirectIn(original, p.finish(), "_ZNK8LoadNode5ValueE");
+  }
+
+  private static long length() {
+    return Libjvm.symbol("_ZN16java_lang_String11utf8_lengthEP7oopDesc");
+  }
+
+  /** Takes a string. A class that has a literal keeps the symbol of its text. */
+  private static long isLiteral() {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    Word string = p.argument(0);
+    Word symbol =
+        p.call(Libjvm.symbol("_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc"), string);
+    p.jumpIfZero(symbol, no);
+    Word interned = p.call(Libjvm.symbol("_ZN11StringTable6lookupEP6Symbol"), symbol);
+    p.call(Libjvm.symbol("_ZN6Symbol18decrement_refcountEv"), symbol);
+    p.jumpIf(interned, Test.UNEQUAL, string, no);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** For a compiler's thread: calls a function that does not block, with the object of a view. */
+  private static long inVm(long function) {
+    Procedure p = new Procedure();
+    Word thread = p.call(Libjvm.symbol("_ZN18ThreadLocalStorage6threadEv"));
+    VmProcedure.enterVm(p, thread);
+    Word handle = p.and(p.load(p.argument(0), Unpublished.CI_SUBJECT), ~3);
+    Word result = p.call(function, p.load(handle, 0));
+    VmProcedure.leaveVm(p, thread);
+    p.give(result);
+    return p.finish();
+  }
+
+  private static Word offsetOf(String field) {
+    return Word.of(Raw.UNSAFE.objectFieldOffset(String.class, field));
+  }
+
+  private static Word modeAt(Procedure p, Word chain, Word index) {
+    return p.load(
+        p.add(p.load(chain, Unpublished.CHAIN_MODES + ELEMENTS), p.shift(index, 2)), 0, 4);
+  }
+
+  private static Word operandAt(Procedure p, Word chain, Word index) {
+    Word inputs = p.load(p.load(chain, Unpublished.CHAIN_OPERANDS), Unpublished.NODE_INPUTS);
+    return p.load(p.add(inputs, p.shift(index, 3)), 0);
+  }
+
+  private static void jumpUnlessString(Procedure p, Word mode, Label target) {
+    Label string = p.label();
+    p.jumpIf(mode, Test.EQUAL, STRING, string);
+    p.jumpIf(mode, Test.UNEQUAL, FIRST_STRING, target);
+    p.mark(string);
+  }
+}

@@ -1,0 +1,172 @@
+package fleetwarm.hotspot.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.secrets.KnownFiles;
+import fleetwarm.hotspot.secrets.Publicity;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmField;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Judges a library's statics, as they are and as a service could have overwritten them. */
+class StaticsTest {
+  @AutoClose("release")
+  private final Vm vm = new Vm(new Loaders());
+
+  private final Statics statics =
+      new Statics(new Publicity(new KnownFiles(), List.of()), new Layouts(vm));
+
+  enum Side {
+    LEFT,
+    RIGHT
+  }
+
+  static final class Library {
+    static final boolean SETTING = Boolean.getBoolean("absent");
+    static final VarHandle FIELD = find(Library.class, "first");
+    static final VarHandle OTHER_FIELD = find(Library.class, "second");
+    static final VarHandle IF_OFFERED = SETTING ? null : find(Library.class, "first");
+    static final VarHandle CHOSEN_FIELD = find(Library.class, SETTING ? "first" : "second");
+    static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Object[].class);
+    static final VarHandle OTHER_ELEMENT = MethodHandles.arrayElementVarHandle(long[].class);
+    static final VarHandle VIEW =
+        MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle OTHER_VIEW =
+        MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    static final VarHandle CHOSEN_VIEW =
+        MethodHandles.byteArrayViewVarHandle(
+            int[].class, SETTING ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN);
+    static final Object UPDATER =
+        AtomicReferenceFieldUpdater.newUpdater(Library.class, Object.class, "first");
+    static final MethodHandle METHOD = findMethod(Math.class, "abs");
+    static final MethodHandle OTHER_METHOD = findMethod(Math.class, "negateExact");
+    static final MethodHandle BOUND = MethodHandles.insertArguments(METHOD, 0, 7391);
+    static final long OFFSET = Raw.UNSAFE.objectFieldOffset(Library.class, "first");
+    static final long OTHER_OFFSET = Raw.UNSAFE.objectFieldOffset(Library.class, "second");
+    static final long BASE = Raw.UNSAFE.arrayBaseOffset(Object[].class);
+    static final long LIKE_AN_OFFSET = read(Library.class, "first");
+    static final int[] TABLE = new int[1000];
+    static final char[] DIGITS = "0123".toCharArray();
+    static final Side[] SIDES = Side.values();
+    static final int[] BY_SIDE = new int[Side.values().length];
+    static final int[] SIZED = new int[SETTING ? 1 : 2];
+    static final Object LIST = new ArrayList<>();
+    static final Object IF_SET = SETTING ? null : new ArrayList<>();
+    static final Object PICKED = SETTING ? new Object() : new ArrayList<>();
+    static final Object MADE_ELSEWHERE = List.of();
+    static final IntSupplier LAMBDA = () -> 1;
+
+    static final Object IN_A_BLOCK;
+    static final Object UNLESS_IT_FAILS;
+
+    static {
+      Object made;
+      try {
+        made = new ArrayList<>(Integer.getInteger("absent", 1));
+      } catch (IllegalArgumentException e) {
+        made = new Object();
+      }
+      UNLESS_IT_FAILS = made;
+      try {
+        IN_A_BLOCK = new ArrayList<>();
+      } catch (RuntimeException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    volatile Object first;
+    volatile Object second;
+
+    static long read(Class<?> owner, String name) {
+      return Raw.UNSAFE.objectFieldOffset(owner, name);
+    }
+
+    static VarHandle find(Class<?> type, String name) {
+      try {
+        return MethodHandles.lookup().findVarHandle(type, name, Object.class);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    static MethodHandle findMethod(Class<?> type, String name) {
+      try {
+        MethodType ofInt = MethodType.methodType(int.class, int.class);
+        return MethodHandles.lookup().findStatic(type, name, ofInt);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  @BeforeAll
+  static void initialize() throws Exception {
+    MethodHandles.lookup().ensureInitialized(Library.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FIELD, VALUE, OTHER_FIELD",
+    "IF_OFFERED, VALUE, OTHER_FIELD",
+    "ELEMENT, VALUE, OTHER_ELEMENT",
+    "OTHER_ELEMENT, VALUE, VIEW",
+    "VIEW, VALUE, OTHER_VIEW",
+    "OTHER_VIEW, VALUE, VIEW",
+    "UPDATER, VALUE, OTHER_FIELD",
+    "METHOD, VALUE, OTHER_METHOD",
+    "OFFSET, VALUE, OTHER_OFFSET",
+    "BASE, VALUE, OFFSET",
+    "TABLE, SHAPE, SIZED",
+    "DIGITS, SHAPE, TABLE",
+    "SIDES, SHAPE, TABLE",
+    "BY_SIDE, SHAPE, TABLE",
+    "LIST, SHAPE, MADE_ELSEWHERE",
+    "IN_A_BLOCK, SHAPE, MADE_ELSEWHERE",
+    "LAMBDA, SHAPE, LIST",
+  })
+  void staticThatItsFileFixes_isShown_onlyWithThatValue(String name, Level level, String other) {
+    assertThat(levelOf(name, name)).isEqualTo(level);
+    assertThat(levelOf(name, other)).isEqualTo(Level.PRIVATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SETTING",
+        "CHOSEN_FIELD",
+        "CHOSEN_VIEW",
+        "BOUND",
+        "LIKE_AN_OFFSET",
+        "SIZED",
+        "IF_SET",
+        "PICKED",
+        "UNLESS_IT_FAILS",
+        "MADE_ELSEWHERE"
+      })
+  void staticThatASettingMayChoose_isPrivate(String name) {
+    assertThat(levelOf(name, name)).isEqualTo(Level.PRIVATE);
+  }
+
+  private Level levelOf(String name, String withValueOf) {
+    VmField field = vm.classOf(Library.class).field(name);
+    Object value = vm.classOf(Library.class).field(withValueOf).read(Library.class);
+    return value instanceof VmField.Bits bits
+        ? statics.ofNumber(field, bits.value())
+        : statics.ofReference(field, value);
+  }
+}
