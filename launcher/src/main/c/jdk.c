@@ -85,8 +85,8 @@ static Obstacle obstacle_in_path(const char *agent) {
 
 // The JVM would stop in an installation whose copying was broken off.
 static Obstacle missing_file(const char *home) {
-  const char *const *name =
-      ITEMS("conf/java.options", "conf/seeder.options", "lib/hotspot/lengths");
+  const char *const *name = ITEMS("conf/java.options", "conf/profile.options",
+                                  "conf/seeder.options", "lib/hotspot/lengths");
   for (; *name; name++) {
     const char *path = format("%s/%s", home, *name);
     if (!is_readable_file(path)) return OBSTACLE("the installation lacks a file", path);

@@ -45,6 +45,7 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (lacks_agents_module(jvm)) ADD(command, ADD_AGENTS_MODULE);
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
+  if (own->may_seed) ADD(command, format("@%s/conf/profile.options", home));
   if (*own->aot) add_aot_cache(command, own->aot, jdk, jvm);
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.

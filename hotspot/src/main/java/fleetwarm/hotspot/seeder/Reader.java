@@ -7,16 +7,19 @@ import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Receivers;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
+import fleetwarm.hotspot.seeder.Schedule.Stage;
+import fleetwarm.hotspot.seeder.Settling.Phase;
 import fleetwarm.hotspot.vm.Loaders;
-import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.io.File;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Reader implements Runnable {
   /** An entry, and HotSpot's number for its compile. */
   record Finished(Entry entry, int compileId) {}
-
-  /** Each try hides all that it meets, but the next may get further and meet more. */
-  private static final int MAX_RECOMPILES = 6;
 
   private static final int IDLE_MS = 250;
   private static final long SWEEP_NS = 2_000_000_000L;
@@ -46,7 +46,7 @@ final class Reader implements Runnable {
   /** Whether C2 has compiled a method that is not the JDK's. */
   volatile boolean sawServiceCode;
 
-  /** Whether the thread ended because all that is hot was compiled. */
+  /** Whether all that is hot has been compiled since the thread was told to finish. */
   volatile boolean complete;
 
   /** Asks for all that is hot to be compiled. This thread clears it when that is, and goes on. */
@@ -59,9 +59,10 @@ final class Reader implements Runnable {
   private final Runnable wake;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
   private final Loaders loaders = new Loaders();
-  private final Replacements replacements = new Replacements();
-  private LongMap<Integer> recompiles = new LongMap<>();
+  private final List<Finished> withheld = new ArrayList<>();
   private volatile boolean finishing;
+  private volatile boolean hasHeldC2;
+  private volatile boolean hasMoreToCome = true;
   private volatile long finishByNs;
   private volatile @Nullable Tap opened;
 
@@ -70,8 +71,14 @@ final class Reader implements Runnable {
     this.wake = wake;
   }
 
-  static boolean isC2Busy() {
-    return Steering.backlog() > 0;
+  /** Whether it is still profiling, or has yet to ask for some of the code. */
+  boolean hasMoreToCome() {
+    return hasMoreToCome;
+  }
+
+  /** Whether hot methods lack code because C2 was made to wait. */
+  boolean hasHeldC2() {
+    return hasHeldC2;
   }
 
   boolean isFinishing() {
@@ -99,10 +106,12 @@ final class Reader implements Runnable {
       setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
       return;
     }
-    try (Tap tap = new Tap()) {
+    try (Profiling profiling = new Profiling(setup.log());
+        Tap tap = new Tap()) {
       opened = tap;
+      Receivers.install();
       Tripwires.layForStatics();
-      read(tap);
+      read(tap, profiling);
     } catch (OutOfMemoryError e) {
       starved = true;
     } catch (RuntimeException | LinkageError e) {
@@ -114,10 +123,12 @@ final class Reader implements Runnable {
         setup.log().println("fleetwarm: " + e);
         setup.unable().accept(e.getClass().getName());
       }
+    } finally {
+      hasMoreToCome = false;
     }
   }
 
-  private void read(Tap tap) {
+  private void read(Tap tap, Profiling profiling) {
     Session session = new Session(setup, loaders, new Places());
     try {
       Probe.run(tap, session);
@@ -129,58 +140,62 @@ final class Reader implements Runnable {
       }
       session = session.renewedIfStale();
       ClassWatch classes = new ClassWatch(setup);
-      int untraced = Tap.lastCompile();
-      Sweep sweep = new Sweep();
-      int sweeps = 0;
+      Schedule schedule = new Schedule(profiling);
       long trips = Tripwires.trips();
-      long startNs = System.nanoTime();
-      long proxiesNs = startNs;
-      for (long lastNs = startNs; tap.isOpen() && !isOverdue(); ) {
+      boolean wasFinishing = false;
+      boolean wasDraining = false;
+      long proxiesNs = System.nanoTime();
+      for (long lastNs = proxiesNs; tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
         boolean finishes = finishing; // Read first, as no request to start over comes after it.
         boolean draining = drains; // Likewise.
         if (startsOver || trips != Tripwires.trips()) {
           trips = Tripwires.trips(); // Instances will drop what folds a static that is located.
           startsOver = false;
-          untraced = Tap.lastCompile();
-          sweep = new Sweep();
-          recompiles = new LongMap<>();
-          sweeps = 0;
-          startNs = System.nanoTime();
+          schedule = schedule.anew();
+          wasFinishing = false;
+          wasDraining = false;
         }
+        if ((finishes && !wasFinishing) || (draining && !wasDraining)) {
+          profiling.end();
+          schedule.beginSweep();
+        }
+        wasFinishing = finishes;
+        wasDraining = draining;
+        Phase before = profiling.phase();
+        profiling.look();
+        if (before == Phase.OPENING && profiling.phase() == Phase.PROFILING) {
+          withheld.clear();
+        }
+        handOver(profiling.phase());
         try {
-          // A compile that was past its parsing when the hooks went in ends unheard, a little
-          // later.
-          if (sweeps == 0 || (sweeps == 1 && System.nanoTime() - startNs > SWEEP_NS)) {
-            sweep.replaceUpTo(untraced, replacements, session.vm);
-            sweeps++;
+          schedule.advance(session.vm);
+          Stage stage = schedule.stage();
+          hasMoreToCome = stage != Stage.DONE || profiling.phase() != Phase.SETTLED;
+          hasHeldC2 = profiling.phase() == Phase.PROFILING || (hasHeldC2 && stage == Stage.HOT);
+          if (finishes && stage != Stage.HOT && !complete) {
+            complete = classes.lookAtAll();
           }
-          if ((finishes || draining) && isQuiet(lastNs)) {
-            sweep.replaceUpTo(untraced, replacements, session.vm);
-            if (!sweep.compileHot(session.vm)
-                && replacements.isEmpty()
-                && !isC2Busy()
-                && classes.lookAtAll()) {
-              if (finishes) {
-                complete = true;
-                return;
-              }
-              drains = false;
+          if ((finishes || draining) && stage == Stage.DONE && classes.lookAtAll()) {
+            if (finishes) {
+              return;
             }
-            lastNs = System.nanoTime();
+            wasDraining = false;
+            drains = false;
           }
-          replacements.askAgain(session.vm);
           session.vm.release();
-          boolean hasRecord = tap.await(finishing || draining ? 10 : IDLE_MS);
+          boolean hasRecord = tap.await(stage == Stage.DONE && !finishing ? IDLE_MS : 10);
           if (!classes.glance()) {
             tap.close();
+            profiling.close();
             watchUntilTheEnd(classes);
           } else if (hasRecord) {
             lastNs = System.nanoTime();
             session = session.renewedIfStale();
-            take(tap, session, untraced);
+            take(tap, session, schedule);
+            handOver(profiling.phase());
             if (lastNs - proxiesNs > SWEEP_NS && !Marking.isUnderWay()) {
-              sweep.keepProxiesApart(session.vm);
+              Sweep.keepProxiesApart(session.vm);
               proxiesNs = lastNs;
             }
             busyNs.addAndGet(System.nanoTime() - lastNs);
@@ -191,6 +206,7 @@ final class Reader implements Runnable {
           // The next record gets a new session.
         }
       }
+      handOver(profiling.phase() == Phase.OPENING ? Phase.SETTLED : profiling.phase());
       classes.lookAtAll();
     } finally {
       session.vm.release();
@@ -209,11 +225,20 @@ final class Reader implements Runnable {
     return finishing && (System.nanoTime() - finishByNs >= 0 || Steering.isStopped());
   }
 
-  private static boolean isQuiet(long lastRecordNs) {
-    return !isC2Busy() && System.nanoTime() - lastRecordNs > QUIET_NS;
+  /**
+   * Code from before a wait is dropped. It has fewer claims than what follows, so an instance would
+   * install it first, and keep it.
+   */
+  private void handOver(Phase phase) {
+    if (phase == Phase.OPENING || withheld.isEmpty()) {
+      return;
+    }
+    finished.addAll(withheld);
+    withheld.clear();
+    wake.run();
   }
 
-  private void take(Tap tap, Session session, int untraced) {
+  private void take(Tap tap, Session session, Schedule schedule) {
     Compilation compilation = tap.take(session.vm);
     if (compilation == null || OwnCode.has(compilation.method().holder.mirror())) {
       return;
@@ -225,28 +250,15 @@ final class Reader implements Runnable {
       sawServiceCode = true;
     }
     try {
-      if (compilation.id() <= untraced) {
-        compileAgain(compilation);
-        return;
+      if (schedule.hear(compilation)) {
+        withheld.add(new Finished(session.capturer.capture(compilation), compilation.id()));
+        refusals.shared(method.toString());
       }
-      finished.add(new Finished(session.capturer.capture(compilation), compilation.id()));
-      refusals.shared(method.toString());
-      wake.run();
     } catch (Refusal refusal) {
-      refusals.add(method.toString(), refusal, refusal.mended && compileAgain(compilation));
+      refusals.add(
+          method.toString(), refusal, refusal.mended && schedule.compileAgain(compilation));
     } catch (Redefined e) {
-      compileAgain(compilation);
+      schedule.compileAgain(compilation);
     }
-  }
-
-  /** At once, since its callers may have inlined it by the time that it would be hot again. */
-  private boolean compileAgain(Compilation compilation) {
-    int tries = Objects.requireNonNullElse(recompiles.get(compilation.method().address), 0);
-    if (tries == MAX_RECOMPILES) {
-      return false;
-    }
-    recompiles.put(compilation.method().address, tries + 1);
-    replacements.add(compilation.method(), compilation.id());
-    return true;
   }
 }

@@ -1,26 +1,35 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.install.Discards;
-import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Has C2 compile methods again, whose code stays in use until then. In the interpreter a method
- * would need more stack than it does under plain {@code java}.
+ * Has methods compiled again, whose code stays in use until then. In the interpreter a method would
+ * need more stack than it does under plain {@code java}.
  */
 final class Replacements {
-  /** The ids of methods that were still in a compile, during which the VM ignores a request. */
-  private final List<Long> waiting = new ArrayList<>();
+  private static final int WITH_PROFILE = 3;
 
-  /** Replaces a method's code if it is C2's, and its number is at most this. */
+  private record Request(long method, int level) {}
+
+  /** For methods that were still in a compile, during which the VM ignores a request. */
+  private final List<Request> waiting = new ArrayList<>();
+
+  /** Has C2 replace a method's code if it is C2's, and its number is at most this. */
   void add(VmMethod method, int compileId) {
-    Discards.demote(method, compileId);
-    if (!ask(method)) {
-      waiting.add(method.id());
+    add(method, compileId, Header.TOP_LEVEL);
+  }
+
+  /** Puts code that profiles in the place of C2's. */
+  void profileAgain(VmMethod method) {
+    if (!method.hasFlags(Unpublished.METHOD_NOT_FOR_C1)) {
+      add(method, Integer.MAX_VALUE, WITH_PROFILE);
     }
   }
 
@@ -30,18 +39,25 @@ final class Replacements {
 
   void askAgain(Vm vm) {
     for (int i = waiting.size() - 1; i >= 0; i--) {
-      VmMethod method = vm.methodWith(waiting.get(i));
-      if (method == null || ask(method)) {
+      VmMethod method = vm.methodWith(waiting.get(i).method);
+      if (method == null || ask(method, waiting.get(i).level)) {
         waiting.remove(i);
       }
     }
   }
 
-  private static boolean ask(VmMethod method) {
+  private void add(VmMethod method, int compileId, int level) {
+    Discards.demote(method, compileId);
+    if (!ask(method, level)) {
+      waiting.add(new Request(method.id(), level));
+    }
+  }
+
+  private static boolean ask(VmMethod method, int level) {
     if (method.hasFlags(Unpublished.METHOD_QUEUED)) {
       return false;
     }
-    Steering.compile(method);
+    VmCompilers.compile(method, level);
     return true;
   }
 }

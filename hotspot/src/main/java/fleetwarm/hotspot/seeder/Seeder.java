@@ -57,7 +57,6 @@ public final class Seeder implements Role {
   private final Thread thread;
   private final Witness witness;
   private final Ending ending = new Ending();
-  private final Eagerness eagerness = new Eagerness();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
   private int serviceMethods;
@@ -92,7 +91,7 @@ public final class Seeder implements Role {
     boolean isSaved = isAllSaved();
     return new Output(
         serviceMethods,
-        !isSaved || Reader.isC2Busy(),
+        !isSaved || Steering.backlog() > 0 || reader.hasMoreToCome(),
         !published.isEmpty()
             && (isSeeded || (reader.complete && reader.sawServiceCode && isSaved)));
   }
@@ -114,7 +113,6 @@ public final class Seeder implements Role {
         gaveUp = true;
         setup.unable().accept("the heap was full");
       }
-      eagerness.consider(Reader.isC2Busy());
       if (thread.isAlive() && !reader.isFinishing()) {
         if (sharing.startOverIfRetired()) {
           startOver();
@@ -187,7 +185,8 @@ public final class Seeder implements Role {
       evidence = lastEvidence(succeeds);
     }
     witness.close();
-    compileTheRest(evidence.isEmpty() || isSeeded ? 0 : COMPILES_AFTER_SIGNAL_MS);
+    boolean owesCode = evidence.isEmpty() ? reader.hasHeldC2() : !isSeeded;
+    compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());
     long savingNs = System.nanoTime();
     String problem = save(savingNs);

@@ -1,7 +1,10 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.LoadedClasses;
@@ -14,16 +17,36 @@ import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * Asks C2 for the hot methods that a seeder would otherwise never hear of: those that it compiled
- * before the tap was open, and those that the service does not call again before its exit.
+ * Asks C2 for the methods that a seeder would otherwise never hear of: those that it compiled
+ * before the tap was open, those that the service does not call again, and those that never get
+ * hot.
  */
 final class Sweep {
   /** C1's code for a method that C2 could not improve. */
   private static final int TRIVIAL_LEVEL = 1;
 
-  private final LongMap<Boolean> asked = new LongMap<>();
+  private static final long LUKEWARM = 200;
+  private static final int MANY_METHODS = 200;
+  private static final int BATCH = 32;
+
+  /** The VM ignores a request for a method that has just been queued for C1. */
+  private static final int MOST_REQUESTS = 2;
+
+  /** With fewer, a loop is over before an instance could give its method any code. */
+  private static final int SOME_CALLS = 3;
+
+  /** As in HotSpot's own thresholds. */
+  private static final int TURNS_PER_CALL = 8;
+
+  private static final long PROFILE = VmTables.offset("Method::_method_data");
+
+  private final LongMap<Integer> asked = new LongMap<>();
+
+  /** By their ids. */
+  private final List<Long> lukewarm = new ArrayList<>();
 
   /** Replaces all of C2's code whose number is at most this. */
   void replaceUpTo(int compileId, Replacements replacements, Vm vm) {
@@ -35,7 +58,7 @@ final class Sweep {
   }
 
   /** A proxy's methods cannot travel, so a caller that inlined one would be compiled in vain. */
-  void keepProxiesApart(Vm vm) {
+  static void keepProxiesApart(Vm vm) {
     for (Class<?> type : LoadedClasses.all()) {
       if (VmClass.isProxy(type) && VmClass.isLinked(type)) {
         VmClass proxy = vm.classOf(type);
@@ -46,26 +69,100 @@ final class Sweep {
     }
   }
 
-  /** Asks once for each hot method without C2's code. Returns whether any is still to come. */
+  /** Has all methods with C2's code collect profiles again. */
+  void profileAgain(Replacements replacements, Vm vm) {
+    for (VmMethod method : compiledOrCalled(vm, Long.MAX_VALUE)) {
+      if (MethodState.of(method).isOptimized()) {
+        replacements.profileAgain(method);
+      }
+    }
+  }
+
+  /**
+   * Asks for each hot method without C2's code. Returns whether any code is still to come. A method
+   * has its code a moment before the record is read, and counts as queued until then.
+   */
   boolean compileHot(Vm vm) {
     long hot = VmFlags.get("Tier4InvocationThreshold");
     boolean pending = false;
-    for (VmMethod method : compiledOrCalled(vm, hot)) {
-      MethodState state = MethodState.of(method);
-      if (state.calls() < hot || state.isOptimized() || state.level() == TRIVIAL_LEVEL) {
-        continue;
-      }
+    for (VmMethod method : compiledOrCalled(vm, Math.min(hot, LUKEWARM))) {
+      boolean isHot = heatOf(method) >= hot;
       if (method.hasFlags(Unpublished.METHOD_QUEUED)) {
-        pending = true;
-      } else if (asked.get(method.address) == null) {
-        asked.put(method.address, true);
-        if (!Exclusions.has(method) && loadsNothing(method, vm)) {
-          Steering.compile(method);
-          pending = true;
-        }
+        pending |= isHot || asked.get(method.address) != null || !lacksCode(method);
+      } else if (isHot && lacksCode(method)) {
+        pending |= ask(method, vm);
       }
     }
     return pending;
+  }
+
+  /**
+   * Notes the methods that are far from hot, but which each instance would interpret and then give
+   * to C1. In a small program, most calls of the JDK's are our own, so those are left out there.
+   */
+  void findLukewarm(Vm vm) {
+    List<VmMethod> found = new ArrayList<>();
+    int ofTheService = 0;
+    for (VmMethod method : compiledOrCalled(vm, LUKEWARM)) {
+      if (heatOf(method) >= LUKEWARM) {
+        ofTheService += isOfTheJdk(method) ? 0 : 1;
+        found.add(method);
+      }
+    }
+    lukewarm.clear();
+    for (VmMethod method : found) {
+      if ((ofTheService >= MANY_METHODS || !isOfTheJdk(method))
+          && asked.get(method.address) == null
+          && lacksCode(method)) {
+        lukewarm.add(method.id());
+      }
+    }
+  }
+
+  boolean hasLukewarm() {
+    return !lukewarm.isEmpty();
+  }
+
+  /** Asks for a few at a time, so that a method which turns hot need not wait behind them all. */
+  void compileSomeLukewarm(Vm vm) {
+    for (int i = 0; i < BATCH && !lukewarm.isEmpty(); i++) {
+      VmMethod method = vm.methodWith(lukewarm.removeLast());
+      if (method != null && lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
+        ask(method, vm);
+      }
+    }
+  }
+
+  /** Its calls, and for a method that is called again and again, the turns of its loops too. */
+  private static long heatOf(VmMethod method) {
+    long calls = MethodState.callsOf(method);
+    long profile = Raw.UNSAFE.getLongVolatile(null, method.address + PROFILE);
+    return calls < SOME_CALLS || profile == 0
+        ? calls
+        : calls + (Raw.i4(profile + Unpublished.PROFILE_TURNS) >>> 1) / TURNS_PER_CALL;
+  }
+
+  private static boolean lacksCode(VmMethod method) {
+    int level = MethodState.of(method).level();
+    return level != Header.TOP_LEVEL && level != TRIVIAL_LEVEL;
+  }
+
+  private static boolean isOfTheJdk(VmMethod method) {
+    return method.holder.mirror().getClassLoader() == null;
+  }
+
+  /** Tells whether it has asked now. */
+  private boolean ask(VmMethod method, Vm vm) {
+    int times = Objects.requireNonNullElse(asked.get(method.address), 0);
+    if (times == MOST_REQUESTS) {
+      return false;
+    }
+    asked.put(method.address, times + 1);
+    if (method.codeSize() == 0 || Exclusions.has(method) || !loadsNothing(method, vm)) {
+      return false;
+    }
+    Steering.compile(method);
+    return true;
   }
 
   /**
@@ -94,7 +191,7 @@ final class Sweep {
         VmClass linked = vm.classOf(type);
         for (int i = 0; i < linked.methodCount(); i++) {
           VmMethod method = linked.method(i);
-          if (method.hasCode() || MethodState.callsOf(method) >= calls) {
+          if (method.hasCode() || heatOf(method) >= calls) {
             methods.add(method);
           }
         }

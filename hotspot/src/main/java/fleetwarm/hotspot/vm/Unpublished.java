@@ -42,6 +42,7 @@ public final class Unpublished {
   public static final int METHOD_NOT_FOR_C2 = 0x100;
   public static final int METHOD_NOT_FOR_C1 = 0x200;
   public static final int PROFILE_CALLS = 0x90;
+  public static final int PROFILE_TURNS = 0x94;
 
   public static final int CALL_ENTRY_APPENDIX = 8;
   public static final int CALL_ENTRY_FLAGS = 0x15;

@@ -38,7 +38,7 @@ public final class VmSettings {
           + " NonNMethodCodeHeap NonProfiledCodeHeap OnError OnOutOfMemory Parallel Perf Print"
           + " ProfiledCodeHeap ReduceSignalUsage ReservedCodeCache SegmentedCodeCache Shared"
           + " ShowCodeDetails SoftMaxHeap SoftRef StartAttach StartFlight StringDedup StringTable"
-          + " Survivor TLAB TargetSurvivor ThreadStackSize Tier TrimNative Unlock UseAVX"
+          + " Survivor TLAB TargetSurvivor ThreadStackSize Tier TrimNative TypeProfile Unlock UseAVX"
           + " UseAdaptiveSize UseCodeCacheFlushing UseContainer UseDynamicNumberOf UseGCOverhead UseLargePages UseNUMA"
           + " UsePerfData UseStringDedup UseTransparentHuge VMOptionsFile VMThreadStackSize"
           + " VerifyAfterGC VerifyBeforeGC VerifyDuringGC VerifyShared DebugNonSafepoints"

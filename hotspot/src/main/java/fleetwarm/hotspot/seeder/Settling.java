@@ -1,0 +1,94 @@
+package fleetwarm.hotspot.seeder;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides from a series of censuses when C2 must wait. A profile stops growing once C2 has compiled
+ * its method, so C2 waits for as long as the service keeps showing something new. A small program
+ * shows all that it has before C2 gets to it, and is left alone. See journal/profile-first.md.
+ */
+final class Settling {
+  enum Phase {
+    /** C2 is free, but the program is growing, and may turn out to be large. */
+    OPENING,
+    /** C2 waits. */
+    PROFILING,
+    /** C2 is free. */
+    SETTLED
+  }
+
+  /** About five hundred methods. Fewer new facts are not worth a wait. */
+  static final long MANY_FACTS = 20_000;
+
+  /** A wait begins when the facts have grown by this share since the last one ended. */
+  private static final double NEW_PHASE = 0.1;
+
+  /** It ends when the second half of all its work has brought at most this share of the facts. */
+  private static final double FEW = 0.005;
+
+  /** It also ends when the service has all but stopped: its work has grown by so little... */
+  private static final double NO_WORK = 0.002;
+
+  /** ...in so long. */
+  static final long REST_NS = 10_000_000_000L;
+
+  /** The opening ends when the facts have hardly grown in so long. */
+  static final long OPENING_NS = 400_000_000;
+
+  private record Look(long work, long facts, long atNs) {}
+
+  private final List<Look> looks = new ArrayList<>();
+  private Phase phase = Phase.OPENING;
+  private long settledFacts;
+  private long settledWork;
+
+  Phase next(long work, long facts, long nowNs) {
+    if (phase != Phase.PROFILING
+        && facts - settledFacts > Math.max(MANY_FACTS, NEW_PHASE * settledFacts)) {
+      phase = Phase.PROFILING;
+      looks.clear();
+    }
+    if (phase == Phase.SETTLED) {
+      settledWork = work;
+      return phase;
+    }
+    Look now = new Look(work, facts, nowNs);
+    if (phase == Phase.OPENING ? hasOpened(now) : isSettled(now) || isResting(now)) {
+      settledFacts = phase == Phase.OPENING ? 0 : facts;
+      phase = Phase.SETTLED;
+      looks.clear();
+    } else {
+      looks.add(now);
+    }
+    return phase;
+  }
+
+  private boolean hasOpened(Look now) {
+    for (Look look : looks) {
+      if (now.atNs - look.atNs >= OPENING_NS && now.facts - look.facts <= NEW_PHASE * now.facts) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isSettled(Look now) {
+    for (Look look : looks) {
+      if (now.work - look.work >= look.work - settledWork
+          && now.facts - look.facts <= FEW * now.facts) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isResting(Look now) {
+    for (Look look : looks) {
+      if (now.atNs - look.atNs >= REST_NS && now.work - look.work <= NO_WORK * now.work) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

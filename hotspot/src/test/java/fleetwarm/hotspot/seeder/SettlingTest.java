@@ -1,0 +1,71 @@
+package fleetwarm.hotspot.seeder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.hotspot.seeder.Settling.Phase;
+import org.junit.jupiter.api.Test;
+
+class SettlingTest {
+  private static final long STEP_NS = 500_000_000;
+
+  private final Settling settling = new Settling();
+  private long work;
+  private long facts;
+  private long nowNs;
+
+  @Test
+  void next_smallProgram_neverWaits() {
+    assertThat(step(1_000, 300)).isEqualTo(Phase.OPENING);
+    assertThat(step(1_000_000, 0)).isEqualTo(Phase.SETTLED);
+    assertThat(stepsInWait(1_000_000, 100, 100)).isEqualTo(0);
+  }
+
+  @Test
+  void next_bootThenTraffic_waitsUntilHalfTheWorkBringsNothing() {
+    boot();
+    assertThat(stepsInWait(1_000_000, 5_000, 10)).isEqualTo(10);
+    assertThat(stepsInWait(1_000_000, 0, 100)).isEqualTo(10);
+  }
+
+  @Test
+  void next_aTenthOfTheLoad_waitsTenTimesAsLong() {
+    boot();
+    assertThat(stepsInWait(100_000, 1_000, 100)).isEqualTo(100);
+    assertThat(stepsInWait(100_000, 0, 1_000)).isBetween(100L, 105L);
+  }
+
+  @Test
+  void next_noTraffic_restsAndWaitsAgainWhenItComes() {
+    boot();
+    assertThat(stepsInWait(10, 0, 100)).isEqualTo(Settling.REST_NS / STEP_NS - 1);
+    assertThat(step(1_000_000, 30_000)).isEqualTo(Phase.PROFILING);
+  }
+
+  @Test
+  void next_rarePathsAfterTheWait_doNotBeginAnother() {
+    boot();
+    stepsInWait(1_000_000, 0, 100);
+    assertThat(stepsInWait(1_000_000, 50, 100)).isEqualTo(0);
+  }
+
+  private void boot() {
+    assertThat(step(10_000, 5_000)).isEqualTo(Phase.OPENING);
+    assertThat(step(10_000, 5_000)).isEqualTo(Phase.OPENING);
+    assertThat(step(480_000, 90_000)).isEqualTo(Phase.PROFILING);
+  }
+
+  private long stepsInWait(long moreWork, long moreFacts, int steps) {
+    int held = 0;
+    for (int i = 0; i < steps; i++) {
+      held += step(moreWork, moreFacts) == Phase.PROFILING ? 1 : 0;
+    }
+    return held;
+  }
+
+  private Phase step(long moreWork, long moreFacts) {
+    work += moreWork;
+    facts += moreFacts;
+    nowNs += STEP_NS;
+    return settling.next(work, facts, nowNs);
+  }
+}
