@@ -35,6 +35,9 @@ final class Privacy {
     {"java.lang.ScopedValue", "hash"},
     {"java.util.ImmutableCollections", "SALT32L"},
     {"java.util.ImmutableCollections", "REVERSE"},
+    // An instance may have a larger cache of boxes than its seeder.
+    {"java.lang.Integer$IntegerCache", "high"},
+    {"java.lang.Integer$IntegerCache", "cache"},
     // The service can overwrite these unseen, and literals and its own enums lead to them.
     {"java.lang.Enum", "name"},
     {"java.lang.Enum", "ordinal"},

@@ -11,15 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class CleanValues {
   /**
    * Pairs of a field, in which * is a wildcard, and its values, separated by commas. A value is a
-   * number, an array's length after a bracket, or an object's class. The first pair that fits a
-   * field decides. {@code CleanValuesTest} holds the statics against the JDK.
+   * number, an array's length after a bracket, an object's class, or the name of an enum's
+   * constant. The first pair that fits a field decides. {@code CleanValuesTest} holds the statics
+   * against the JDK.
    */
   static final String[] TABLE =
       """
       *.$assertionsDisabled 1
       java.lang.Character$CharacterCache.cache [128
-      java.lang.Integer$IntegerCache.cache [256
-      java.lang.Integer$IntegerCache.high 127
       java.lang.Long$LongCache.cache [256
       java.lang.Math.negativeZeroDoubleBits -9223372036854775808
       java.lang.Math.negativeZeroFloatBits -2147483648
@@ -89,7 +88,7 @@ public final class CleanValues {
       jdk.internal.util.HexDigits.DIGITS [256
       jdk.internal.util.Preconditions.*_FORMATTER jdk.internal.util.Preconditions$4
       jdk.internal.vm.ContinuationSupport.SUPPORTED 1
-      sun.misc.Unsafe.MEMORY_ACCESS_OPTION sun.misc.Unsafe$MemoryAccessOption
+      sun.misc.Unsafe.MEMORY_ACCESS_OPTION WARN
       sun.misc.Unsafe.MEMORY_ACCESS_WARNED_BASE java.lang.Class
       """
           .replace('\n', ' ')
@@ -115,7 +114,8 @@ public final class CleanValues {
   /** The same for an object. */
   public static boolean hasObject(String values, Object object) {
     Class<?> type = object.getClass();
-    return has(values, type.isArray() ? "[" + Array.getLength(object) : type.getName());
+    return (object instanceof Enum<?> constant && has(values, constant.name()))
+        || has(values, type.isArray() ? "[" + Array.getLength(object) : type.getName());
   }
 
   private static boolean has(String values, String actual) {

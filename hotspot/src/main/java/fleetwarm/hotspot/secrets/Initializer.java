@@ -156,7 +156,7 @@ final class Initializer extends SourceInterpreter {
         names.add(text);
       } else if (part instanceof FieldInsnNode load && load.owner.equals(BYTE_ORDER)) {
         names.add(load.name);
-      } else if (part instanceof MethodInsnNode call && call.owner.equals(BYTE_ORDER)) {
+      } else if (isNativeOrder(part)) {
         names.add("LITTLE_ENDIAN");
       }
       for (int depth = 0; depth < operandsOf(part); depth++) {
@@ -168,6 +168,13 @@ final class Initializer extends SourceInterpreter {
     }
     String call = maker instanceof MethodInsnNode method ? method.name : "";
     return new Making(isCertain ? shapeOf(maker) : "", call, classes, names);
+  }
+
+  /** Some libraries keep that in a static, so that their tests can change it. */
+  private static boolean isNativeOrder(AbstractInsnNode source) {
+    return source instanceof FieldInsnNode load
+        ? load.desc.equals("L" + BYTE_ORDER + ";") && load.name.startsWith("NATIVE")
+        : source instanceof MethodInsnNode call && call.owner.equals(BYTE_ORDER);
   }
 
   private static int operandsOf(AbstractInsnNode instruction) {
