@@ -10,7 +10,7 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../
 from rig import JVM, Rig, broken, until  # noqa: E402
 
 KINDS = ("buy", "sell")
-TRAFFIC = ("", "buy slowly", "sell slowly", "buy", "sell")
+TRAFFIC = ("", "buy slowly", "sell slowly", "buy", "sell", "spin")
 METHODS = 12
 CHOSEN = "was chosen to seed"
 
@@ -19,14 +19,20 @@ SERVICE = """
 public class Mart {
   %s
   static long serve(boolean isBuy) { return isBuy ? buy() : sell(); }
+  static long spin(long rounds) { long x = 1; while (rounds-- > 0) x = x * 31 ^ x >>> 7; return x; }
   public static void main(String[] a) throws Exception {
     long buys = buy(), sells = sell();
     java.io.File file = new java.io.File("traffic");
     for (;; Thread.sleep(25)) {
       long traffic = file.length();
+      if (traffic == 5) {
+        System.out.println("spinning");
+        spin(Long.MAX_VALUE);
+      }
       boolean isBuy = traffic %% 2 == 1;
       for (int left = traffic == 0 ? 0 : traffic <= 2 ? 1 : 20_000; left > 0; left--) {
         if (serve(isBuy) != (isBuy ? buys : sells)) System.out.println("WRONG ANSWER");
+        spin(9);
       }
     }
   }
@@ -47,6 +53,7 @@ class Fleet:
         self.rig = Rig(launcher, nodes)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.wrong = 0
+        self.jvm = list(JVM)
         with open(self.rig.work + "/Mart.java", "w") as source:
             source.write(SERVICE % "\n".join(map(methods, KINDS)))
         if subprocess.run(
@@ -63,7 +70,7 @@ class Fleet:
 
     def start(self, name: str, *options: str, jvm: tuple[str, ...] = ()) -> None:
         log = f"-Xlog:nmethod+install:file={name}.installs:none:filecount=0"
-        words = ["java", *options, "--stats", name + ".json", "--", *JVM, *jvm, log, "-cp", "mart", "Mart"]
+        words = ["java", *options, "--stats", name + ".json", "--", *self.jvm, *jvm, log, "-cp", "mart", "Mart"]
         self.running[name] = self.rig.spawn(name, *words)
 
     def seeders(self, *names: str) -> list[str]:
@@ -84,9 +91,6 @@ class Fleet:
         self.send(kind + " slowly")
         self.start(name, *options)
         return bool(until(lambda: self.installs(name, kind) >= METHODS, 60)) and not self.seeders(name)
-
-    def census(self) -> str:
-        return str(self.rig.run("status")[1])
 
     def stop(self, name: str) -> dict[str, object]:
         """Gives its statistics."""

@@ -25,6 +25,7 @@ final class Help {
         inspect   Print a cached entry's code and claims.
         retire    Remove a build's entries.
         pin       Keep a build from being retired. 'unpin' undoes it.
+        revoke    Take a build's shared code out of all running instances, or lift that.
         keygen    Create a fleet key.
 
       Other

@@ -113,7 +113,7 @@ public final class CacheAdmin implements AutoCloseable {
     return censuses;
   }
 
-  /** Retires a build unless it is pinned. */
+  /** Retires a build unless it is pinned or revoked. */
   public long retire(Hash fingerprint) throws IOException, InterruptedException {
     return retire(fingerprint, build -> "");
   }
@@ -123,9 +123,21 @@ public final class CacheAdmin implements AutoCloseable {
    * it returns or throws, it drops nothing that is saved afterwards.
    *
    * @param objections see {@link RetireAttempt}
-   * @throws RetireException if the build is pinned, there is an objection, or a member is missing
+   * @throws RetireException if the build is pinned or revoked, there is an objection, or a member
+   *     is missing
    */
   public long retire(Hash fingerprint, Function<NodeStatus.Build, String> objections)
+      throws IOException, InterruptedException {
+    return retireUnless(
+        fingerprint, build -> build.notes().revoked() ? "is revoked" : objections.apply(build));
+  }
+
+  /** Retires a build that is revoked, and so ends that without letting its code back in. */
+  public long purge(Hash fingerprint) throws IOException, InterruptedException {
+    return retireUnless(fingerprint, build -> build.notes().revoked() ? "" : "is not revoked");
+  }
+
+  private long retireUnless(Hash fingerprint, Function<NodeStatus.Build, String> objections)
       throws IOException, InterruptedException {
     checkMayChange();
     return new Retirer(links, timeoutMs).retire(place(fingerprint), objections);
@@ -151,6 +163,16 @@ public final class CacheAdmin implements AutoCloseable {
   /** Saves the removal of a pin in the same way. Only the named cluster takes it. */
   public void unpin(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
     saveInItsEpoch(build, build.notes().unpin(cluster));
+  }
+
+  /** Saves that no instance may run the build's shared code, in the same way. */
+  public void revoke(NodeStatus.Build build) throws IOException, InterruptedException {
+    saveInItsEpoch(build, List.of(build.notes().set(Note.Kind.REVOKED)));
+  }
+
+  /** Saves that they may again. Only the named cluster takes it. */
+  public void lift(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
+    saveInItsEpoch(build, build.notes().clear(Note.Kind.REVOKED, cluster));
   }
 
   private void saveInItsEpoch(NodeStatus.Build build, List<Note> notes)

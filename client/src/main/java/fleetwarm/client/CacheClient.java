@@ -311,6 +311,11 @@ public final class CacheClient implements AutoCloseable {
     desk.warmth.tell(reason);
   }
 
+  /** Tells {@code revoke} that this instance runs none of the code that it has received. */
+  public void reportRevoked() {
+    desk.warmth.setRevoked(true);
+  }
+
   public Counters counters() {
     return desk.meters.snapshot();
   }

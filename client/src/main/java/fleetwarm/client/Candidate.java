@@ -141,7 +141,7 @@ public final class Candidate {
 
   /** Once it is, it stays so. */
   public synchronized boolean isChosen() {
-    return stance.holdsAPlace() || stance.isLastWord();
+    return stance.isOfASeeder();
   }
 
   /** The nodes want to hear of a lack of more methods than this. */

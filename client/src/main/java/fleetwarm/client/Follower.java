@@ -41,6 +41,7 @@ final class Follower implements Runnable {
   private static final int LARGE_PACK_MS = 500;
 
   private static final int FAILURES_UNTIL_PROBING = 3;
+  private static final int REVOKED_POLL_MS = 1_000;
   private static final int FULL_HEAP_MS = 100;
 
   private final CacheClient.Config config;
@@ -57,6 +58,7 @@ final class Follower implements Runnable {
   private final long sinceNs = System.nanoTime();
   private @Nullable SideFeed sideFeed;
   private byte[] position = Cursor.START.position();
+  private String toldState = "";
   private int node;
   private int failures;
   private int emptyAnswers;
@@ -138,6 +140,9 @@ final class Follower implements Runnable {
     } finally {
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
+    if (answer.isRevoked()) {
+      return heedRevocation();
+    }
     justBooted = position.length == 0;
     // Not before the first poll is over: it brings all that a stale pack lacked.
     if (!justBooted) {
@@ -165,6 +170,22 @@ final class Follower implements Runnable {
     inbox.crowd(crowd);
     int gapMs = Math.max(answer.pollGapMs(), answer.nonces().isEmpty() ? EMPTY_POLL_MS : 0);
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
+  }
+
+  /** Nodes answer at once from now on, so it pauses. It hurries until it has told of its drop. */
+  private int heedRevocation() {
+    inbox.revoked(true);
+    endSideFeed();
+    connected = true;
+    failures = 0;
+    backoff.reset();
+    inbox.reachable(true);
+    inbox.crowd(1);
+    for (int waitedMs = 0; !desk.warmth.isRevoked() && waitedMs < REVOKED_POLL_MS; ) {
+      Threads.sleep(EMPTY_POLL_MS);
+      waitedMs += EMPTY_POLL_MS;
+    }
+    return toldState.equals(desk.warmth.state()) && desk.warmth.isRevoked() ? REVOKED_POLL_MS : 0;
   }
 
   private void boot() {
@@ -197,13 +218,18 @@ final class Follower implements Runnable {
 
   private Request request(int waitMs) {
     Cursor cursor = new Cursor(reader.chain(), position);
-    return new Request.Follow(
-        config.fingerprint(), config.cohort(), cursor, waitMs, desk.warmth.state());
+    toldState = desk.warmth.state();
+    return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs, toldState);
   }
 
   private Answer.Segments download(Call call, long answerNs) throws IOException {
     Download download = Download.ofAnyLength(call, pace);
     Answer.Segments answer = download.answer(Answer.Segments.class);
+    // A partial pack may lack the revocation too.
+    if (!answer.isRevoked() && !answer.isPartial()) {
+      desk.warmth.setRevoked(false);
+      inbox.revoked(false);
+    }
     if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
       pace.expectBusyNodes(answerNs);
     }

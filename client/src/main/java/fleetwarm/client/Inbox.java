@@ -29,6 +29,7 @@ final class Inbox {
 
   private final Set<String> failedJobs = new HashSet<>();
   private volatile boolean closed;
+  private volatile boolean revoked;
 
   Inbox(Receiver receiver, long publisher, Meters meters, Announcer announcer) {
     this.receiver = receiver;
@@ -38,6 +39,9 @@ final class Inbox {
   }
 
   synchronized void deliver(List<Received> entries) {
+    if (revoked) {
+      return;
+    }
     List<Received> fresh = new ArrayList<>(entries.size());
     for (Received entry : entries) {
       if (Note.isNote(entry.routine())) {
@@ -93,6 +97,17 @@ final class Inbox {
         receiver.reachable(reachable);
       } catch (Throwable thrown) {
         failed("Receiver.reachable", thrown);
+      }
+    }
+  }
+
+  synchronized void revoked(boolean isRevoked) {
+    if (isRevoked != revoked && !closed) {
+      revoked = isRevoked;
+      try {
+        receiver.revoked(isRevoked);
+      } catch (Throwable thrown) {
+        failed("Receiver.revoked", thrown);
       }
     }
   }

@@ -40,6 +40,12 @@ public interface Receiver {
   /** Called when it is first known whether the cache answers, and whenever that changes. */
   default void reachable(boolean reachable) {}
 
+  /**
+   * An operator has revoked the build's code, or has lifted that. Nothing is delivered in between.
+   * Stop running all that was received, and then call {@link CacheClient#reportRevoked}.
+   */
+  default void revoked(boolean isRevoked) {}
+
   /** The client could not get its configuration, and will do nothing. No other call follows. */
   default void unavailable(String why) {
     warn("running without the cache: " + why);

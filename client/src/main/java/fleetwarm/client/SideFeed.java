@@ -105,7 +105,11 @@ final class SideFeed implements Runnable {
   }
 
   private void read(Download download) throws IOException {
-    for (byte[] nonce : download.answer(Answer.Segments.class).nonces()) {
+    Answer.Segments answer = download.answer(Answer.Segments.class);
+    if (answer.isRevoked()) {
+      inbox.revoked(true);
+    }
+    for (byte[] nonce : answer.nonces()) {
       Segment segment = download.segment(nonce);
       meters.feedBytes.addAndGet(segment.bytes());
       deliverInTurn(reader.read(segment));

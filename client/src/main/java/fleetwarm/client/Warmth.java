@@ -7,6 +7,7 @@ import fleetwarm.protocol.Phrase;
 /** The state that an instance's polls name, for {@code status}. Any thread may call it. */
 final class Warmth {
   private final Meters meters;
+  private volatile boolean revoked;
   private volatile String told = "";
   private volatile String byShare = "";
   private volatile String whileUnseeded = "the build has no entries";
@@ -36,8 +37,19 @@ final class Warmth {
         && meters.received.get() + meters.left.get() + meters.saved.get() == 0;
   }
 
+  /** Takes whether the runtime has dropped its shared code, as its build is revoked. */
+  void setRevoked(boolean hasDropped) {
+    revoked = hasDropped;
+  }
+
+  boolean isRevoked() {
+    return revoked;
+  }
+
   String state() {
-    if (meters.bootNs == 0) {
+    if (revoked) {
+      return Census.REVOKED;
+    } else if (meters.bootNs == 0) {
       return "downloading the pack";
     }
     return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);

@@ -23,6 +23,7 @@ public final class TestInstance implements Receiver, AutoCloseable {
 
   public final List<Received> received = new CopyOnWriteArrayList<>();
   public final CacheClient client;
+  public volatile boolean isRevoked;
   private volatile boolean booted;
 
   public TestInstance(List<Address> nodes, FleetKey key, Hash build, String cohort) {
@@ -82,6 +83,11 @@ public final class TestInstance implements Receiver, AutoCloseable {
   @Override
   public void booted() {
     booted = true;
+  }
+
+  @Override
+  public void revoked(boolean now) {
+    isRevoked = now;
   }
 
   @Override

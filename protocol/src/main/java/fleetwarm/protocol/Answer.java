@@ -105,9 +105,15 @@ public sealed interface Answer
    * @param reportOneIn the follower should report one outcome in so many
    * @param crowd about how many instances of the build and cohort follow at this node
    * @param isPartial whether this is of a pack that may lack saved entries
+   * @param isRevoked whether the build is; then no segments follow, and the position stays
    */
   record Segments(
-      byte[] position, int reportOneIn, int crowd, List<byte[]> nonces, boolean isPartial)
+      byte[] position,
+      int reportOneIn,
+      int crowd,
+      List<byte[]> nonces,
+      boolean isPartial,
+      boolean isRevoked)
       implements Answer {
     static final int KIND = 3;
 
@@ -116,6 +122,16 @@ public sealed interface Answer
 
     public Segments(byte[] position, int reportOneIn, int crowd, List<byte[]> nonces) {
       this(position, reportOneIn, crowd, nonces, false);
+    }
+
+    public Segments(
+        byte[] position, int reportOneIn, int crowd, List<byte[]> nonces, boolean isPartial) {
+      this(position, reportOneIn, crowd, nonces, isPartial, false);
+    }
+
+    /** What a follower at this cursor gets in place of any code. */
+    public static Segments revoked(Cursor cursor) {
+      return new Segments(cursor.position(), 1, 1, List.of(), false, true);
     }
 
     /**
@@ -135,12 +151,15 @@ public sealed interface Answer
         nonces.add(in.raw(Sealer.NONCE_BYTES));
       }
       boolean isPartial = in.remaining() > 0 && Fields.readFlag(in);
-      return new Segments(position, reportOneIn, crowd, nonces, isPartial);
+      boolean isRevoked = in.remaining() > 0 && Fields.readFlag(in);
+      return new Segments(position, reportOneIn, crowd, nonces, isPartial, isRevoked);
     }
 
     @Override
     public Answer forFirstRevision() {
-      return new Segments(position, reportOneIn, crowd, nonces);
+      return isRevoked
+          ? new Refused(Reason.NOT_READY, "the build's code is revoked")
+          : new Segments(position, reportOneIn, crowd, nonces);
     }
 
     @Override
@@ -149,7 +168,10 @@ public sealed interface Answer
       for (byte[] nonce : nonces) {
         out.raw(nonce);
       }
-      if (isPartial) {
+      if (isPartial || isRevoked) {
+        Fields.writeFlag(out, isPartial);
+      }
+      if (isRevoked) {
         Fields.writeFlag(out, true);
       }
     }

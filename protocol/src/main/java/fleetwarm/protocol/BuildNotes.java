@@ -50,7 +50,7 @@ public record BuildNotes(List<Note> notes) {
     return switch (kind) {
       case NAME, CANNOT_SEED -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, MINORITY, SERVICE, PROGRAM -> 1;
+      case PIN, REVOKED, MINORITY, SERVICE, PROGRAM -> 1;
       case RUN -> MAX_RUN_NOTES;
       case TRAITS -> 0;
     };
@@ -121,36 +121,56 @@ public record BuildNotes(List<Note> notes) {
   }
 
   public boolean pinned() {
-    return highest(Note.Kind.PIN) % 2 == 1;
+    return isSet(Note.Kind.PIN);
+  }
+
+  public boolean revoked() {
+    return isSet(Note.Kind.REVOKED);
+  }
+
+  private boolean isSet(Note.Kind latch) {
+    return highest(latch) % 2 == 1;
   }
 
   /** The note that leaves the build pinned. */
   public Note pin() {
-    return new Note(Note.Kind.PIN, "", highest(Note.Kind.PIN) + (pinned() ? 2 : 1));
+    return set(Note.Kind.PIN);
+  }
+
+  /** The notes that leave it unpinned. */
+  public List<Note> unpin(long cluster) {
+    return clear(Note.Kind.PIN, cluster);
+  }
+
+  /** The note that leaves a latch set: the build pinned, or revoked. */
+  public Note set(Note.Kind latch) {
+    return new Note(latch, "", highest(latch) + (isSet(latch) ? 2 : 1));
   }
 
   /**
-   * The notes that leave it unpinned, to be saved one after the other. An unpin ends only a pin
-   * that it has seen and saved, so no later pin can have a lower number, even if the unpin reaches
-   * only a minority.
+   * The notes that leave it clear, to be saved one after the other. They end only a setting that
+   * they have seen and saved, so no later one can have a lower number, even if they reach only a
+   * minority.
    */
-  public List<Note> unpin(long cluster) {
-    long seen = highest(Note.Kind.PIN);
-    return pinned()
-        ? List.of(new Note(Note.Kind.PIN, "", seen), unpinNote(cluster, seen + 1))
-        : List.of(unpinNote(cluster, seen));
+  public List<Note> clear(Note.Kind latch, long cluster) {
+    long seen = highest(latch);
+    return isSet(latch)
+        ? List.of(new Note(latch, "", seen), clearing(latch, cluster, seen + 1))
+        : List.of(clearing(latch, cluster, seen));
   }
 
-  /** Numbers start again in a new cluster, where a recorded unpin would outbid a pin. */
+  /**
+   * Numbers start again in a new cluster, where a recorded unpin or lift would outbid a setting.
+   */
   public static boolean isUnpinElsewhere(Entry entry, long cluster) {
     long number = entry.label().hotness();
-    return entry.label().routine().equals(Note.Kind.PIN.routine())
+    return Note.isLatch(entry)
         && number % 2 == 0
-        && !entry.code().equals(unpinNote(cluster, number).chunk().hash());
+        && !entry.code().equals(clearing(Note.Kind.PIN, cluster, number).chunk().hash());
   }
 
-  private static Note unpinNote(long cluster, long number) {
-    return new Note(Note.Kind.PIN, Long.toHexString(cluster), number);
+  private static Note clearing(Note.Kind latch, long cluster, long number) {
+    return new Note(latch, Long.toHexString(cluster), number);
   }
 
   /** The text of the highest note of a kind, or the empty string. */

@@ -16,6 +16,9 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** A seeder on the stock JVM that has matured, or is of an earlier release. */
   public static final String SEEDING = "seeding";
 
+  /** It has heard that its build is revoked, and runs no shared code. */
+  public static final String REVOKED = "revoked, and runs no shared code";
+
   static final int KIND = 9;
 
   /** The state is empty for instances that name none. */

@@ -25,7 +25,7 @@ public record Note(Kind kind, String text, long number) {
     NAME,
     /** See {@link Note#seeded}. */
     SEEDED,
-    /** The build is pinned while the number is odd; see {@link BuildNotes#pin}. */
+    /** The build is pinned while the number is odd. */
     PIN,
     /** An instance named no majority of the nodes, at that second of the epoch. */
     MINORITY,
@@ -38,7 +38,14 @@ public record Note(Kind kind, String text, long number) {
     /** The text is the build's main class. A node takes it from the traits, for its status. */
     PROGRAM,
     /** See {@link Run}. */
-    RUN;
+    RUN,
+    /** The build's code is revoked while the number is odd. */
+    REVOKED;
+
+    /** Whether an operator sets and clears it; see {@link BuildNotes#set}. */
+    public boolean isLatch() {
+      return this == PIN || this == REVOKED;
+    }
 
     public String routine() {
       return MARK + name();
@@ -95,6 +102,12 @@ public record Note(Kind kind, String text, long number) {
 
   public static boolean isNote(Entry entry) {
     return isNote(entry.label().routine());
+  }
+
+  /** Whether the entry sets or clears a {@link Kind#isLatch latch}. */
+  public static boolean isLatch(Entry entry) {
+    String routine = entry.label().routine();
+    return routine.equals(Kind.PIN.routine()) || routine.equals(Kind.REVOKED.routine());
   }
 
   /** Returns null for a routine of a runtime, or a kind of note from a later release. */

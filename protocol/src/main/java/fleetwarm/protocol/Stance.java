@@ -24,6 +24,10 @@ public enum Stance {
     return this == SEEDING || this == IDLE;
   }
 
+  public boolean isOfASeeder() {
+    return holdsAPlace() || isLastWord();
+  }
+
   public boolean isLastWord() {
     return this == DONE || this == QUIT;
   }

@@ -56,6 +56,7 @@ class DecoderFuzzTest {
   void decodeAnswer_damaged_isRefusedCleanly() {
     for (Answer answer :
         List.of(
+            Answer.Segments.revoked(Cursor.START),
             new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS),
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),

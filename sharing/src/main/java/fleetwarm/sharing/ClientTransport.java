@@ -19,6 +19,7 @@ public final class ClientTransport implements Transport {
   private final Callable<CacheClient.Config> config;
   private final PrintStream log;
   private volatile boolean closed;
+  private volatile boolean revoked;
   private volatile boolean expectsEntries = true;
   private @Nullable CacheClient client;
 
@@ -75,6 +76,16 @@ public final class ClientTransport implements Transport {
   }
 
   @Override
+  public boolean isRevoked() {
+    return revoked;
+  }
+
+  @Override
+  public void reportRevoked() {
+    client().reportRevoked();
+  }
+
+  @Override
   public boolean startOverIfRetired() {
     return client().startOverIfRetired();
   }
@@ -96,6 +107,7 @@ public final class ClientTransport implements Transport {
   @Override
   public void addStatistics(Map<String, Number> statistics) {
     client().counters().addTo(statistics);
+    statistics.put("revoked", revoked ? 1 : 0);
     statistics.put("entries_confirmed", client().confirmed());
   }
 
@@ -237,6 +249,16 @@ public final class ClientTransport implements Transport {
         warn("the cache is back");
       }
       away = !reachable;
+    }
+
+    @Override
+    public void revoked(boolean isRevoked) {
+      revoked = isRevoked;
+      inbox.tick();
+      warn(
+          isRevoked
+              ? "the build's shared code is revoked, so all code is compiled here"
+              : "the build's shared code is no longer revoked");
     }
 
     @Override

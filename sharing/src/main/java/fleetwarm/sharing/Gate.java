@@ -186,7 +186,8 @@ final class Gate<W> {
   void fill() {
     for (int next = 0; installed == null && next < candidates.size(); ) {
       Code code = candidates.get(next);
-      if (check(code) && code.allHold()) {
+      boolean isRevoked = code.isFromCache() && sharing.transport.isRevoked();
+      if (!isRevoked && check(code) && code.allHold()) {
         install(code);
       }
       next = after(code, next);

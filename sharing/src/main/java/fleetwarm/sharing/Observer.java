@@ -20,6 +20,14 @@ public interface Observer<W> {
   default void arrivedAtRest(int number, int grade) {}
 
   /**
+   * The build's code is revoked, and none goes in until that is lifted. Called after each answer of
+   * the cache meanwhile. A runtime with routines at rest must first want or discard those.
+   */
+  default void revoked(Sharing<W> sharing) {
+    sharing.dropRevokedCode();
+  }
+
+  /**
    * An entry was refused for these claims. If they are about values that each instance has for
    * itself, the compiler should stop folding them.
    */

@@ -272,6 +272,26 @@ public final class Sharing<W> {
     stockroom.shrinkTo(bytes);
   }
 
+  /**
+   * Takes all cached code out, drops all entries, and tells the cache so unless a routine is at
+   * rest.
+   */
+  public void dropRevokedCode() {
+    boolean isAllOut = true;
+    for (int number = 0; number < routines.count(); number++) {
+      isAllOut &= !isResting(number);
+      Slot<W> slot = slot(number);
+      Candidate<W> code = slot == null ? null : slot.installed();
+      if (slot != null && code != null && code.isFromCache()) {
+        slot.lose(Slot.Loss.MAY_RETURN);
+      }
+    }
+    stockroom.shrinkTo(0);
+    if (isAllOut) {
+      transport.reportRevoked();
+    }
+  }
+
   /** Drops all received code but that for wanted routines which have none. It can be had again. */
   public void shrink() {
     stockroom.dropAllButWanted();
@@ -403,6 +423,9 @@ public final class Sharing<W> {
 
   private void hearCrowd(long nowNs) {
     int answer = inbox.takeCrowd();
+    if (transport.isRevoked()) {
+      observer.revoked(this);
+    }
     boolean restarted = crowd.restartIfStalled(nowNs);
     if (answer != Inbox.NO_ANSWER) {
       crowd.hear(answer, hasNewOffers, nowNs);

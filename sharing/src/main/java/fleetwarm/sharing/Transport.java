@@ -54,6 +54,14 @@ public interface Transport {
     return false;
   }
 
+  /** Tells whether an operator has revoked the build's code. Any thread may call this. */
+  default boolean isRevoked() {
+    return false;
+  }
+
+  /** Tells {@code revoke} that no received code runs here any more. */
+  default void reportRevoked() {}
+
   /** Tells once after each retire that what was saved is gone. */
   default boolean startOverIfRetired() {
     return false;

@@ -26,6 +26,9 @@ final class Bench implements Transport, Observer<Flags> {
   /** Close to the end of the range, so that a comparison which cannot wrap fails. */
   long nowNs = Long.MAX_VALUE - 100 * MS;
 
+  boolean isRevoked;
+  boolean hasReportedRevoked;
+
   private Inbox inbox;
 
   /** Every lot that it draws is this share of the highest. */
@@ -102,6 +105,16 @@ final class Bench implements Transport, Observer<Flags> {
     routine.slot = sharing.want(name, routine);
     work();
     return routine;
+  }
+
+  @Override
+  public boolean isRevoked() {
+    return isRevoked;
+  }
+
+  @Override
+  public void reportRevoked() {
+    hasReportedRevoked = true;
   }
 
   long count(String name) {

@@ -43,6 +43,31 @@ class GateTest {
   }
 
   @Test
+  void revocation_takesCachedCodeOutAndLetsNoneIn() {
+    bench.world.set(7, NOT_YET);
+    Bench.Routine running = bench.want("a");
+    Bench.Routine waiting = bench.want("b");
+    bench.deliver(entry("a", 1, FULL), entry("a", 2, FULL), entry("b", 3, FULL, 7));
+    assertThat(running.runs).isEqualTo("1");
+
+    bench.isRevoked = true;
+    bench.world.set(7, HOLDS);
+    bench.work();
+    assertThat(waiting.runs).isEqualTo("none");
+    assertThat(bench.hasReportedRevoked).isFalse();
+    bench.tick();
+    assertThat(running.runs).isEqualTo("none");
+    assertThat(bench.hasReportedRevoked).isTrue();
+
+    // The lift may have come with a purge.
+    bench.isRevoked = false;
+    bench.tick();
+    assertThat(running.slot.fill() || waiting.slot.fill()).isFalse();
+    bench.deliver(entry("a", 4, FULL));
+    assertThat(running.runs).isEqualTo("4");
+  }
+
+  @Test
   void variants_areTriedByGradeAndThenByArrival() {
     bench.deliver(entry("a", 1, FULL), entry("a", 2, FULL + 1), entry("a", 3, FULL + 1));
 

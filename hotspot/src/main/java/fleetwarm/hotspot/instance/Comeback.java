@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts an instance's {@link Work} anew after the service's heap was full. The error may have cut
  * any change to its tables short, so none of them is used again. Installed code stays. It also
- * starts it anew as a seeder's, once the instance is chosen.
+ * starts it anew when a revocation is lifted, and as a seeder's once the instance is chosen.
  */
 final class Comeback {
   /** Each wait is twice as long as the last, so a service that lives at its limit is left alone. */
@@ -82,10 +82,12 @@ final class Comeback {
 
   private void work(Options options, Fingerprint build, @Nullable Volunteer volunteer)
       throws InterruptedException {
-    Transport transport = monitor.connect(options, build, instance.log);
-    Work work = new Work(instance, options, build, transport, memory, volunteer);
-    started = transport;
-    work.run(monitor, limit);
+    do {
+      Transport transport = monitor.connect(options, build, instance.log);
+      Work work = new Work(instance, options, build, transport, memory, volunteer);
+      started = transport;
+      work.run(monitor, limit);
+    } while (!instance.exiting && (volunteer == null || !volunteer.isChosen()) && clearAway());
   }
 
   private boolean clearAway() {

@@ -84,7 +84,9 @@ final class Monitor {
   /** Returns "" if more entries have gone in than were refused. Many are never needed. */
   static String whyCold(Map<String, Number> statistics) {
     long installed = installsIn(statistics);
-    if (statistics.getOrDefault("rejected", 0).longValue() > installed) {
+    if (statistics.getOrDefault("revoked", 0).longValue() > 0) {
+      return "is dropping its revoked code";
+    } else if (statistics.getOrDefault("rejected", 0).longValue() > installed) {
       return "most entries' claims fail";
     } else if (installed > 0) {
       return "";

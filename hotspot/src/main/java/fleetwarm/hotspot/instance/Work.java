@@ -3,6 +3,7 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.codec.Memory;
 import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
@@ -17,11 +18,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wires together the parts that share code, and runs them on the gate's thread until the exit, or
- * until the instance is chosen to seed.
+ * Wires together the parts that share code, and runs them on the gate's thread until the exit,
+ * until the instance is chosen to seed, or until a revocation is lifted.
  */
 final class Work implements Monitor.Source {
+  private static final long REVOKED_PAUSE_NS = 500_000_000;
+
   private final Instance instance;
+  private final Transport transport;
   private final Role role;
   private final Runnable wake;
   private final boolean seeds;
@@ -35,6 +39,7 @@ final class Work implements Monitor.Source {
       Memory memory,
       @Nullable Volunteer volunteer) {
     this.instance = instance;
+    this.transport = transport;
     this.volunteer = volunteer;
     seeds = options.seed;
     wake = new Wake(instance);
@@ -51,17 +56,14 @@ final class Work implements Monitor.Source {
             options.evidence,
             instance.java(),
             instance.log,
-            new Unable(Objects.requireNonNull(wiring.transport()))),
+            new Unable()),
         wiring);
   }
 
   void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     try {
-      while (!instance.exiting) {
-        if (volunteer != null && !seeds && volunteer.isChosen()) {
-          return;
-        }
+      while (goesOn() && (seeds || !transport.isRevoked())) {
         long pauseNs = role.work(System.nanoTime());
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
@@ -70,15 +72,15 @@ final class Work implements Monitor.Source {
         } else if (volunteer != null) {
           volunteer.watch(role.sharing(), System.nanoTime());
         }
-        // An interrupt from the service would end every pause at once.
-        var unused = Thread.interrupted();
-        if (!role.sharing().hasWork()) {
-          LockSupport.parkNanos(pauseNs);
-        }
+        pause(role.sharing().hasWork() ? 0 : pauseNs);
       }
-      role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
-      if (volunteer != null && seeds) {
-        volunteer.finish(role);
+      if (goesOn()) {
+        sitOutRevocation(monitor, explainer);
+      } else if (instance.exiting) {
+        role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
+        if (volunteer != null && seeds) {
+          volunteer.finish(role);
+        }
       }
     } catch (OutOfMemoryError e) {
       limit.lift(); // Closing fails several times more.
@@ -95,6 +97,28 @@ final class Work implements Monitor.Source {
     }
   }
 
+  private boolean goesOn() {
+    return !instance.exiting && (seeds || volunteer == null || !volunteer.isChosen());
+  }
+
+  /** The receiver gets no more turns, so nothing that it remembers can bring code back. */
+  private void sitOutRevocation(Monitor monitor, Explainer explainer) {
+    role.close();
+    SharedCode.dropAll();
+    while (goesOn() && transport.isRevoked()) {
+      transport.reportRevoked();
+      explainer.work(System.nanoTime());
+      monitor.work(this, System.nanoTime());
+      pause(REVOKED_PAUSE_NS);
+    }
+  }
+
+  private static void pause(long ns) {
+    // An interrupt from the service would end every pause at once.
+    var unused = Thread.interrupted();
+    LockSupport.parkNanos(ns);
+  }
+
   @Override
   public void addStatistics(Map<String, Number> statistics) {
     role.sharing().addStatistics(statistics);
@@ -102,12 +126,6 @@ final class Work implements Monitor.Source {
   }
 
   private final class Unable implements Consumer<String> {
-    private final Transport transport;
-
-    Unable(Transport transport) {
-      this.transport = transport;
-    }
-
     @Override
     public void accept(String why) {
       transport.reportRun(Run.State.UNABLE, why);

@@ -102,6 +102,10 @@ public final class Receiver implements Role, Observer<World> {
     }
   }
 
+  /** The instance ends this role, and then finds all shared code in the VM itself. */
+  @Override
+  public void revoked(Sharing<World> sharing) {}
+
   @Override
   public long work(long nowNs) {
     try {

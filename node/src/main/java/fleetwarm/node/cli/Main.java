@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       RetireCommand.class,
       PinCommand.Pin.class,
       PinCommand.Unpin.class,
+      RevokeCommand.class,
       KeygenCommand.class
     })
 public final class Main {

@@ -221,6 +221,7 @@ final class StatusCommand implements Callable<Integer> {
       json.add("names", new Gson().toJsonTree(build.notes().names()));
       json.addProperty("seeded_percent", build.notes().seededPercent());
       json.addProperty("pinned", build.notes().pinned());
+      json.addProperty("revoked", build.notes().revoked());
       if (build.bytes() > 0) {
         json.addProperty("last_used", Instant.ofEpochMilli(build.lastUsedEpochMs()).toString());
       }

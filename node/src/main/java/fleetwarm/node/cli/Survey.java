@@ -207,6 +207,9 @@ record Survey(List<NodeAnswer> answers) {
         .findAny()
         .ifPresent(status -> warnings.add("a node is " + status.state()));
     for (Build build : builds()) {
+      if (build.notes().revoked()) {
+        warnings.add(title(build) + " is revoked, so its instances compile for themselves");
+      }
       long agoMs = System.currentTimeMillis() - 1_000 * build.notes().minorityAtS();
       if (agoMs < MINORITY_SHOWN_MS) {
         warnings.add(

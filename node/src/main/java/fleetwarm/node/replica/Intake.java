@@ -93,12 +93,11 @@ final class Intake {
     long free = Math.min(freeBytes, Quotas.RESERVE_BYTES) + slack;
     why = why != null ? why : quotas.whyNodeIsFull(store.bytes() - slack, free);
     // A build must be pinned or named when the cache is full too, and notes are few and tiny.
-    // Pins decide what may go to make room, so they may use the ballast.
+    // Pins decide what may go to make room, so they may use the ballast. So may a revocation.
     // But no service may fill the others' room with what it calls notes.
-    boolean arePins =
-        entries.stream().allMatch(entry -> entry.label().routine().equals(Note.Kind.PIN.routine()));
+    boolean areLatches = entries.stream().allMatch(Note::isLatch);
     boolean exempt =
-        (lacking.isEmpty() || arePins || freeBytes > NOTE_RESERVE_BYTES)
+        (lacking.isEmpty() || areLatches || freeBytes > NOTE_RESERVE_BYTES)
             && entries.stream().allMatch(Note::isNote)
             && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null;
     if (why != null && !exempt) {

@@ -28,6 +28,7 @@ final class Elections {
   private record Contest(BuildId build, String cohort) {}
 
   private final Workshop shop;
+  private final Revocations revocations;
 
   /** The one that was used last comes last. */
   private final Map<Contest, Election> elections = new LinkedHashMap<>(16, 0.75f, true);
@@ -36,8 +37,9 @@ final class Elections {
   private volatile long beatAtMs;
   private volatile long listensUntilMs = Long.MIN_VALUE;
 
-  Elections(Workshop shop) {
+  Elections(Workshop shop, Revocations revocations) {
     this.shop = shop;
+    this.revocations = revocations;
     beat(/* isReady= */ false);
   }
 
@@ -93,6 +95,10 @@ final class Elections {
   }
 
   private Answer answer(Bid bid, int rank) {
+    // Nobody would take the code, and every instance seems to lack it.
+    if (!bid.stance().isOfASeeder() && revocations.has(bid.fingerprint())) {
+      return new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS);
+    }
     Contest contest = new Contest(shop.shelf().build(bid.fingerprint()).id(), bid.cohort());
     Election election = electionOf(contest);
     synchronized (election) {

@@ -34,6 +34,7 @@ public final class Service {
   private final Usage usage;
   private final WarmUp warmUp;
   private final NoteReader notes;
+  private final Revocations revocations;
   private final Elections elections;
   private final Attendance attendance = new Attendance();
   private final ClaimSizes claimSizes = new ClaimSizes();
@@ -48,7 +49,8 @@ public final class Service {
     channels = new Channels(shop);
     usage = new Usage(shop, wallClock);
     notes = new NoteReader(shop.shelf());
-    elections = new Elections(shop);
+    revocations = new Revocations(shop.shelf());
+    elections = new Elections(shop, revocations);
     warmUp = new WarmUp(shop, usage, channels);
     shop.replica().withReplica(replica -> replica.share(usage));
   }
@@ -143,7 +145,7 @@ public final class Service {
     if (request instanceof Request.Publish publish) {
       publish(publish, reply);
     } else if (request instanceof Request.Follow follow) {
-      follow(follow, reply);
+      follow(follow, revocations.guard(follow, reply));
     } else if (request instanceof Request.FetchName fetch) {
       fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), reply);
     } else if (request instanceof Request.FetchRoutine fetch) {

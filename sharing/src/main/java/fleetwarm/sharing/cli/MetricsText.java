@@ -16,6 +16,7 @@ public final class MetricsText {
       Set.of(
           "waiting",
           "warm",
+          "revoked",
           "publishes_queued",
           "publishes_spooled",
           "entries_held_bytes",

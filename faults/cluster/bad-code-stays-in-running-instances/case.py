@@ -1,0 +1,73 @@
+import signal
+import sys
+
+from fleet import METHODS, Fleet, broken, until
+
+f = Fleet(sys.argv[1])
+f.jvm += ["-XX:+UnlockDiagnosticVMOptions", "-XX:+TraceDeoptimization"]
+
+
+def says(what, status, words, *command):
+    code, said = f.rig.run(*command)
+    f.expect(what, code == status and words in said, said)
+
+
+def left_its_frame(name):
+    """By HotSpot's own trace."""
+    return "Mart.spin" in f.rig.log(name).split("spinning")[-1]
+
+
+def has_heard(name):
+    return until(lambda: "code is revoked" in f.rig.log(name), 60)
+
+
+f.rig.up()
+f.send("buy")
+f.start("seeder", "--auto-seed", "--name", "mart")
+if not f.is_done("seeder"):
+    broken("nothing was seeded")
+f.stop("seeder")
+for name in "a", "b", "frozen":
+    f.expect(f"control: {name} takes code", f.starts_warm(name, "buy", "--auto-seed"))
+    f.expect("for the loop too", until(lambda: f.installs(name, "spin"), 60))
+f.send("spin")
+until(lambda: all("spinning" in f.rig.log(name) for name in f.running), 60)
+f.expect("control: they stay in that code", not any(map(left_its_frame, f.running)))
+
+f.rig.stop(0, signal.SIGKILL)
+until(lambda: "3 instances are warm" in f.rig.run("status")[1], 60)
+f.running["frozen"].send_signal(signal.SIGSTOP)
+says("revoke counts them, with a node down", 1, "2 of 3 instances", "revoke", "--timeout", "8s", "mart")
+f.expect("those have left the running frame", until(lambda: left_its_frame("a") and left_its_frame("b"), 10))
+f.running["frozen"].send_signal(signal.SIGCONT)
+f.expect("the third does when it is back", until(lambda: left_its_frame("frozen"), 60))
+says("and is counted", 0, "3 of 3 instances", "revoke", "--timeout", "60s", "mart")
+for name in list(f.running):
+    f.kill(name)
+
+# Only one node of those that come back has been told.
+f.rig.stop(1, signal.SIGKILL)
+f.rig.stop(2, signal.SIGKILL)
+f.rig.start(0)
+f.rig.start(1)
+f.send("buy slowly")
+f.start("fresh", "--auto-seed")
+f.expect("a new start hears of it after a crash of all nodes", has_heard("fresh"))
+f.rig.start(2)
+f.rig.ready()
+f.expect("and takes no code", not until(lambda: f.installs("fresh", ""), 3) and not f.seeders())
+says("retire does not lift it", 1, "is revoked", "retire", "mart")
+
+says("the operator lifts it", 0, "lifted", "revoke", "--lift", "mart")
+f.expect("the running instance takes code again", until(lambda: f.installs("fresh", "buy") >= METHODS, 60))
+f.expect("as does a new one", f.starts_warm("last", "buy", "--auto-seed"))
+
+# The runbook's way to new code for the same build.
+says("it is revoked again", 0, "2 of 2 instances", "revoke", "--timeout", "60s", "mart")
+before = f.installs("fresh", "")
+says("and purged", 0, "retired the code", "revoke", "--lift", "--purge", "mart")
+f.expect("instances hear of that", until(lambda: f.rig.log("fresh").count("no longer revoked") == 2, 60))
+f.expect("and the old code stays out", not until(lambda: f.installs("fresh", "") > before, 3))
+f.start("next", "--auto-seed")
+f.expect("the next start seeds", until(lambda: f.seeders("next"), 60))
+f.finish()
