@@ -26,7 +26,6 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -313,7 +312,7 @@ public final class Instance implements Runnable {
     try {
       Hash hash =
           build != null ? options.cache.place(build.get()) : Hash.wrap(new byte[Hash.BYTES]);
-      Map<String, String> role = Map.of("role", options.seed ? "seeder" : "instance");
+      String role = options.seed ? "seeder" : "instance";
       StatisticsFile.write(file, hash, role, monitor.latest());
     } catch (IOException | UncheckedIOException e) {
       log.println("fleetwarm: cannot write " + file + ": " + e.getMessage());

@@ -46,15 +46,12 @@ public final class StatisticsFile {
 
   public static void write(File file, Hash fingerprint, Map<String, ? extends Number> statistics)
       throws IOException {
-    write(file, fingerprint, Map.of(), statistics);
+    write(file, fingerprint, "", statistics);
   }
 
-  /** The {@code words} are our own, and need no escape. */
+  /** The role is a word of ours, or empty for none. */
   public static void write(
-      File file,
-      Hash fingerprint,
-      Map<String, String> words,
-      Map<String, ? extends Number> statistics)
+      File file, Hash fingerprint, String role, Map<String, ? extends Number> statistics)
       throws IOException {
     Map<String, Number> all = new LinkedHashMap<>();
     for (String key : PROMISED) {
@@ -62,8 +59,8 @@ public final class StatisticsFile {
     }
     all.putAll(statistics);
     StringBuilder json = new StringBuilder("{\n  \"fingerprint\": \"" + fingerprint + "\"");
-    for (Map.Entry<String, String> word : words.entrySet()) {
-      json.append(",\n  \"" + word.getKey() + "\": \"" + word.getValue() + "\"");
+    if (!role.isEmpty()) {
+      json.append(",\n  \"role\": \"" + role + "\"");
     }
     for (Map.Entry<String, Number> statistic : all.entrySet()) {
       json.append(",\n  \"" + statistic.getKey() + "\": " + statistic.getValue());
