@@ -14,9 +14,11 @@ final class JvmListing {
 
   private JvmListing() {}
 
-  /** Only on the stock JVM does a routine's name end with its loader. */
+  /**
+   * Only on the stock JVM does a routine's name end with its loader, or a build have a heat map.
+   */
   static boolean isFor(String routine) {
-    return routine.matches("(?s).*\\)\\S+ in .+");
+    return routine.matches("(?s).*\\)\\S+ in .+|heat map");
   }
 
   @SuppressWarnings("unchecked")

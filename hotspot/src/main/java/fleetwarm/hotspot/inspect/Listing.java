@@ -5,6 +5,7 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.claims.NameClaim;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.sharing.Grade;
 import java.util.ArrayList;
@@ -34,6 +35,10 @@ public final class Listing implements BiFunction<byte[], List<byte[]>, String> {
     }
     ByteReader in = new ByteReader(payload);
     int grade = Grade.read(in);
+    if (payload.length > 1 && HeatMap.startsWith(payload[1])) {
+      return "heat map, grade %d: its seeder was seen to run %d shared methods\n"
+          .formatted(grade, HeatMap.decode(in).size());
+    }
     Image image = Image.decode(in);
     LongFunction<String> nameOf = id -> names.getOrDefault(id, "something that no claim names");
     List<String> symbols = Arrays.stream(image.symbols()).mapToObj(nameOf).distinct().toList();

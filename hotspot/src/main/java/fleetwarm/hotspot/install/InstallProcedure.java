@@ -120,7 +120,7 @@ final class InstallProcedure {
         p.call(
             Libjvm.symbol("_ZN9CodeCache8allocateEj12CodeBlobTypebS0_"),
             size,
-            Word.of(Unpublished.CODE_HEAP_NOT_PROFILED),
+            p.load(plan, Plan.HEAP),
             Word.ZERO,
             Word.of(Unpublished.CODE_HEAP_ANY));
     p.jumpUnlessZero(code, placed);

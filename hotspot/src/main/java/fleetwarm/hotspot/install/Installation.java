@@ -3,11 +3,13 @@ package fleetwarm.hotspot.install;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -49,17 +51,32 @@ public final class Installation {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final long PROCEDURE = new InstallProcedure().finish();
 
+  /** A JVM without C1 has no part of the code cache for it. */
+  private static final int COLD_HEAP =
+      Native.call(
+                  Libjvm.symbol("_ZN9CodeCache13get_code_heapE12CodeBlobType"),
+                  Unpublished.CODE_HEAP_PROFILED,
+                  0,
+                  0)
+              != 0
+          ? Unpublished.CODE_HEAP_PROFILED
+          : Unpublished.CODE_HEAP_NOT_PROFILED;
+
   /** Those of no class, which C2 adds to join strings. By their names' ids. */
   private static final LongMap<String> LITERALS = new LongMap<>();
 
   private Installation() {}
 
   public static Result install(Image image, VmMethod method, World world) {
-    return install(image, method, world, /* yields= */ false);
+    return install(image, method, world, /* yields= */ false, /* isCold= */ false);
   }
 
-  /** Code that yields goes in only while the method has no other, and waits for no compiler. */
-  public static Result install(Image image, VmMethod method, World world, boolean yields) {
+  /**
+   * Code that yields goes in only while the method has no other, and waits for no compiler. Cold
+   * code goes among C1's, so that the hot code lies on fewer pages: journal/the-receivers-loss.md.
+   */
+  public static Result install(
+      Image image, VmMethod method, World world, boolean yields, boolean isCold) {
     if (!(world.valueOf(image.symbols()[0]) instanceof VmMethod owner)) {
       return new Result(Outcome.UNLOADED, 0);
     }
@@ -78,6 +95,8 @@ public final class Installation {
       }
       keepLiterals(image, world, found);
       Plan.write(plan, image, found, world.vm.redefinitions(), yields);
+      Raw.UNSAFE.putLong(
+          null, plan + Plan.HEAP, isCold ? COLD_HEAP : Unpublished.CODE_HEAP_NOT_PROFILED);
       outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];
       if (outcome == Outcome.INSTALLED) {
         InstallLog.write(method, Raw.word(plan + Plan.ENTRY));

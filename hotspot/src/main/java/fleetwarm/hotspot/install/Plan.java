@@ -11,8 +11,11 @@ final class Plan {
   /** Not zero if the code gives way to C1's. */
   static final int YIELDS = 16;
 
+  /** The part of the code cache that it goes into. */
+  static final int HEAP = 24;
+
   /** Where each part of the body starts, and then where the last one ends. */
-  static final int PARTS = 24;
+  static final int PARTS = 32;
 
   static final int COMPILE_ID = PARTS + Long.BYTES * (Image.PARTS + 1);
   static final int ENTRY = COMPILE_ID + 8;

@@ -4,6 +4,7 @@ import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -13,6 +14,7 @@ import fleetwarm.sharing.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches installed code, and decides what becomes of a routine once the VM has dropped it. Mostly
@@ -57,11 +59,20 @@ final class Losses {
 
   private final Totals totals;
 
+  /** Says which code is cold, and where a seeder's time went. */
+  final HeatSlot heat = new HeatSlot();
+
+  /** The methods that are left to the JVM's own compilers for good, by their ids. */
+  private final LongMap<Boolean> released = new LongMap<>();
+
   /** For each routine: HotSpot's number for its code, its calls before the first, and its state. */
   private int[] compileIds = new int[0];
 
   private long[] callsAtInstall = new long[0];
   private byte[] states = new byte[0];
+
+  /** And the id of its method's name. */
+  private long[] names = new long[0];
 
   Losses(Totals totals) {
     this.totals = totals;
@@ -75,8 +86,9 @@ final class Losses {
     }
   }
 
-  void watch(int number, long id, VmMethod method, int compileId) {
+  void watch(int number, long id, long name, VmMethod method, int compileId) {
     makeRoom(number);
+    names[number] = name;
     compileIds[number] = compileId;
     // Shared code collects no profile, so the local C2 would inline its method badly and slowly.
     if (method.codeSize() > SMALL_BYTES
@@ -93,6 +105,40 @@ final class Losses {
 
   boolean hasLost(int number) {
     return number < states.length && (states[number] & HAS_LOST) != 0;
+  }
+
+  /** The id of the name of the method that this shared code is for, or 0. */
+  long nameOfCode(int compileId) {
+    for (int number = 0; number < compileIds.length; number++) {
+      if (compileIds[number] == compileId) {
+        return names[number];
+      }
+    }
+    return 0;
+  }
+
+  /** The routine of a method that runs shared code, or -1. */
+  int numberOfServed(long method) {
+    int compileId = MethodState.compileIdOf(method);
+    for (int number = 0; compileId > 0 && number < compileIds.length; number++) {
+      if (compileIds[number] == compileId) {
+        return number;
+      }
+    }
+    return -1;
+  }
+
+  /** Stops watching a method for good. Its routine is -1 if it runs no shared code. */
+  void release(int number, VmMethod method) {
+    released.put(method.id(), true);
+    if (number >= 0) {
+      allowInlining(number, method);
+      forget(number);
+    }
+  }
+
+  boolean isReleased(long method) {
+    return released.get(method) != null;
   }
 
   /** For a routine that now stands for a method of another loader. */
@@ -141,15 +187,13 @@ final class Losses {
       compileIds = Arrays.copyOf(compileIds, number + number / 2 + 1024);
       callsAtInstall = Arrays.copyOf(callsAtInstall, compileIds.length);
       states = Arrays.copyOf(states, compileIds.length);
+      names = Arrays.copyOf(names, compileIds.length);
     }
   }
 
   private Slot.Loss judge(Lost lost, World world) {
     VmMethod method = world.vm.methodWith(lost.method);
-    if (method != null && (states[lost.number] & OPAQUE) != 0) {
-      method.removeFlags(VmMethod.DONT_INLINE);
-    }
-    states[lost.number] &= (byte) ~OPAQUE;
+    allowInlining(lost.number, method);
     boolean recurses = method != null && mayRecurse(method);
     if (method != null && !recurses && isDisplaced(method, lost)) {
       states[lost.number] &= (byte) ~HAS_LOST;
@@ -165,6 +209,13 @@ final class Losses {
     }
     totals.wrongGuesses++;
     return Slot.Loss.WRONG_GUESS;
+  }
+
+  private void allowInlining(int number, @Nullable VmMethod method) {
+    if (method != null && (states[number] & OPAQUE) != 0) {
+      method.removeFlags(VmMethod.DONT_INLINE);
+    }
+    states[number] &= (byte) ~OPAQUE;
   }
 
   /** By a compile of C1's that was under way at the install, and so has an earlier number. */

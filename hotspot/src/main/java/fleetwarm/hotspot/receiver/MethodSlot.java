@@ -56,11 +56,20 @@ final class MethodSlot implements Installer<World> {
     if (target == null) {
       return Installation.Outcome.UNLOADED;
     }
+    if (losses.isReleased(method)) {
+      return Installation.Outcome.YIELDED;
+    }
+    long name = image.symbols()[0];
     losses.noteCalls(number, target);
     Installation.Result result =
-        Installation.install(image, target, world, /* yields= */ losses.hasLost(number));
+        Installation.install(
+            image,
+            target,
+            world,
+            /* yields= */ losses.hasLost(number),
+            losses.heat.map().isCold(name));
     if (result.outcome() == Installation.Outcome.INSTALLED) {
-      losses.watch(number, method, target, result.compileId());
+      losses.watch(number, method, name, target, result.compileId());
     }
     return result.outcome();
   }

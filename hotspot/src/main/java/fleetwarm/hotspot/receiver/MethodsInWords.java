@@ -72,7 +72,7 @@ final class MethodsInWords implements Explanation.Heat<World> {
       return "is not loaded; its code is checked and installed after its first calls";
     }
     if (state.isOptimized()) {
-      return "runs code that C2 compiled here before an entry fitted";
+      return "runs code that C2 compiled here, before an entry fitted or after a hand-over";
     }
     return state.level() > 0
         ? runs(state)

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.receiver;
 import fleetwarm.claims.Ledger;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.handover.Handover;
 import fleetwarm.hotspot.install.Installation;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
@@ -66,6 +67,7 @@ public final class Receiver implements Role, Observer<World> {
   private final Brake brake = new Brake();
   private final List<MethodSlot> wanted = new ArrayList<>();
   private final Sharing<World> sharing;
+  private final Handover handover;
   private World world = new World(new Vm(loaders));
   private long pauseNs = SHORTEST_PAUSE_NS;
   private long nextLookNs = System.nanoTime();
@@ -84,6 +86,7 @@ public final class Receiver implements Role, Observer<World> {
     Tripwires.lay();
     VmEvents.listen();
     sharing = Sharing.start(newLedger(), this, wiring, System.nanoTime());
+    handover = new Handover(new Releases(sharing, losses));
   }
 
   @Override
@@ -99,6 +102,8 @@ public final class Receiver implements Role, Observer<World> {
       arrivals++;
       pauseNs = SHORTEST_PAUSE_NS;
       nextLookNs = Math.min(nextLookNs, System.nanoTime() + pauseNs);
+    } else {
+      losses.heat.hear(number, text);
     }
   }
 
@@ -108,6 +113,7 @@ public final class Receiver implements Role, Observer<World> {
 
   @Override
   public long work(long nowNs) {
+    long untilSampleNs = LONGEST_PAUSE_NS;
     try {
       if (world.vm.isStale()) {
         restart();
@@ -127,6 +133,7 @@ public final class Receiver implements Role, Observer<World> {
                 LONGEST_PAUSE_NS);
         nextLookNs = System.nanoTime() + pauseNs;
       }
+      untilSampleNs = Math.min(untilSampleNs, handover.work(world.vm, System.nanoTime()));
     } catch (Redefined e) {
       // Rows that were due may have been dropped halfway.
       restart();
@@ -139,7 +146,9 @@ public final class Receiver implements Role, Observer<World> {
     brake.progress(arrivals + (int) (installs - installsBraked), endNs);
     arrivals = 0;
     installsBraked = installs;
-    return Math.min(nextLookNs - endNs, brake.isOn() ? brake.untilNs() - endNs : LONGEST_PAUSE_NS);
+    return Math.min(
+        nextLookNs - endNs,
+        brake.isOn() ? Math.min(brake.untilNs() - endNs, untilSampleNs) : untilSampleNs);
   }
 
   /** Asks again about the claims that entries wait for, in a small share of the time. */
@@ -159,10 +168,13 @@ public final class Receiver implements Role, Observer<World> {
       nextSurveyNs = nowNs + SURVEY_NS;
       followLoaders();
     }
+    losses.heat.look(sharing);
     int changes = search.look(sharing, world);
     int due = unused.look();
     for (int i = 0; i < due; i++) {
-      if (sharing.slot(unused.number(i)) == null && !sharing.isResting(unused.number(i))) {
+      if (sharing.slot(unused.number(i)) == null
+          && !sharing.isResting(unused.number(i))
+          && !losses.isReleased(unused.method(i))) {
         wanted.add(new MethodSlot(unused.number(i), unused.method(i), world, losses, totals));
         sharing.want(unused.number(i), wanted.getLast());
       }
@@ -298,6 +310,7 @@ public final class Receiver implements Role, Observer<World> {
   @Override
   public void addStatistics(Map<String, Number> statistics) {
     totals.addTo(statistics);
+    handover.addStatistics(statistics);
   }
 
   @Override

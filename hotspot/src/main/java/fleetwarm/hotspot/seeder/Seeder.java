@@ -3,6 +3,8 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.claims.Ledger;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.heat.HeatMap;
+import fleetwarm.hotspot.heat.Survey;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
@@ -20,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes what C2 compiles, and again when C2 replaces it. It takes no code from the cache: a
@@ -57,10 +60,12 @@ public final class Seeder implements Role {
   private final Thread thread;
   private final Witness witness;
   private final Ending ending = new Ending();
+  private final Survey survey = new Survey();
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
   private int serviceMethods;
   private boolean askedToDrain;
+  private boolean hasLastMap;
   private boolean isSeeded;
   private boolean gaveUp;
   private long nextReportNs = System.nanoTime();
@@ -114,6 +119,8 @@ public final class Seeder implements Role {
         setup.unable().accept("the heap was full");
       }
       if (thread.isAlive() && !reader.isFinishing()) {
+        publish(survey.draw(/* isLast= */ isDrained && !hasLastMap), nowNs);
+        hasLastMap |= isDrained;
         if (sharing.startOverIfRetired()) {
           startOver();
         } else {
@@ -121,7 +128,7 @@ public final class Seeder implements Role {
         }
       }
     }
-    return nextReportNs - nowNs;
+    return Math.min(nextReportNs - nowNs, survey.work(nowNs));
   }
 
   /** What is saved is not kept here, so C2 must make it all again. */
@@ -131,7 +138,9 @@ public final class Seeder implements Role {
     published.clear();
     serviceMethods = 0;
     unsaved.clear();
+    survey.forgetMaps();
     askedToDrain = false;
+    hasLastMap = false;
     isSeeded = false;
   }
 
@@ -165,6 +174,17 @@ public final class Seeder implements Role {
     }
     unsaved.set(number);
     published.set(number);
+    survey.add(finished.compileId(), finished.entry().image().symbols()[0]);
+  }
+
+  /** It comes first in a pack, as it says where the code is to go. */
+  private void publish(@Nullable HeatMap map, long nowNs) {
+    if (map != null) {
+      int number = sharing.number(HeatMap.ROUTINE);
+      int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
+      sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
+      unsaved.set(number);
+    }
   }
 
   private boolean isAllSaved() {
@@ -188,6 +208,7 @@ public final class Seeder implements Role {
     boolean owesCode = evidence.isEmpty() ? reader.hasHeldC2() : !isSeeded;
     compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());
+    publish(survey.draw(/* isLast= */ true), System.nanoTime());
     long savingNs = System.nanoTime();
     String problem = save(savingNs);
     if (!problem.isEmpty()) {

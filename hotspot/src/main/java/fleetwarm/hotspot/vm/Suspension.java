@@ -14,7 +14,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 /** Stops a thread for good, as a debugger would. One in native code stops when it comes back. */
 public final class Suspension {
   /** More than a {@code ThreadsListHandle} takes. */
-  private static final int LIST_BYTES = 128;
+  public static final int LIST_BYTES = 128;
 
   /** {@code mov eax, [rsi + OFFSET]}, but for the offset. */
   private static final int LOAD_FIELD = 0x868B;
@@ -25,8 +25,8 @@ public final class Suspension {
   private static final String HOLDS_LOCK =
       "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
 
-  private static final String TAKE_LIST = "_ZN17ThreadsListHandleC1EP6Thread";
-  private static final String RELEASE_LIST = "_ZN17ThreadsListHandleD1Ev";
+  public static final String TAKE_LIST = "_ZN17ThreadsListHandleC1EP6Thread";
+  public static final String RELEASE_LIST = "_ZN17ThreadsListHandleD1Ev";
 
   private static final long SUSPEND = suspend();
 

@@ -25,6 +25,9 @@ public final class Unpublished {
   public static final int ARENA_END = 0x28;
   public static final int HANDLE_MARK_BYTES = 0x40;
 
+  /** Where a {@code ThreadsListHandle} has its list. */
+  public static final int HANDLE_LIST = 0x10;
+
   /** Of {@code JavaThread::_suspend_flags}. */
   public static final int THREAD_DEOPTIMIZES_OBJECTS = 8;
 
@@ -69,6 +72,7 @@ public final class Unpublished {
   public static final int CODE_HAS_UNSAFE_ACCESS = 1;
   public static final int CODE_HAS_WIDE_VECTORS = 4;
   public static final int CODE_HEAP_NOT_PROFILED = 0;
+  public static final int CODE_HEAP_PROFILED = 1;
   public static final int CODE_HEAP_ANY = 3;
   public static final int MEMORY_TAG_CODE = 4;
   public static final int REASON_NOT_USED = 0xD;

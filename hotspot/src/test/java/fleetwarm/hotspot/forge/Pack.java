@@ -3,6 +3,7 @@ package fleetwarm.hotspot.forge;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Receiver;
+import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Received;
@@ -29,7 +30,9 @@ final class Pack implements Receiver {
       pack.whole.await();
       synchronized (pack) {
         for (Received entry : pack.entries) {
-          latest.merge(entry.routine(), new Copy(entry), (a, b) -> a.grade > b.grade ? a : b);
+          if (!entry.routine().equals(HeatMap.ROUTINE)) {
+            latest.merge(entry.routine(), new Copy(entry), (a, b) -> a.grade > b.grade ? a : b);
+          }
         }
       }
     }

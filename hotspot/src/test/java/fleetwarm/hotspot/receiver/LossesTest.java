@@ -133,7 +133,7 @@ class LossesTest implements Installer<World> {
       sharing.work(0);
     }
     assertThat(sharing.isResting(number)).isTrue();
-    losses.watch(number, copy.methodId(), method, COMPILE_ID);
+    losses.watch(number, copy.methodId(), /* name= */ 1, method, COMPILE_ID);
   }
 
   @Override

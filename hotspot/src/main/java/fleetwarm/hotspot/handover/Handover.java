@@ -1,0 +1,132 @@
+package fleetwarm.hotspot.handover;
+
+import fleetwarm.hotspot.heat.Sample;
+import fleetwarm.hotspot.heat.Sampler;
+import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.hotspot.vm.VmFlags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples an instance for a few seconds now and then, and hands over the code that stands out in
+ * two such windows in a row. All is paced by the process's CPU time, so an idle one is left alone.
+ */
+public final class Handover {
+  /** Sampling and transfers together take at most one part in so many of the CPU time. */
+  private static final int BUDGET_DIVISOR = 100;
+
+  /** While nothing stands out, sampling takes one part in so many. */
+  private static final int SAMPLING_DIVISOR = 2000;
+
+  /** A boot's hot code is not worth it. */
+  private static final long FIRST_WINDOW_CPU_NS = 4_000_000_000L;
+
+  private static final long LEAST_REST_CPU_NS = 10_000_000_000L;
+
+  /** Not a round number, so as not to keep step with the service's timers. */
+  private static final long TICK_NS = 9_700_000;
+
+  /** What a tick costs beyond the time in {@link #tick}: a wake, and a thread's answer. */
+  private static final long TICK_OVERHEAD_NS = 30_000;
+
+  private static final int WINDOW_SAMPLES = 256;
+  private static final int MOST_TICKS = 1024;
+  private static final long CLOCK_PAUSE_NS = 1_000_000_000;
+  private static final int C1 = 3;
+
+  private final SharedCode shared;
+
+  /** Without both compilers, a method would get no profile or no code of C2's. */
+  private final boolean isAble = VmCompilers.hasCompilerFor(C1) && VmFlags.isOn("UseInterpreter");
+
+  private @Nullable Sampler sampler;
+  private @Nullable Transfer transfer;
+  private @Nullable Window window;
+  private List<Integer> suspects = List.of();
+  private long nextWindowCpuNs = FIRST_WINDOW_CPU_NS;
+  private long nextNs = System.nanoTime() + CLOCK_PAUSE_NS;
+  private int ticks;
+  private long windowNs;
+  private long samplingNs;
+
+  public Handover(SharedCode shared) {
+    this.shared = shared;
+  }
+
+  /**
+   * Call it every few seconds at least. Returns how long it can wait for the next call, if that is
+   * less.
+   */
+  public long work(Vm vm, long nowNs) {
+    if (isAble && nowNs - nextNs >= 0) {
+      if (window == null && CpuTime.ofProcessNs() >= nextWindowCpuNs) {
+        window = new Window();
+      }
+      if (window != null) {
+        tick(window, vm, nowNs);
+      }
+      nextNs = nowNs + (window != null ? TICK_NS : CLOCK_PAUSE_NS);
+    }
+    return window != null ? nextNs - nowNs : Long.MAX_VALUE;
+  }
+
+  public void addStatistics(Map<String, Number> statistics) {
+    statistics.put("handed_over", transfer == null ? 0 : transfer.methods());
+    statistics.put("sampling_ms", samplingNs / 1e6);
+  }
+
+  private void tick(Window open, Vm vm, long nowNs) {
+    sampler = sampler != null ? sampler : new Sampler();
+    for (Sample sample : sampler.take()) {
+      open.add(sample);
+    }
+    windowNs += Math.min(System.nanoTime() - nowNs, TICK_NS / 20) + TICK_OVERHEAD_NS;
+    if (open.size() >= WINDOW_SAMPLES || ++ticks >= MOST_TICKS) {
+      window = null;
+      samplingNs += windowNs;
+      long cpuNs = CpuTime.ofProcessNs();
+      // A suspect is looked at again at once, but only while that keeps within the budget.
+      boolean goesOn =
+          judge(open, cpuNs / BUDGET_DIVISOR - samplingNs, vm)
+              && samplingNs < cpuNs / BUDGET_DIVISOR / 2;
+      nextWindowCpuNs =
+          cpuNs + (goesOn ? 0 : Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * windowNs));
+      ticks = 0;
+      windowNs = 0;
+    }
+  }
+
+  /** Tells whether there is news that the next window must confirm. */
+  private boolean judge(Window closed, long budgetNs, Vm vm) {
+    List<Integer> before = suspects;
+    suspects = closed.suspects(shared);
+    if (suspects.isEmpty()) {
+      return false;
+    }
+    Transfer mover = transfer != null ? transfer : new Transfer(shared);
+    transfer = mover;
+    long spentNs = mover.spentNs();
+    List<List<Integer>> groups = new ArrayList<>();
+    boolean hasNews = false;
+    for (int code : suspects) {
+      if (!mover.endIfOutdated(code) && before.contains(code)) {
+        // Callers go before their callees, which would otherwise leave them nothing to hand over.
+        List<Integer> group = closed.withCallees(code);
+        int at = 0;
+        while (at < groups.size() && groups.get(at).size() > group.size()) {
+          at++;
+        }
+        groups.add(at, group);
+      }
+      hasNews |= !before.contains(code);
+    }
+    for (List<Integer> group : groups) {
+      mover.move(group, budgetNs, vm);
+    }
+    return hasNews || mover.spentNs() > spentNs;
+  }
+}

@@ -1,0 +1,16 @@
+package fleetwarm.hotspot.handover;
+
+import fleetwarm.hotspot.heat.HeatMap;
+import fleetwarm.hotspot.vm.VmMethod;
+
+/** What a {@link Handover} needs of the receiver. */
+public interface SharedCode {
+  /** Of the code with this number. {@link HeatMap#WHOLE} if it is not shared, or not known. */
+  int seedersShareOf(int compileId);
+
+  /** Tells whether the method with this {@link VmMethod#id} runs shared code. */
+  boolean serves(long method);
+
+  /** No shared code goes into the method again, and the loss of what it has does not count. */
+  void release(VmMethod method);
+}

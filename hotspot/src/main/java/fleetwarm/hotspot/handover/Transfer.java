@@ -1,0 +1,100 @@
+package fleetwarm.hotspot.handover;
+
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Moves a group of code to the JVM's own compilers. C2 inlines well only what has a profile, and
+ * shared code collects none. So each method in the group, and each that is inlined there, has its
+ * shared code displaced by C1's, from which the VM goes on to C2 as it does under plain {@code
+ * java}.
+ */
+final class Transfer {
+  private static final int WITH_PROFILE = 3;
+
+  /** What profiling and both compilers take for a method, and for each byte of its bytecode. */
+  private static final long METHOD_NS = 500_000;
+
+  private static final long BYTE_NS = 60_000;
+
+  private final SharedCode shared;
+  private final OptimizedCode optimized = new OptimizedCode();
+
+  /** Code that was in a group, by its number; true until it is deoptimized. */
+  private final LongMap<Boolean> outdated = new LongMap<>();
+
+  private long spentNs;
+  private int methods;
+
+  Transfer(SharedCode shared) {
+    this.shared = shared;
+  }
+
+  /** An estimate of all that transfers have cost. */
+  long spentNs() {
+    return spentNs;
+  }
+
+  int methods() {
+    return methods;
+  }
+
+  /**
+   * Ends code that has outlived the transfer of its group, and tells whether this is such. It is a
+   * frame that never returns, or code that C2 made here while its callees had no profile.
+   */
+  boolean endIfOutdated(int compileId) {
+    Boolean isToEnd = outdated.get(compileId);
+    if (isToEnd != null && isToEnd) {
+      outdated.put(compileId, false);
+      optimized.deoptimize(compileId);
+    }
+    return isToEnd != null;
+  }
+
+  /** Does nothing if the group has no shared code, or would take all spending past the budget. */
+  void move(List<Integer> group, long budgetNs, Vm vm) {
+    List<VmMethod> members = membersOf(group, vm);
+    List<VmMethod> served = new ArrayList<>();
+    long costNs = 0;
+    for (VmMethod method : members) {
+      costNs += METHOD_NS + BYTE_NS * method.codeSize();
+      if (shared.serves(method.id())) {
+        served.add(method);
+      }
+    }
+    if (served.isEmpty() || spentNs + costNs > budgetNs) {
+      return;
+    }
+    spentNs += costNs;
+    methods += served.size();
+    for (VmMethod method : members) {
+      shared.release(method);
+    }
+    for (VmMethod method : served) {
+      VmCompilers.compile(method, WITH_PROFILE);
+    }
+    for (int compileId : group) {
+      outdated.put(compileId, true);
+    }
+  }
+
+  private List<VmMethod> membersOf(List<Integer> group, Vm vm) {
+    List<VmMethod> members = new ArrayList<>();
+    LongMap<Boolean> known = new LongMap<>();
+    for (int compileId : group) {
+      for (long id : optimized.methodsIn(compileId)) {
+        VmMethod method = known.get(id) == null ? vm.methodWith(id) : null;
+        known.put(id, true);
+        if (method != null) {
+          members.add(method);
+        }
+      }
+    }
+    return members;
+  }
+}

@@ -1,0 +1,75 @@
+package fleetwarm.hotspot.handover;
+
+import fleetwarm.hotspot.heat.HeatMap;
+import fleetwarm.hotspot.heat.Sample;
+import fleetwarm.hotspot.vm.LongMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The samples of a few seconds, and the code that stands out in them. Code goes by its number. */
+final class Window {
+  /** However slow code is that has less of the time, it alone leaves a service at 80%. */
+  private static final int DOMINANT = HeatMap.WHOLE / 5;
+
+  /** Code with this share stands out if it had several times less in the seeder. */
+  private static final int NOTABLE = HeatMap.WHOLE / 25;
+
+  private static final int TIMES_THE_SEEDERS = 4;
+
+  /** Fewer may be chance. */
+  private static final int LEAST_CHARGES = 8;
+
+  private final List<Sample> samples = new ArrayList<>();
+  private final LongMap<int[]> charges = new LongMap<>();
+  private final List<Integer> charged = new ArrayList<>();
+
+  void add(Sample sample) {
+    samples.add(sample);
+    for (int frame = 0; frame < sample.compileIds().length; frame++) {
+      if (sample.charges(frame)) {
+        int code = sample.compileIds()[frame];
+        int[] count = charges.get(code);
+        if (count == null) {
+          count = new int[1];
+          charges.put(code, count);
+          charged.add(code);
+        }
+        count[0]++;
+      }
+    }
+  }
+
+  int size() {
+    return samples.size();
+  }
+
+  List<Integer> suspects(SharedCode shared) {
+    List<Integer> suspects = new ArrayList<>();
+    for (int code : charged) {
+      int[] count = charges.get(code);
+      int share = count == null || count[0] < LEAST_CHARGES ? 0 : HeatMap.WHOLE * count[0] / size();
+      if (share >= DOMINANT
+          || (share >= NOTABLE && share >= TIMES_THE_SEEDERS * shared.seedersShareOf(code))) {
+        suspects.add(code);
+      }
+    }
+    return suspects;
+  }
+
+  /** The code itself, and what it was seen to call that C2 could inline. */
+  List<Integer> withCallees(int code) {
+    List<Integer> group = new ArrayList<>();
+    group.add(code);
+    for (Sample sample : samples) {
+      boolean isInside = false;
+      for (int frame = sample.compileIds().length - 1; frame >= 0; frame--) {
+        int each = sample.compileIds()[frame];
+        isInside |= each == code && frame < sample.charged();
+        if (isInside && !group.contains(each)) {
+          group.add(each);
+        }
+      }
+    }
+    return group;
+  }
+}

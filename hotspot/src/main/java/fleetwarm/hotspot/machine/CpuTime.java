@@ -1,0 +1,15 @@
+package fleetwarm.hotspot.machine;
+
+/** The kernel's count of CPU time. The JDK's own would start its management classes. */
+public final class CpuTime {
+  private static final int CLOCK_GETTIME = 228;
+  private static final int OF_THE_PROCESS = 2;
+  private static final long TIME = Raw.allocate(2 * Long.BYTES);
+
+  private CpuTime() {}
+
+  public static synchronized long ofProcessNs() {
+    Native.syscall(CLOCK_GETTIME, OF_THE_PROCESS, TIME, 0, 0, 0, 0);
+    return Raw.word(TIME) * 1_000_000_000 + Raw.word(TIME + Long.BYTES);
+  }
+}

@@ -1,0 +1,70 @@
+package fleetwarm.hotspot.handover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.hotspot.heat.HeatMap;
+import fleetwarm.hotspot.heat.Sample;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class WindowTest implements SharedCode {
+  private final Window window = new Window();
+  private final Map<Integer, Integer> seedersShares = new HashMap<>();
+
+  @Test
+  void dominantCode_isSuspect_whateverItsSeedersShare() {
+    add(25, 1, 1);
+    add(15, 1, 2);
+    add(60, 1);
+
+    assertThat(window.suspects(this)).containsExactly(1);
+  }
+
+  @Test
+  void notableCode_isSuspect_onlyIfItsSeederSpentFarLessThere() {
+    seedersShares.putAll(Map.of(1, 10, 2, 30, 3, 0));
+    add(50, 1, 1);
+    add(50, 1, 2);
+    add(30, 1, 3);
+    add(870, 1);
+
+    assertThat(window.suspects(this)).containsExactly(1);
+  }
+
+  @Test
+  void fewSamples_proveNothing() {
+    add(5, 1, 1);
+
+    assertThat(window.suspects(this)).isEmpty();
+  }
+
+  @Test
+  void group_hasTheCalleesThatCouldBeInlined_andNoCaller() {
+    add(1, 3, 1, 2, 3, 4);
+    add(1, 1, 5, 3);
+    add(1, 2, 6, 7);
+
+    assertThat(window.withCallees(3)).containsExactly(3, 2, 1);
+  }
+
+  private void add(int times, int charged, int... compileIds) {
+    for (int i = 0; i < times; i++) {
+      window.add(new Sample(compileIds, charged));
+    }
+  }
+
+  @Override
+  public int seedersShareOf(int compileId) {
+    return seedersShares.getOrDefault(compileId, HeatMap.WHOLE);
+  }
+
+  @Override
+  public boolean serves(long method) {
+    return true;
+  }
+
+  @Override
+  public void release(VmMethod method) {}
+}
