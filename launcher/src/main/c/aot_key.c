@@ -43,7 +43,7 @@ static const char *listing(const char *folder, const char *pattern, bool sorted)
 
 // What counts of one source, or NULL if it is not as it should be.
 static const char *describe(const char *kind, const char *path) {
-  if (equal(kind, "jar")) return sum_file(path);
+  if (MATCHES(kind, "jar", "agent")) return sum_file(path);
   if (equal(kind, "link")) return realpath(path, NULL);
   if (equal(kind, "absent")) return exists(path) ? NULL : "";
   if (MATCHES(kind, "jars", "ordered-jars"))
@@ -63,13 +63,17 @@ const char *sum_sources(List sources) {
   return sum_text(join(lines, "\n"));
 }
 
-static unsigned long long stamp_jars(List sources) {
-  unsigned long long stamp = 0;
+static unsigned long long stamp_of(const char *path) {
+  struct stat file;
+  if (stat(path, &file) != 0) return 0;
+  return file.st_ino % 1000000000 + file.st_ctim.tv_sec + file.st_ctim.tv_nsec;
+}
+
+// The cache counts too, since another release's may take its place before the JVM opens it.
+static unsigned long long stamp_files(const char *folder, List sources) {
+  unsigned long long stamp = stamp_of(aot_cache_in(folder));
   for (size_t i = 0; i < sources.count; i++) {
-    struct stat jar;
-    if (MATCHES(sources.items[i], "jar *") && stat(after(sources.items[i], ' '), &jar) == 0) {
-      stamp += jar.st_ino % 1000000000 + jar.st_ctim.tv_sec + jar.st_ctim.tv_nsec;
-    }
+    if (MATCHES(sources.items[i], "jar *")) stamp += stamp_of(after(sources.items[i], ' '));
   }
   return stamp;
 }
@@ -93,10 +97,11 @@ AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm) 
     return (AotFit){.misfit =
                         format("no AOT cache is known to be right with %s", jvm->unfit_option)};
   } else if (key.count <= FIRST_SOURCE || !equal(key.items[FORMAT], FORMAT_NAME)) {
-    return (AotFit){.misfit = "make it with 'fleetwarm prepare --aot'"};
+    return (AotFit){.misfit = "make it with 'fleetwarm prepare --aot', or by a seeder"};
   }
   List sources = {key.items + FIRST_SOURCE, key.count - FIRST_SOURCE};
-  AotFit fit = {.stamp = stamp_jars(sources)};  // Before the sums, so that no change lies between.
+  // Before the sums, so that no change lies between.
+  AotFit fit = {.stamp = stamp_files(folder, sources)};
   if (differs(sum_options(jdk, jvm), key.items[OPTIONS_SUM])) {
     fit.misfit = "it was made for other options, or another runtime image";
   } else if (differs(sum_sources(sources), key.items[SOURCES_SUM])) {

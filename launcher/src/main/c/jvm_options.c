@@ -72,9 +72,21 @@ static void note_for_agent(JvmOptions *jvm, const char *option, const char *valu
   }
 }
 
+bool is_about_layout(const char *option) {
+  return MATCHES(option, "-Xmx*", "-XX:MaxHeapSize=*", "-XX:MaxRAM*", "-XX:[+-]Use*GC",
+                 "-XX:[+-]UseCompressedOops", "-XX:[+-]UseCompactObjectHeaders",
+                 "-XX:ObjectAlignmentInBytes=*", "-XX:[+-]CompactStrings");
+}
+
 static void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
-  if (MATCHES(option, "-javaagent:*", "-agentlib:*", "-agentpath:*", "-Xrun*", "-Xshare:*",
-              "-Xbootclasspath*", "--patch-module=*", "--upgrade-module-path=*", "--source=*",
+  if (is_about_layout(option)) ADD(&jvm->layout_options, option);
+  // A cache is made only beside an agent that AotSources knows, and fits only that very jar.
+  if (MATCHES(option, "-javaagent:*")) {
+    option = before(option, '=');
+    ADD(&jvm->agents, after(option, ':'));
+  }
+  if (MATCHES(option, "-agentlib:*", "-agentpath:*", "-Xrun*", "-Xshare:*", "-Xbootclasspath*",
+              "--patch-module=*", "--upgrade-module-path=*", "--source=*",
               "-Djava.system.class.loader=*", "-XX:Shared*File=*", "-XX:*AOT*=*", "-XX:[+-]AOT*") ||
       (MATCHES(option, "-Duser.dir=*") && !is_same_file(value, "."))) {
     jvm->unfit_option = before(before(option, '='), '/');

@@ -15,6 +15,9 @@ typedef struct {
   List class_options;
   const char *unfit_option;
 
+  // The jars of -javaagent, and the options that is_about_layout.
+  List agents, layout_options;
+
   bool runs_nothing, is_modular, limit_bars_agent, has_agents_module, has_agent, has_archive;
   bool has_loader, code_cache_is_small, may_vectorize, sets_avx;
   Obstacle obstacle;
@@ -36,6 +39,9 @@ JvmOptions read_jvm_options(const char *const *arguments);
 
 // Takes one more, with its value behind "=".
 void note_option(JvmOptions *jvm, const char *option);
+
+// Whether the option may change how objects are laid out, which a cache must have been made for.
+bool is_about_layout(const char *option);
 
 #define ADD_AGENTS_MODULE "--add-modules=java.instrument"
 bool lacks_agents_module(const JvmOptions *jvm);

@@ -5,12 +5,13 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
+#include "aot_carrier.h"
 #include "aot_key.h"
 #include "files.h"
 #include "messages.h"
+#include "own_options.h"
 #include "processes.h"
 
 // For the handler of signals.
@@ -52,99 +53,129 @@ static const char *train(List command, const char *sender) {
                 status);
 }
 
-static void make_folder(const char *path) {
-  if (!*path || exists(path)) return;
-  if (strchr(path, '/')) make_folder(folder_of(path));
-  if (mkdir(path, 0777) != 0 && errno != EEXIST)
-    fail(format("cannot make %s: %s", path, strerror(errno)));
-}
-
 static void remove_file(const char *path) {
   if (remove(path) != 0 && errno != ENOENT)
     fail(format("cannot remove %s: %s", path, strerror(errno)));
 }
 
-// A child JVM may still be writing there, so this may fail.
-static void remove_drafts(const char *drafts) {
-  List names = names_in(drafts);
-  for (size_t i = 0; i < names.count; i++) remove(format("%s/%s", drafts, names.items[i]));
-  remove(drafts);
+static Making begin(const char *home, const char *folder, const Jdk *jdk, JvmOptions *jvm,
+                    const char *words) {
+  Obstacle obstacle = obstacle_to_agent(home, jdk, jvm);
+  if (obstacle.why) fail(format("cannot make an AOT cache: %s.", in_words(obstacle)));
+  if (jvm->unfit_option) {
+    fail(format("no AOT cache is known to be right with %s; leave that out.", jvm->unfit_option));
+  }
+  return begin_making(home, folder, recipe_for(jdk, jvm, words));
 }
 
-// A child JVM may copy the service's options, so each JVM writes a draft of its own.
-static void make_cache(const char *folder, List command, List arguments, const char *sender) {
-  const char *drafts = format("%s/fleetwarm.drafts", folder);
-  remove_drafts(drafts);
-  make_folder(drafts);
-  ADD(&command, format("-XX:AOTCacheOutput=%s/%%p.aot", drafts));
+// A child JVM may copy the service's options, so each JVM writes a list of its own.
+static void make_from_a_run(const char *home, const char *java, const char *folder, List arguments,
+                            const char *sender) {
+  remove_file(aot_key_in(folder));
+  remove_file(aot_cache_in(folder));
+  JvmOptions jvm = read_jvm_options(arguments.items);
+  Jdk jdk = jdk_of(java);
+  // Only to fail before the run. The files count as they are after it.
+  begin(home, folder, &jdk, &jvm, "");
+  lock_folder(folder, true);
+
+  List command = {0};
+  ADD(&command, java, format("@%s/conf/java.options", home));
+  if (lacks_agents_module(&jvm)) ADD(&command, ADD_AGENTS_MODULE);
+  ADD(&command, format("-XX:DumpLoadedClassList=%s/%%p", drafts_in(folder)));
   add_all(&command, arguments.items);
   const char *failure = train(command, sender);
-  const char *draft = format("%s/pid%d.aot", drafts, (int)service);
+  const char *class_list = format("%s/pid%d", drafts_in(folder), (int)service);
   service = traffic = 0;
-  // The JVM removes its record of the run only once the cache is whole.
-  bool is_made =
-      !failure && !exists(format("%s.config", draft)) && rename(draft, aot_cache_in(folder)) == 0;
-  remove_drafts(drafts);
+  if (failure || !exists(class_list)) remove_drafts(folder);
   if (failure) fail(format("%s, so no cache was made.", failure));
-  if (!is_made) {
-    fail(
-        "the JVM made no cache; see its messages above. A script that stands for java must exec "
-        "it.");
+  if (!exists(class_list)) {
+    fail("the JVM listed no classes. A script that stands for java must exec it.");
   }
+  Making making = begin_making(home, folder, recipe_for(&jdk, &jvm, ""));
+  dump_classes(&making, read_file(class_list, NULL));
+  if (is_stopped) fail("a signal has stopped the run, so no cache was made.");
+  install_draft(&making);
+  puts(folder);
 }
 
-static const char *list_sources(const char *home, const char *java, const JvmOptions *jvm) {
-  Answer sources = ask(ITEMS(java, "-cp", format("%s/lib/hotspot/hotspot.jar", home),
-                             "fleetwarm.hotspot.aot.AotSources", format("=%s", jvm->jar),
-                             format("=%s", jvm->class_path), format("=%s", jvm->module_path)),
-                       ERRORS_SHOWN);
-  if (!sources.succeeded) exit(1);
-  return sources.output;
+// For a seeder, whose JVM has listed its classes. The first seeder's cache serves them all.
+static void make_from_a_seeder(const char *home, const char *class_list) {
+  const char *folder = folder_of(folder_of(class_list));
+  Recipe recipe = recipe_beside(class_list);
+  const char *classes = read_file(class_list, NULL);
+  lock_folder(folder, true);
+  Making making = begin_making(home, folder, recipe);
+  bool is_fetched = fetch_draft(&making);
+  if (!is_fetched) dump_classes(&making, classes);
+  install_draft(&making);
+  say(format("the AOT cache is in %s", folder));
+  if (!is_fetched && !publish_cache(&making)) exit(1);
 }
 
-static void read_words(List words, const char **folder, const char **sender) {
+// This comes before a start, which must go on whatever happens here.
+static void fetch(const char *home, const char *java, const char *folder, List arguments,
+                  const char *words) {
+  signal(SIGCHLD, SIG_DFL);
+  pid_t child = fork();
+  if (child != 0) {
+    if (status_of(child) == 0) puts(folder);
+    return;
+  }
+  JvmOptions jvm = read_jvm_options(arguments.items);
+  Jdk jdk = jdk_of(java);
+  if (!obstacle_to_agent(home, &jdk, &jvm).why && !check_aot_key(folder, &jdk, &jvm).misfit)
+    exit(0);
+  jvm = read_jvm_options(arguments.items);
+  Making making = begin(home, folder, &jdk, &jvm, words);
+  lock_folder(folder, false);
+  if (!fetch_draft(&making)) {
+    remove(making.draft);
+    exit(1);
+  }
+  install_draft(&making);
+  exit(0);
+}
+
+typedef struct {
+  const char *folder, *sender, *class_list;
+  bool fetches;
+  List for_cluster;
+} Request;
+
+static Request read_words(List words) {
+  Request request = {0};
   for (size_t i = 0; i < words.count; i++) {
     const char *word = words.items[i], *option = before(word, '='), *value = after(word, '=');
-    if (!MATCHES(option, "--aot", "--while")) {
+    if (equal(word, "--fetch")) {
+      request.fetches = true;
+      continue;
+    }
+    if (!MATCHES(option, "--aot", "--while", "--aot-from", "--cache", "--key-file")) {
       fail(format("prepare --aot has no option %s; the JVM's own arguments go after --.", word));
     }
     if (equal(option, word) && i + 1 < words.count) value = words.items[++i];
     if (!*value) fail(format("%s needs a value.", option));
-    *(equal(option, "--aot") ? folder : sender) = value;
+    if (equal(option, "--aot")) request.folder = value;
+    if (equal(option, "--while")) request.sender = value;
+    if (equal(option, "--aot-from")) request.class_list = value;
+    if (MATCHES(option, "--cache", "--key-file")) ADD(&request.for_cluster, option, value);
   }
+  return request;
 }
 
 void prepare_aot(const char *home, const char *java, List words, List arguments) {
-  const char *folder = NULL, *sender = NULL;
-  read_words(words, &folder, &sender);
-  if (!folder || arguments.count == 0) fail("give --aot FOLDER, and the JVM's arguments after --.");
-  make_folder(folder);
-  remove_file(aot_key_in(folder));
-  remove_file(aot_cache_in(folder));
-
-  JvmOptions jvm = read_jvm_options(arguments.items);
-  Jdk jdk = jdk_of(java);
-  Obstacle obstacle = obstacle_to_agent(home, &jdk, &jvm);
-  if (obstacle.why) fail(format("cannot make an AOT cache: %s.", in_words(obstacle)));
-  if (jvm.unfit_option) {
-    fail(format("no AOT cache is known to be right with %s; leave that out.", jvm.unfit_option));
+  Request request = read_words(words);
+  if (request.class_list) {
+    make_from_a_seeder(home, request.class_list);
+  } else if (!request.folder || arguments.count == 0) {
+    fail("give --aot FOLDER, and the JVM's arguments after --.");
+  } else if (request.fetches ? request.sender != NULL : request.for_cluster.count > 0) {
+    fail("--cache and --key-file are for --fetch, and --while is not.");
+  } else if (request.fetches) {
+    OwnOptions own = take_own_options(home, request.for_cluster);
+    fetch(home, java, request.folder, arguments, agent_words(&own));
+  } else {
+    make_from_a_run(home, java, request.folder, arguments, request.sender);
   }
-  const char *listed = list_sources(home, java, &jvm);
-  List sources = split(listed, '\n'), command = {0};
-  const char *options_sum = sum_options(&jdk, &jvm), *sources_sum = sum_sources(sources);
-  if (!options_sum || !sources_sum) fail("cannot read all of the service's files.");
-
-  ADD(&command, java, format("@%s/conf/java.options", home));
-  if (lacks_agents_module(&jvm)) ADD(&command, ADD_AGENTS_MODULE);
-  ADD(&command, format("@%s/conf/aot.options", home));
-  make_cache(folder, command, arguments, sender);
-
-  const char *sum_now = sum_sources(sources);
-  if (!sum_now || !equal(sum_now, sources_sum) || !equal(list_sources(home, java, &jvm), listed)) {
-    fail("the service's files changed meanwhile, so no cache was made.");
-  }
-  if (!write_aot_key(folder, options_sum, sources_sum, sources)) {
-    fail(format("cannot write the key in %s: %s", folder, strerror(errno)));
-  }
-  puts(folder);
 }

@@ -3,6 +3,7 @@
 #include <string.h>
 
 #include "aot_key.h"
+#include "aot_recipe.h"
 #include "files.h"
 #include "messages.h"
 #include "processes.h"
@@ -11,10 +12,22 @@
 // ProcessHandle reads so much of a command line.
 enum { VISIBLE_BYTES = 4096 };
 
-static void add_aot_cache(List *command, const char *folder, const Jdk *jdk, JvmOptions *jvm) {
+// The JVM lists its classes, and AotTraining has the cache made once the traffic is enough.
+static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
+                         const OwnOptions *own) {
+  if (!own->seeds || jvm->unfit_option || strchr(own->aot, '%')) return false;
+  const char *class_list = keep_recipe(own->aot, recipe_for(jdk, jvm, agent_words(own)));
+  if (class_list) ADD(command, format("-XX:DumpLoadedClassList=%s", class_list));
+  return class_list;
+}
+
+static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const OwnOptions *own) {
+  const char *folder = own->aot;
   AotFit fit = check_aot_key(folder, jdk, jvm);
   if (fit.misfit) {
-    say(format("starting without the AOT cache in %s: %s", folder, fit.misfit));
+    if (!add_training(command, jdk, jvm, own)) {
+      say(format("starting without the AOT cache in %s: %s", folder, fit.misfit));
+    }
     return;
   }
   jvm->has_archive = true;
@@ -46,7 +59,7 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
   if (own->may_seed) ADD(command, format("@%s/conf/profile.options", home));
-  if (*own->aot) add_aot_cache(command, own->aot, jdk, jvm);
+  if (*own->aot) add_aot_cache(command, jdk, jvm, own);
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.
   ADD(command, format("-agentpath:%s/heap.so%s", folder_of(agent_in(home)),

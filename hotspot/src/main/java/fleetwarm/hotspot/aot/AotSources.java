@@ -23,6 +23,7 @@ import java.util.jar.Manifest;
  *
  * <ul>
  *   <li>{@code jar}: its bytes count.
+ *   <li>{@code agent}: likewise, and it is the jar of another agent.
  *   <li>{@code link}: where it really lies counts.
  *   <li>{@code absent}: it must stay so.
  *   <li>{@code folder}: the names in it count.
@@ -31,6 +32,14 @@ import java.util.jar.Manifest;
  * </ul>
  */
 public final class AotSources {
+  /**
+   * With a cache, an agent is shown the same bytes of every class, but a supertype comes before its
+   * subtype, and not within the subtype's loading. These agents are known not to depend on that
+   * order: journal/aot-cache-from-a-list.md.
+   */
+  private static final Set<String> KNOWN_AGENTS =
+      Set.of("io.opentelemetry.javaagent.OpenTelemetryAgent");
+
   private final List<String> lines = new ArrayList<>();
   private final List<File> wildcards = new ArrayList<>();
   private final Set<File> seen = new HashSet<>();
@@ -42,11 +51,20 @@ public final class AotSources {
 
   private AotSources() {}
 
-  /** Takes the values of -jar, -cp and -p, each after a "=", lest java expand a wildcard. */
+  /**
+   * Takes the values of -jar, -cp and -p, and the other agents' jars on a line each. Each comes
+   * after a "=", lest java expand a wildcard.
+   */
   public static void main(String[] arguments) {
     try {
       list(arguments[0].substring(1), arguments[1].substring(1), arguments[2].substring(1))
           .forEach(System.out::println);
+      for (String agent : arguments[3].substring(1).lines().toList()) {
+        if (arguments[2].length() > 1) {
+          throw new IOException("none is known to be right with a module path beside an agent");
+        }
+        System.out.println(agentsLine(new File(agent)));
+      }
     } catch (IOException e) {
       System.err.println("fleetwarm: cannot make an AOT cache: " + e.getMessage());
       System.exit(1);
@@ -85,6 +103,17 @@ public final class AotSources {
         throw new IOException(file + " starts an agent of its own");
       }
     }
+  }
+
+  private static String agentsLine(File file) throws IOException {
+    try (JarFile jar = open(file)) {
+      Attributes attributes = attributesOf(jar);
+      if (!KNOWN_AGENTS.contains(String.valueOf(attributes.getValue("Premain-Class")))
+          || attributes.getValue("Boot-Class-Path") != null) {
+        throw new IOException("none is known to be right with the agent in " + file);
+      }
+    }
+    return line("agent", file);
   }
 
   private void addModules(File entry) throws IOException {

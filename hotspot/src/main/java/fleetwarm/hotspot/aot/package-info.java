@@ -1,2 +1,5 @@
-/** Helps the launcher to prepare an AOT cache. It runs as a program of its own, on one thread. */
+/**
+ * Helps the launcher to make an AOT cache, and to send it through the cluster. These run as
+ * programs of their own, on the main thread and the client's.
+ */
 package fleetwarm.hotspot.aot;

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JVM takes a class from an AOT cache without opening its jar, though main may have replaced
  * that jar. Before each class this opens what plain java would. If a file has changed by then, it
- * turns the cache off. Once all jars are open it is done, since they are never opened anew.
+ * turns the cache off. Once all jars are open it is done, since they are never opened anew; but
+ * beside another agent it stays, for the {@link AgentsView}.
  *
  * <p>It runs on the service's threads, within class loading, and so takes no lock of its own.
  */
@@ -42,6 +43,7 @@ final class AotGuard {
   private final CachedJars jars;
   private final Map<String, Object> locks;
   private final MadeClasses made;
+  private final @Nullable AgentsView agents;
   private final Collection<?> opened;
   private final Collection<?> unopened;
   private final Map<?, ?> packagesOfModules;
@@ -51,6 +53,8 @@ final class AotGuard {
 
   /** How far the class path had been opened at the last check. */
   private volatile long checked = -1;
+
+  private volatile boolean hasGivenUp;
 
   @SuppressWarnings("unchecked")
   private AotGuard(
@@ -64,6 +68,7 @@ final class AotGuard {
     this.jars = jars;
     locks = (Map<String, Object>) Raw.UNSAFE.getReference(loader, LOCKS);
     made = new MadeClasses(loader, locks);
+    agents = jars.hasAgent() ? new AgentsView(jars) : null;
     opened = field(path, "loaders");
     unopened = field(path, "unopenedUrls");
     packagesOfModules =
@@ -84,7 +89,10 @@ final class AotGuard {
     try {
       CachedJars jars = new CachedJars(key);
       AotGuard guard = new AotGuard(loader, path, instrumentation, jars);
-      if (jars.count() == 1 && path.getURLs().length == 1 && guard.waiting.isEmpty()) {
+      if (jars.count() == 1
+          && path.getURLs().length == 1
+          && guard.waiting.isEmpty()
+          && !jars.hasAgent()) {
         // It has the main class, so plain java opens it now.
         var unused = path.getResource(JarFile.MANIFEST_NAME);
         guard.check(0, null);
@@ -110,6 +118,14 @@ final class AotGuard {
       Resource found = path.getResource(entry);
       inFolder =
           jars.hasFolders() && found != null && found.getCodeSourceURL().getPath().endsWith("/");
+      // A name has its lock once it has been checked.
+      if (agents != null && found != null && !hasGivenUp && !locks.containsKey(name)) {
+        String obstacle = agents.check(name, found);
+        if (obstacle != null) {
+          giveUp(obstacle);
+          return;
+        }
+      }
     }
     long progress;
     synchronized (path) {
@@ -132,7 +148,8 @@ final class AotGuard {
   private void check(long progress, @Nullable ResolvedModule module) {
     File changed = jars.changed();
     if (changed != null) {
-      turnCacheOff(instrumentation, changed + " has changed");
+      giveUp(changed + " has changed");
+      return;
     }
     checked = progress;
     if (module != null) {
@@ -140,9 +157,15 @@ final class AotGuard {
         waiting.remove(name);
       }
     }
-    if (changed != null || ((int) progress == 0 && waiting.isEmpty() && !jars.hasFolders())) {
+    if ((int) progress == 0 && waiting.isEmpty() && !jars.hasFolders() && agents == null) {
       Raw.UNSAFE.putReferenceVolatile(loader, LOCKS, locks);
     }
+  }
+
+  private void giveUp(String why) {
+    hasGivenUp = true;
+    turnCacheOff(instrumentation, why);
+    Raw.UNSAFE.putReferenceVolatile(loader, LOCKS, locks);
   }
 
   /** With any jar added to the boot path, the JVM takes only the JDK's classes from its cache. */

@@ -18,16 +18,19 @@ final class CachedJars {
 
   private final Map<File, @Nullable Inode> files = new HashMap<>();
   private boolean hasFolders;
+  private boolean hasAgent;
 
   /** Throws if they are not those that the launcher has checked. */
   CachedJars(File key) throws IOException {
     String checked = System.clearProperty(STAMP);
-    long stamp = 0;
+    Inode cache = Inode.of(new File(key.getParentFile(), "fleetwarm.aot"));
+    long stamp = cache == null ? 0 : stampOf(cache);
     String text;
     try (InputStream in = new FileInputStream(key)) {
       text = new String(in.readAllBytes(), Charset.forName(System.getProperty("sun.jnu.encoding")));
     }
     for (String line : text.split("\n", 0)) {
+      hasAgent |= line.startsWith("agent ");
       boolean isFolder = line.startsWith("folder ");
       boolean isAbsent = line.startsWith("absent ");
       if (isFolder || isAbsent || line.startsWith("jar ")) {
@@ -42,14 +45,14 @@ final class CachedJars {
       }
     }
     if (checked != null && Long.parseLong(checked) != stamp) {
-      throw new IOException("a jar has changed during the start");
+      throw new IOException("it or a jar has changed during the start");
     }
   }
 
-  private static long stampOf(Inode jar) {
-    return Long.remainderUnsigned(jar.number, BILLION)
-        + jar.changedNs / BILLION
-        + jar.changedNs % BILLION;
+  private static long stampOf(Inode file) {
+    return Long.remainderUnsigned(file.number, BILLION)
+        + file.changedNs / BILLION
+        + file.changedNs % BILLION;
   }
 
   int count() {
@@ -63,14 +66,27 @@ final class CachedJars {
 
   /** One that may have been written, replaced, made or deleted since, or null. */
   @Nullable File changed() {
-    for (Map.Entry<File, @Nullable Inode> file : files.entrySet()) {
-      Inode then = file.getValue();
-      Inode now = Inode.of(file.getKey());
-      if (!Objects.equals(then, now)
-          || (then != null && now != null && now.changedNs != then.changedNs)) {
-        return file.getKey();
+    for (File file : files.keySet()) {
+      if (hasChanged(file)) {
+        return file;
       }
     }
     return null;
+  }
+
+  boolean has(File file) {
+    return files.containsKey(file);
+  }
+
+  boolean hasChanged(File file) {
+    Inode then = files.get(file);
+    Inode now = Inode.of(file);
+    return !Objects.equals(then, now)
+        || (then != null && now != null && now.changedNs != then.changedNs);
+  }
+
+  /** Whether the cache was made for a service with another agent. */
+  boolean hasAgent() {
+    return hasAgent;
   }
 }

@@ -59,6 +59,7 @@ public final class Seeder implements Role {
   private final Reader reader;
   private final Thread thread;
   private final Witness witness;
+  private final AotTraining aot;
   private final Ending ending = new Ending();
   private final Survey survey = new Survey();
   private final BitSet unsaved = new BitSet();
@@ -84,6 +85,7 @@ public final class Seeder implements Role {
     thread.setDaemon(true);
     thread.start();
     witness = new Witness(setup.evidence, setup.java, sharing);
+    aot = new AotTraining(setup.log);
   }
 
   @Override
@@ -155,7 +157,7 @@ public final class Seeder implements Role {
     } else if (!askedToDrain && !reader.drains) {
       askedToDrain = true;
       reader.drains = true;
-    } else if (isDrained && isSaved) {
+    } else if (aot.isDone() && isDrained && isSaved) {
       isSeeded = true;
       sharing.reportRun(State.SEEDED, evidence);
     } else if (sharing.hasLostPublishes()) {
@@ -215,6 +217,9 @@ public final class Seeder implements Role {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
     }
     if (!evidence.isEmpty()) {
+      while (!ending.isSignalled() && msSince(savingNs) < LAST_COMPILES_MS && !aot.isDone()) {
+        Thread.sleep(SIGNAL_CHECK_MS);
+      }
       conclude(evidence);
       save(problem.isEmpty() ? System.nanoTime() : savingNs);
     }
@@ -310,6 +315,7 @@ public final class Seeder implements Role {
   @Override
   public void close() {
     witness.close();
+    aot.close();
     reader.finish(0);
   }
 }

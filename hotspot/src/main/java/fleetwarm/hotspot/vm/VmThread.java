@@ -38,7 +38,7 @@ public final class VmThread implements IntUnaryOperator {
   }
 
   /** 0 for a virtual thread. */
-  static long current() {
+  public static long current() {
     return Raw.UNSAFE.getLong(Thread.currentThread(), RECORD);
   }
 }

@@ -107,7 +107,7 @@ public final class CompareCommand implements Callable<Integer> {
       for (int i = 0; i < services.size(); i++) {
         for (Shape shape : shapes) {
           String name = (services.get(i) + " " + shape).toLowerCase(Locale.ROOT);
-          var jvm = jvms.jvm(workspace, shape.collector);
+          var jvm = jvms.withHugePages(workspace, shape.collector);
           all.add(
               begin(
                   new Heat(name, venue, shape, jvm, works.get(2 * i), works.get(2 * i + 1)),
@@ -119,6 +119,7 @@ public final class CompareCommand implements Callable<Integer> {
       }
     }
     System.out.print(board);
+    System.out.println(jvms.pages());
     return status;
   }
 
@@ -144,7 +145,7 @@ public final class CompareCommand implements Callable<Integer> {
       Variant variant = variants.get(i % variants.size());
       broods.get(i % variants.size()).add(new Background<>("brood", () -> heat.run(variant)));
     }
-    boolean hasRival = effort.timePlain && variants.stream().anyMatch(Variant::aot);
+    boolean hasRival = effort.timePlain && variants.stream().anyMatch(Variant::hasAot);
     return new Runs(heat, broods, hasRival ? new Background<>("rival", heat::runRival) : null);
   }
 

@@ -17,6 +17,7 @@ import fleetwarm.lab.stock.Jvm;
 import fleetwarm.lab.stock.Notebook;
 import fleetwarm.lab.support.Background;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,19 +73,37 @@ final class Heat {
 
   /** Seeds, and times the starts. */
   Brood run(Variant variant) throws IOException, InterruptedException {
-    Checked seen = variant.aot() ? AotCache.extracted(jvm, training) : training;
-    Checked work = variant.aot() ? AotCache.extracted(jvm, timed) : timed;
-    List<String> aot = variant.aot() ? prepare(variant, seen) : List.of();
+    Checked seen = variant.hasAot() ? AotCache.extracted(jvm, training) : training;
+    Checked work = variant.hasAot() ? AotCache.extracted(jvm, timed) : timed;
+    List<String> forSeeder =
+        switch (variant.aot()) {
+          case NONE -> List.of();
+          case PREPARED -> prepare(variant, seen);
+          case SEEDED -> List.of("--aot=" + Files.createTempDirectory(jvm.scratch().folder(), ""));
+        };
     List<Nodes> node = new ArrayList<>();
     try {
       Duration limit = Duration.ofSeconds((long) effort.mostSeconds);
       CorePool.Task<Outcome> seeding =
           cores -> {
             node.add(Nodes.startOne(jvm.scratch(), variant.launcher()));
-            return variant.seed(jvm.on(cores.pinToAll()), seen, node.get(0).cache(), aot, limit);
+            return variant.seed(
+                jvm.on(cores.pinToAll()), seen, node.get(0).cache(), forSeeder, limit);
           };
       Outcome seeder = venue.pool().run(PREPARING, effort.coresPerSeeder, seeding);
       System.err.printf("%s %s seeded: %s%n", name, variant.name(), seeder.statistics());
+      CorePool.Task<List<String>> fetching =
+          cores ->
+              AotCache.fetch(
+                  jvm.withLauncher(variant.launcher())
+                      .withOptions(variant.warm().java())
+                      .on(cores.pinToAll()),
+                  work.job(),
+                  node.get(0).cache());
+      List<String> aot =
+          variant.aot() == Variant.Aot.SEEDED
+              ? venue.pool().run(PAIRING, shape.cores, fetching)
+              : forSeeder;
       var entrant =
           new Entrant(
               name + " " + variant.name(),

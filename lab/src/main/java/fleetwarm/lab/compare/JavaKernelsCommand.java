@@ -66,14 +66,14 @@ public final class JavaKernelsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Variant> variants = Variant.parseAll(variantTexts, jvms.fleetwarmOptions());
-    if (seeders < 1 || variants.stream().anyMatch(Variant::aot)) {
+    if (seeders < 1 || variants.stream().anyMatch(Variant::hasAot)) {
       throw new LabException("kernels need --seeders of 1 or more, and take no aot");
     }
     Cores cores = Cores.divide(coreList, Integer.MAX_VALUE);
     var pool = new CorePool(cores);
     try (Scratch scratch = new Scratch()) {
       Workspace workspace = workspaceOption.open(scratch);
-      Jvm jvm = jvms.jvm(workspace);
+      Jvm jvm = jvms.withHugePages(workspace, null);
       Path jar = SampleJars.KERNELS.get(1, workspace);
       List<String> chosen = choose(KernelTrial.names(jvm, jar));
       cores.stepAside();
@@ -118,5 +118,6 @@ public final class JavaKernelsCommand implements Callable<Integer> {
       }
     }
     System.out.print(grid);
+    System.out.println(jvms.pages());
   }
 }

@@ -1,9 +1,11 @@
 package fleetwarm.lab.stock;
 
+import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.support.Folders;
+import fleetwarm.lab.support.LabException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +59,26 @@ public final class AotCache {
                     .redirectInput(input.toFile()));
       }
     }
+    return List.of("--aot=" + folder);
+  }
+
+  /**
+   * Runs {@code fleetwarm prepare --aot --fetch} as an init step would, and returns the options of
+   * {@code fleetwarm java} that use the result.
+   */
+  public static List<String> fetch(Jvm jvm, Job job, Cache cache)
+      throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory(jvm.scratch().folder(), "aot-");
+    List<String> program =
+        new ArrayList<>(List.of(jvm.launcher(), "prepare", "--aot", "" + folder, "--fetch"));
+    program.addAll(cache.arguments());
+    program.add("--");
+    long fromNs = System.nanoTime();
+    String said = jvm.scratch().run(new ProcessBuilder(jvm.command(program, job, "0")));
+    if (!Files.exists(folder.resolve("fleetwarm.key"))) {
+      throw new LabException("the seeder has left no AOT cache to fetch: " + said);
+    }
+    System.err.printf("  fetched an AOT cache in %.2f s%n", (System.nanoTime() - fromNs) / 1e9);
     return List.of("--aot=" + folder);
   }
 

@@ -55,10 +55,27 @@ public final class JvmOptions {
     return jvm(workspace, collector);
   }
 
-  /** With this collector, whatever the options say. */
-  public Jvm jvm(Workspace workspace, Collector chosen) throws IOException, InterruptedException {
+  private Jvm jvm(Workspace workspace, Collector chosen) throws IOException, InterruptedException {
     Jvm jvm = oracle(workspace).jvm().withOptions(chosen.option);
     return openTelemetry ? jvm.withOptions(SampleJars.openTelemetry(workspace)) : jvm;
+  }
+
+  /**
+   * For comparing code. With small pages, a JVM's speed depends by a tenth on where the kernel
+   * found its memory, and so on when it started. A {@code --java-option} can still turn them off.
+   */
+  public Jvm withHugePages(Workspace workspace, @Nullable Collector chosen)
+      throws IOException, InterruptedException {
+    Jvm jvm = jvm(workspace, chosen == null ? collector : chosen);
+    return hasHugePages() ? jvm.withOptions("-XX:+UseTransparentHugePages") : jvm;
+  }
+
+  public String pages() {
+    return "Every JVM had " + (hasHugePages() ? "transparent huge pages." : "small pages.");
+  }
+
+  private boolean hasHugePages() {
+    return !javaOptions.contains("-XX:-UseTransparentHugePages");
   }
 
   public List<String> fleetwarmOptions() {

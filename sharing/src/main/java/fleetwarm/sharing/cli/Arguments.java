@@ -71,7 +71,7 @@ public final class Arguments {
   }
 
   /** Passes over values that nobody has taken. Returns null at the end. */
-  @Nullable String skipToOption() {
+  public @Nullable String skipToOption() {
     attached = null;
     while (!atEnd() && !words[next].startsWith("--")) {
       next++;

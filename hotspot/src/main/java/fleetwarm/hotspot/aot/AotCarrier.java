@@ -1,0 +1,90 @@
+package fleetwarm.hotspot.aot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.client.CacheClient;
+import fleetwarm.protocol.Hash;
+import fleetwarm.sharing.cli.Arguments;
+import fleetwarm.sharing.cli.CacheOptions;
+import fleetwarm.sharing.cli.UsageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Publishes an AOT cache or fetches one, for the launcher. The cache is a build of its own, whose
+ * entries are its {@link Pieces}. So it is sealed, kept and retired as any code is, and only a key
+ * that may publish code can publish it.
+ */
+public final class AotCarrier {
+  private static final long SAVE_MS = 60_000;
+
+  private AotCarrier() {}
+
+  /**
+   * Takes "publish" or "fetch", "=" and the agent's words, the cache's name, "=" and its file, and
+   * to publish the file's sum. A fetch prints the sum that was published.
+   */
+  public static void main(String[] words) throws InterruptedException {
+    boolean publishes = words[0].equals("publish");
+    try {
+      CacheClient.Config config = config(words[1].substring(1), words[2]);
+      Path file = Path.of(words[3].substring(1));
+      if (publishes) {
+        publish(config, file, words[4]);
+      } else {
+        System.out.print(new Delivery().fetch(config, file));
+      }
+    } catch (IOException | UsageException e) {
+      String verb = publishes ? "published" : "fetched";
+      System.err.println("fleetwarm: " + verb + " no AOT cache: " + e.getMessage());
+      System.exit(1);
+    }
+    System.out.flush();
+    System.exit(0);
+  }
+
+  /** A cache of classes is the same for every cohort, and no name may come to mean it. */
+  private static CacheClient.Config config(String agentsWords, String name)
+      throws UsageException, IOException {
+    CacheOptions cache = new CacheOptions();
+    Arguments arguments = Arguments.ofAgent(agentsWords);
+    for (String option = arguments.skipToOption();
+        option != null;
+        option = arguments.skipToOption()) {
+      var unused = cache.read(option, arguments);
+    }
+    cache.check();
+    if (!cache.namesACache()) {
+      throw new UsageException("name the cache, with --cache or FLEETWARM_CACHE");
+    }
+    return new CacheClient.Config(
+        cache.addresses(), cache.key(), Hash.of(("AOT " + name).getBytes(UTF_8)), "");
+  }
+
+  /** The contents come last, so whoever gets them can get every piece. */
+  private static void publish(CacheClient.Config config, Path file, String sum)
+      throws IOException, InterruptedException {
+    List<byte[]> pieces = Pieces.cut(file);
+    // A pack has the hottest first. So of two seeders' caches, all of the earlier one comes first.
+    long hotness = Long.MAX_VALUE / 2 - System.currentTimeMillis() * (Pieces.MOST + 1);
+    try (CacheClient client = CacheClient.startWithoutReceiving(config)) {
+      for (int i = 0; i < pieces.size(); i++) {
+        client.publish(Pieces.name(sum, i), hotness - 1 - i, pieces.get(i), List.of());
+        if (i % 8 == 7 || i == pieces.size() - 1) {
+          save(client);
+        }
+      }
+      client.publish(Pieces.contents(sum, pieces.size()), hotness, new byte[1], List.of());
+      save(client);
+    }
+    System.err.println("fleetwarm: published the AOT cache, as the build " + config.fingerprint());
+  }
+
+  private static void save(CacheClient client) throws IOException, InterruptedException {
+    String problem = client.save(SAVE_MS);
+    if (!problem.isEmpty()) {
+      throw new IOException(problem);
+    }
+  }
+}

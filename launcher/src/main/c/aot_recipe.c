@@ -1,0 +1,80 @@
+#include "aot_recipe.h"
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "aot_key.h"
+#include "files.h"
+#include "messages.h"
+
+// AotTraining knows the list by this ending.
+#define LIST_ENDING ".classes"
+
+enum { JAVA, JAR, CLASS_PATH, MODULE_PATH, MODULE, AGENTS, OPTIONS_SUM, WORDS, FIRST_OPTION };
+
+Recipe recipe_for(const Jdk *jdk, const JvmOptions *jvm, const char *words) {
+  Recipe recipe = {jdk->java,
+                   jvm->jar,
+                   jvm->class_path,
+                   jvm->module_path,
+                   "",
+                   join(jvm->agents, "\n"),
+                   sum_options(jdk, jvm),
+                   words,
+                   {0}};
+  for (size_t i = 0; i < jvm->class_options.count; i++) {
+    const char *option = jvm->class_options.items[i];
+    if (MATCHES(option, "-m", "--module", "--module=*") && jvm->program.count > 0) {
+      recipe.module = jvm->program.items[0];
+    } else if (*option == '-' && !MATCHES(option, "-javaagent:*")) {
+      ADD(&recipe.options, option);
+    }
+  }
+  if (lacks_agents_module(jvm) || jvm->agents.count > 0) ADD(&recipe.options, ADD_AGENTS_MODULE);
+  add_all(&recipe.options, jvm->layout_options.items);
+  return recipe;
+}
+
+static void make_folder(const char *path) {
+  if (!*path || exists(path)) return;
+  if (strchr(path, '/')) make_folder(folder_of(path));
+  mkdir(path, 0777);
+}
+
+const char *drafts_in(const char *folder) {
+  const char *drafts = format("%s/fleetwarm.drafts", folder);
+  make_folder(drafts);
+  return drafts;
+}
+
+const char *keep_recipe(const char *folder, Recipe recipe) {
+  // Options may be private, and such a file is for its owner alone.
+  char *path = (char *)format("%s/XXXXXX", drafts_in(folder));
+  int descriptor = recipe.options_sum ? mkstemp(path) : -1;
+  FILE *file = descriptor < 0 ? NULL : fdopen(descriptor, "w");
+  if (!file) return NULL;
+  List texts = {0};
+  ADD(&texts, recipe.java, recipe.jar, recipe.class_path, recipe.module_path, recipe.module,
+      recipe.agents, recipe.options_sum, recipe.words);
+  add_all(&texts, recipe.options.items);
+  for (size_t i = 0; i < texts.count; i++)
+    fwrite(texts.items[i], 1, strlen(texts.items[i]) + 1, file);
+  bool failed = ferror(file);
+  return fclose(file) != 0 || failed ? NULL : format("%s" LIST_ENDING, path);
+}
+
+Recipe recipe_beside(const char *class_list) {
+  List texts = {0};
+  if (MATCHES(class_list, "*" LIST_ENDING)) {
+    texts = read_texts(format("%.*s", (int)(strlen(class_list) - strlen(LIST_ENDING)), class_list));
+  }
+  if (texts.count < FIRST_OPTION) fail(format("there is no recipe beside %s.", class_list));
+  const char **text = texts.items;
+  return (Recipe){
+      text[JAVA],        text[JAR],    text[CLASS_PATH],
+      text[MODULE_PATH], text[MODULE], text[AGENTS],
+      text[OPTIONS_SUM], text[WORDS],  {text + FIRST_OPTION, texts.count - FIRST_OPTION}};
+}
