@@ -8,7 +8,7 @@ import java.io.PrintStream;
 final class Profiling implements AutoCloseable {
   private static final long LEAST_PAUSE_NS = 100_000_000;
 
-  /** A census takes one part in so many of a core: while C2 waits, and afterwards. */
+  /** A census takes one part in so many of a core: while C2 waits for traffic that runs, or not. */
   private static final int WHILE_HELD = 50;
 
   private static final int WHILE_FREE = 500;
@@ -19,6 +19,8 @@ final class Profiling implements AutoCloseable {
   private final long metaspaceLimit;
   private Phase phase;
   private boolean isOver;
+  private long facts;
+  private long work;
   private long nextNs = System.nanoTime();
 
   Profiling(PrintStream log) {
@@ -49,7 +51,10 @@ final class Profiling implements AutoCloseable {
       enter(settling.next(census.work(), census.facts(), nowNs));
     }
     long tookNs = System.nanoTime() - nowNs;
-    int share = phase == Phase.SETTLED ? WHILE_FREE : WHILE_HELD;
+    boolean idles = census.facts() == facts && census.work() - work < work / WHILE_FREE;
+    int share = phase == Phase.SETTLED || idles ? WHILE_FREE : WHILE_HELD;
+    facts = census.facts();
+    work = census.work();
     nextNs = nowNs + Math.max(LEAST_PAUSE_NS, share * tookNs);
   }
 

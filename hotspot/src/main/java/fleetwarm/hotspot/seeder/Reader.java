@@ -7,6 +7,7 @@ import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Descriptors;
 import fleetwarm.hotspot.record.Receivers;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
@@ -32,6 +33,8 @@ final class Reader implements Runnable {
   record Finished(Entry entry, int compileId) {}
 
   private static final int IDLE_MS = 250;
+  private static final int SWEEPING_MS = 50;
+  private static final int HURRIED_MS = 10;
   private static final long SWEEP_NS = 2_000_000_000L;
   private static final long QUIET_NS = 200_000_000L;
   private static final long REST_NS = 10_000_000_000L;
@@ -110,6 +113,7 @@ final class Reader implements Runnable {
         Tap tap = new Tap()) {
       opened = tap;
       Receivers.install();
+      Descriptors.loadNothing();
       Tripwires.layForStatics();
       read(tap, profiling);
     } catch (OutOfMemoryError e) {
@@ -158,7 +162,7 @@ final class Reader implements Runnable {
         }
         if ((finishes && !wasFinishing) || (draining && !wasDraining)) {
           profiling.end();
-          schedule.beginSweep();
+          schedule.hurry();
         }
         wasFinishing = finishes;
         wasDraining = draining;
@@ -184,7 +188,9 @@ final class Reader implements Runnable {
             drains = false;
           }
           session.vm.release();
-          boolean hasRecord = tap.await(stage == Stage.DONE && !finishing ? IDLE_MS : 10);
+          boolean hasRecord =
+              tap.await(
+                  finishing || draining ? HURRIED_MS : stage == Stage.DONE ? IDLE_MS : SWEEPING_MS);
           if (!classes.glance()) {
             tap.close();
             profiling.close();

@@ -5,8 +5,10 @@ import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Settling.Phase;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.wire.Linux;
 import java.util.Objects;
 
 /**
@@ -34,11 +36,14 @@ final class Schedule {
   private final Profiling profiling;
   private final Replacements replacements = new Replacements();
   private final long startNs = System.nanoTime();
+  private final Pace pace =
+      new Pace(Runtime.getRuntime().availableProcessors(), startNs, Linux.cpuNs());
   private final int untraced = Tap.lastCompile();
   private Sweep sweep = new Sweep();
   private LongMap<Integer> recompiles = new LongMap<>();
   private Stage stage = Stage.DONE;
   private boolean wasHeld;
+  private boolean hurries;
   private int replacings;
   private long busyNs = startNs;
   private long nextSweepNs = startNs + FIRST_SWEEP_NS;
@@ -60,7 +65,14 @@ final class Schedule {
     return stage;
   }
 
-  void beginSweep() {
+  /** Begins a sweep for which somebody waits, and which takes all the time that it can get. */
+  void hurry() {
+    beginSweep();
+    hurries = true;
+  }
+
+  private void beginSweep() {
+    hurries = false;
     stage = Stage.HOT;
     nextSweepNs = startNs + Math.max(FIRST_SWEEP_NS, 2 * (System.nanoTime() - startNs));
   }
@@ -77,7 +89,7 @@ final class Schedule {
         recompiles = new LongMap<>();
         busyNs = System.nanoTime();
       }
-      if (wasHeld || (stage == Stage.DONE && System.nanoTime() - nextSweepNs >= 0)) {
+      if (stage == Stage.DONE && (wasHeld || System.nanoTime() - nextSweepNs >= 0)) {
         beginSweep();
       }
       replaceUntraced(vm);
@@ -131,17 +143,25 @@ final class Schedule {
       return;
     }
     if (stage == Stage.LUKEWARM && sweep.hasLukewarm()) {
-      sweep.compileSomeLukewarm(vm);
-    } else if (System.nanoTime() - busyNs > QUIET_NS) {
-      sweep.replaceUpTo(untraced, replacements, vm);
-      if (sweep.compileHot(vm) || !replacements.isEmpty() || Steering.backlog() > 0) {
+      if (hurries || pace.allows(System.nanoTime(), Linux.cpuNs())) {
+        sweep.compileSomeLukewarm(vm);
         busyNs = System.nanoTime();
-      } else if (stage == Stage.HOT) {
-        sweep.findLukewarm(vm);
-        stage = sweep.hasLukewarm() ? Stage.LUKEWARM : Stage.DONE;
-      } else {
-        stage = Stage.DONE;
       }
+    } else if (System.nanoTime() - busyNs < QUIET_NS || (!hurries && Marking.isUnderWay())) {
+      // The list of all classes would keep each of them loaded.
+      return;
+    } else if (hurries && isHotCodeToCome(vm)) {
+      busyNs = System.nanoTime();
+    } else if (stage == Stage.HOT) {
+      sweep.findLukewarm(vm);
+      stage = sweep.hasLukewarm() ? Stage.LUKEWARM : Stage.DONE;
+    } else {
+      stage = Stage.DONE;
     }
+  }
+
+  private boolean isHotCodeToCome(Vm vm) {
+    sweep.replaceUpTo(untraced, replacements, vm);
+    return sweep.compileHot(vm) || !replacements.isEmpty() || Steering.backlog() > 0;
   }
 }

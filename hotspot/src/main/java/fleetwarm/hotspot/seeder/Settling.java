@@ -25,9 +25,15 @@ final class Settling {
   private static final double NEW_PHASE = 0.1;
 
   /** It ends when the second half of all its work has brought at most this share of the facts. */
-  private static final double FEW = 0.005;
+  private static final double FEW = 0.01;
 
-  /** It also ends when the service has all but stopped: its work has grown by so little... */
+  /**
+   * A service that rests ends it with this share. A boot alone has far more, and its code would be
+   * of no use to the traffic that follows.
+   */
+  private static final double SOME = 0.1;
+
+  /** It rests when its work has grown by so little... */
   private static final double NO_WORK = 0.002;
 
   /** ...in so long. */
@@ -35,6 +41,8 @@ final class Settling {
 
   /** The opening ends when the facts have hardly grown in so long. */
   static final long OPENING_NS = 400_000_000;
+
+  private static final int MOST_LOOKS = 1000;
 
   private record Look(long work, long facts, long atNs) {}
 
@@ -54,14 +62,22 @@ final class Settling {
       return phase;
     }
     Look now = new Look(work, facts, nowNs);
-    if (phase == Phase.OPENING ? hasOpened(now) : isSettled(now) || isResting(now)) {
+    if (phase == Phase.OPENING ? hasOpened(now) : isSettled(now, isResting(now) ? SOME : FEW)) {
       settledFacts = phase == Phase.OPENING ? 0 : facts;
       phase = Phase.SETTLED;
       looks.clear();
     } else {
       looks.add(now);
+      thin();
     }
     return phase;
+  }
+
+  /** A service may idle for days before its traffic comes. */
+  private void thin() {
+    for (int i = looks.size() == MOST_LOOKS ? MOST_LOOKS - 2 : 0; i > 0; i -= 2) {
+      looks.remove(i);
+    }
   }
 
   private boolean hasOpened(Look now) {
@@ -73,10 +89,10 @@ final class Settling {
     return false;
   }
 
-  private boolean isSettled(Look now) {
+  private boolean isSettled(Look now, double share) {
     for (Look look : looks) {
       if (now.work - look.work >= look.work - settledWork
-          && now.facts - look.facts <= FEW * now.facts) {
+          && now.facts - look.facts <= share * now.facts) {
         return true;
       }
     }

@@ -13,9 +13,9 @@ import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
-import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -45,7 +45,7 @@ final class Sweep {
 
   private final LongMap<Integer> asked = new LongMap<>();
 
-  /** By their ids. */
+  /** By their ids, the warmest last. */
   private final List<Long> lukewarm = new ArrayList<>();
 
   /** Replaces all of C2's code whose number is at most this. */
@@ -90,15 +90,16 @@ final class Sweep {
       if (method.hasFlags(Unpublished.METHOD_QUEUED)) {
         pending |= isHot || asked.get(method.address) != null || !lacksCode(method);
       } else if (isHot && lacksCode(method)) {
-        pending |= ask(method, vm);
+        pending |= ask(method);
       }
     }
     return pending;
   }
 
   /**
-   * Notes the methods that are far from hot, but which each instance would interpret and then give
-   * to C1. In a small program, most calls of the JDK's are our own, so those are left out there.
+   * Notes the methods that the seeder does without, as they are far from hot or inlined in all
+   * their callers. Each instance would interpret them and then give them to C1. In a small program,
+   * most calls of the JDK's are our own, so those are left out there.
    */
   void findLukewarm(Vm vm) {
     List<VmMethod> found = new ArrayList<>();
@@ -109,8 +110,14 @@ final class Sweep {
         found.add(method);
       }
     }
+    long[] byHeat = new long[found.size()];
+    for (int i = 0; i < byHeat.length; i++) {
+      byHeat[i] = Math.min(heatOf(found.get(i)), Integer.MAX_VALUE) << Integer.SIZE | i;
+    }
+    Arrays.sort(byHeat);
     lukewarm.clear();
-    for (VmMethod method : found) {
+    for (long heatAndIndex : byHeat) {
+      VmMethod method = found.get((int) heatAndIndex);
       if ((ofTheService >= MANY_METHODS || !isOfTheJdk(method))
           && asked.get(method.address) == null
           && lacksCode(method)) {
@@ -128,7 +135,7 @@ final class Sweep {
     for (int i = 0; i < BATCH && !lukewarm.isEmpty(); i++) {
       VmMethod method = vm.methodWith(lukewarm.removeLast());
       if (method != null && lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
-        ask(method, vm);
+        ask(method);
       }
     }
   }
@@ -152,35 +159,16 @@ final class Sweep {
   }
 
   /** Tells whether it has asked now. */
-  private boolean ask(VmMethod method, Vm vm) {
+  private boolean ask(VmMethod method) {
     int times = Objects.requireNonNullElse(asked.get(method.address), 0);
     if (times == MOST_REQUESTS) {
       return false;
     }
     asked.put(method.address, times + 1);
-    if (method.codeSize() == 0 || Exclusions.has(method) || !loadsNothing(method, vm)) {
+    if (method.codeSize() == 0 || Exclusions.has(method)) {
       return false;
     }
     Steering.compile(method);
-    return true;
-  }
-
-  /**
-   * Before C2 gets a method, its loader is asked for the classes in its descriptor. One of the
-   * JDK's loaders may be, for a class that its parent has: none of the service's code runs then.
-   */
-  private static boolean loadsNothing(VmMethod method, Vm vm) {
-    VmLoader loader = method.holder.loader();
-    VmLoader boot = vm.loaders.of(Object.class);
-    String descriptor = method.descriptor();
-    for (int at = descriptor.indexOf('L'); at >= 0; ) {
-      int end = descriptor.indexOf(';', at);
-      String name = descriptor.substring(at + 1, end);
-      if (loader.asked(name) == null && !(loader.isBuiltIn() && boot.asked(name) != null)) {
-        return false;
-      }
-      at = descriptor.indexOf('L', end);
-    }
     return true;
   }
 

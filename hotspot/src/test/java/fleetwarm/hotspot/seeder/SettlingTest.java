@@ -31,12 +31,20 @@ class SettlingTest {
   void next_aTenthOfTheLoad_waitsTenTimesAsLong() {
     boot();
     assertThat(stepsInWait(100_000, 1_000, 100)).isEqualTo(100);
-    assertThat(stepsInWait(100_000, 0, 1_000)).isBetween(100L, 105L);
+    assertThat(stepsInWait(100_000, 0, 1_000)).isBetween(95L, 105L);
   }
 
   @Test
-  void next_noTraffic_restsAndWaitsAgainWhenItComes() {
+  void next_noTraffic_goesOnWaiting() {
     boot();
+    assertThat(stepsInWait(10, 0, 5_000)).isEqualTo(5_000);
+    assertThat(stepsInWait(1_000_000, 0, 100)).isZero();
+  }
+
+  @Test
+  void next_burstOfTraffic_restsAndWaitsAgainForAnotherKind() {
+    boot();
+    assertThat(stepsInWait(1_000_000, 1_500, 10)).isEqualTo(10);
     assertThat(stepsInWait(10, 0, 100)).isEqualTo(Settling.REST_NS / STEP_NS - 1);
     assertThat(step(1_000_000, 30_000)).isEqualTo(Phase.PROFILING);
   }

@@ -1,0 +1,26 @@
+package fleetwarm.hotspot.record;
+
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Word;
+
+/**
+ * A request to C2 first loads the classes in the method's descriptor. An instance makes no such
+ * request, so it would lack one that the service never uses, and all code that has seen that class
+ * would wait for good. So a seeder loads none either. C2 copes, as it must when a load fails.
+ */
+public final class Descriptors {
+  private Descriptors() {}
+
+  /** From now on a request runs none of the service's code, so our threads may make any. */
+  public static void loadNothing() {
+    Procedure nothing = new Procedure();
+    nothing.give(Word.ONE);
+    new Detours()
+        .redirectIn(
+            Libjvm.symbol("_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread"),
+            nothing.finish(),
+            "_ZN13CompileBroker14compile_methodE");
+  }
+}

@@ -1,0 +1,28 @@
+package fleetwarm.hotspot.seeder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+  @Test
+  void allows_spareTime_givesC2HalfOfIt() {
+    assertThat(batchesIn(620, 2, 1.0)).isEqualTo(310);
+  }
+
+  @Test
+  void allows_noSpareTime_givesC2AThirtieth() {
+    assertThat(batchesIn(620, 2, 1.9)).isEqualTo(20);
+  }
+
+  /** Each batch takes one step. */
+  private static int batchesIn(int steps, int cores, double busyCores) {
+    Pace pace = new Pace(cores, 0, 0);
+    int batches = 0;
+    for (int step = 1; step <= steps; step++) {
+      long nowNs = step * Pace.WINDOW_NS;
+      batches += pace.allows(nowNs, (long) (busyCores * nowNs)) ? 1 : 0;
+    }
+    return batches;
+  }
+}
