@@ -89,6 +89,9 @@ final class AotGuard {
     try {
       CachedJars jars = new CachedJars(key);
       AotGuard guard = new AotGuard(loader, path, instrumentation, jars);
+      if (!jars.hasAgent()) {
+        AttachedAgents.keepFromTheCache();
+      }
       if (jars.count() == 1
           && path.getURLs().length == 1
           && guard.waiting.isEmpty()

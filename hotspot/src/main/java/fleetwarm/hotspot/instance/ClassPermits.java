@@ -24,7 +24,7 @@ import fleetwarm.hotspot.vm.VmThread;
  * <p>A thread's permit lies in one of a few slots: its holder, the name's length, and the name.
  */
 final class ClassPermits {
-  private static final String LOAD_SHARED =
+  static final String LOAD_SHARED =
       "_ZN22SystemDictionaryShared25find_or_load_shared_classEP6Symbol6HandleP10JavaThread";
   private static final String GETTER = "_ZN22SystemDictionaryShared27has_platform_or_app_classesEv";
   private static final int GETTERS_START = 32;
