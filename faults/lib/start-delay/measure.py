@@ -14,7 +14,7 @@ from typing import Callable
 
 LAUNCHER, JAVA = sys.argv[1:3]
 NODE_PORT, ROUNDS = map(int, sys.argv[3:5])
-CORES = sorted(os.sched_getaffinity(0))[1:8:2]
+CORES = sorted(os.sched_getaffinity(0))[1::2]
 WEB = ["-XX:+UseSerialGC", "-Xmx512m", "-cp", "web", "Web", "1"]
 GUEST = ["-cp", "guest", "Service"]
 
@@ -76,7 +76,13 @@ def first_answer_ms(core: int, command: list[str]) -> tuple[float, float]:
     return elapsed * 1000, (usage.ru_utime + usage.ru_stime) * 1000
 
 
-def compare(title: str, plain: list[str], cached: Callable[[str], list[str]], cut_bytes: int) -> None:
+def p99_of(values: list[float]) -> float:
+    return sorted(values)[len(values) * 99 // 100 - 1]
+
+
+def compare(
+    title: str, plain: list[str], cached: Callable[[str], list[str]], cut_bytes: int, late_cut_bytes: int
+) -> None:
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
         kinds = {
@@ -85,6 +91,7 @@ def compare(title: str, plain: list[str], cached: Callable[[str], list[str]], cu
             "dead": cached(f"127.0.0.1:{closed.getsockname()[1]}"),
             "silent": cached(listen(stay_silent)),
             "cut off": cached(listen(cut_after(cut_bytes))),
+            "cut off late": cached(listen(cut_after(late_cut_bytes))),
         }
 
         def run(core: int) -> list[dict[str, float]]:
@@ -98,12 +105,20 @@ def compare(title: str, plain: list[str], cached: Callable[[str], list[str]], cu
     print(f"{title}: {len(rounds)} rounds, plain in {statistics.median(each['plain'] for each in rounds):.0f} ms")
     for kind in list(kinds)[1:]:
         late = sorted(each[kind] - each["plain"] for each in rounds)
-        median, p99 = statistics.median(late), late[len(late) * 99 // 100 - 1]
-        print(f"  {kind}: later by {median:.0f} ms in the median, {p99:.0f} at the p99, {late[-1]:.0f} at most")
+        median, p99 = statistics.median(late), p99_of(late)
+        apart = p99_of([each[kind] for each in rounds]) - p99_of([each["plain"] for each in rounds])
+        print(f"  {kind}: later by {median:.0f} ms in the median, {p99:.0f} at the p99, {late[-1]:.0f} at most;")
+        print(f"    its own p99 is {apart:.0f} above plain's")
 
 
 if __name__ == "__main__":
-    compare("stock JVM", [JAVA, *WEB], lambda cache: [LAUNCHER, "java", "--cache", cache, "--", *WEB], 100_000)
     compare(
-        "small runtime", [LAUNCHER, "replay", *GUEST], lambda cache: [LAUNCHER, "replay", "--cache", cache, *GUEST], 600
+        "stock JVM", [JAVA, *WEB], lambda cache: [LAUNCHER, "java", "--cache", cache, "--", *WEB], 100_000, 1_000_000
+    )
+    compare(
+        "small runtime",
+        [LAUNCHER, "replay", *GUEST],
+        lambda cache: [LAUNCHER, "replay", "--cache", cache, *GUEST],
+        600,
+        900,
     )

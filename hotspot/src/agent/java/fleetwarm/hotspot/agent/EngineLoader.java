@@ -4,8 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -23,10 +22,16 @@ final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer
   private static final int END_BYTES = 22;
   private static final int ENTRY_BYTES = 46;
   private static final int LOCAL_BYTES = 30;
+  private static final String SUFFIX = ".class";
 
   private final RandomAccessFile file;
   private final byte[] index;
-  private final Map<String, Integer> entries = new HashMap<>(2048);
+
+  /**
+   * Open addressing: where each entry stands in the index, plus one. A map would be slow to fill.
+   */
+  private final int[] entries;
+
   private final File path;
   private Optional<IntUnaryOperator> hiding = Optional.empty();
 
@@ -41,9 +46,14 @@ final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer
       throw new IOException(path + " is damaged");
     }
     index = read(int4(end, 16), int4(end, 12));
+    entries = new int[4 * int2(end, 10) + 1];
     for (int at = 0; at < index.length; ) {
       int nameBytes = int2(index, at + 28);
-      entries.put(new String(index, at + ENTRY_BYTES, nameBytes, StandardCharsets.ISO_8859_1), at);
+      int slot = slotOf(index, at + ENTRY_BYTES, nameBytes);
+      while (entries[slot] != 0) {
+        slot = (slot + 1) % entries.length;
+      }
+      entries[slot] = at + 1;
       at += ENTRY_BYTES + nameBytes + int2(index, at + 30) + int2(index, at + 32);
     }
   }
@@ -89,8 +99,8 @@ final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer
 
   @Override
   protected synchronized Class<?> findClass(String name) throws ClassNotFoundException {
-    Integer at = entries.get(name.replace('.', '/').concat(".class"));
-    if (at == null) {
+    int at = find(name.replace('.', '/').concat(SUFFIX).getBytes(StandardCharsets.ISO_8859_1));
+    if (at < 0) {
       throw new ClassNotFoundException(name);
     }
     try {
@@ -102,6 +112,25 @@ final class EngineLoader extends ClassLoader implements Supplier<File>, Consumer
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     }
+  }
+
+  /** Where an entry stands in the index, or -1. */
+  private int find(byte[] name) {
+    int slot = slotOf(name, 0, name.length);
+    for (; entries[slot] != 0; slot = (slot + 1) % entries.length) {
+      int at = entries[slot] - 1;
+      int from = at + ENTRY_BYTES;
+      if (Arrays.equals(index, from, from + int2(index, at + 28), name, 0, name.length)) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  /** By a name's length and its last letters before the suffix. */
+  private int slotOf(byte[] in, int from, int length) {
+    int last = from + length - SUFFIX.length() - Integer.BYTES;
+    return last < from ? 0 : (((int4(in, last) + length) * 0x9E3779B1) >>> 8) % entries.length;
   }
 
   private byte[] read(long start, int length) throws IOException {

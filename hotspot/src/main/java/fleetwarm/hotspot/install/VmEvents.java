@@ -10,13 +10,15 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.VmThread;
 
 /**
  * Hooks that note when a class is linked, a method is first called, or code is dropped, so that a
  * {@link Lookout} need not read all that it waits for. See journal/a-cheap-agent.md.
  *
  * <p>A hook writes the time into the slot that its subject hashes to. It takes no lock and keeps no
- * pointer. A slot only tells where to look: subjects share slots, and a rare event has no hook.
+ * pointer. A slot only tells where to look: subjects share slots, and a rare event has no hook. A
+ * thread that is about to sleep for long can have the next event wake it.
  */
 public final class VmEvents {
   /** The slot whose time is always recent. */
@@ -28,6 +30,13 @@ public final class VmEvents {
   private static final long CLOCK = Raw.allocate((2L + SLOTS) * Long.BYTES);
 
   private static final long TIMES = CLOCK + Long.BYTES;
+
+  /** One of the three states below, and behind it the VM's means to wake the thread. */
+  private static final long ALARM = Raw.allocate(2L * Long.BYTES);
+
+  private static final int OFF = 0;
+  private static final int SET = 1;
+  private static final int RINGING = 2;
 
   private static boolean wereTried;
   private static volatile boolean areHeard;
@@ -53,6 +62,29 @@ public final class VmEvents {
     } catch (UnsupportedJvm builtOtherwise) {
       // The hooks that are in place do no harm.
     }
+  }
+
+  /**
+   * Has the next event unpark the calling thread. Only one thread may use the alarm, and it must
+   * {@link #clearAlarm} before it ends.
+   */
+  public static void setAlarm() {
+    clearAlarm();
+    Raw.UNSAFE.putLong(ALARM + Long.BYTES, VmThread.parker());
+    Raw.UNSAFE.putIntVolatile(null, ALARM, SET);
+  }
+
+  /** Once it returns, no hook has a hold on the thread. */
+  @SuppressWarnings("ThreadPriorityCheck") // To park would use up another's wake-up.
+  public static void clearAlarm() {
+    while (Raw.UNSAFE.compareAndExchangeInt(null, ALARM, SET, OFF) == RINGING) {
+      Thread.yield();
+    }
+  }
+
+  /** For an alarm that was set. */
+  public static boolean hasRung() {
+    return Raw.UNSAFE.getIntVolatile(null, ALARM) != SET;
   }
 
   static boolean areHeard() {
@@ -123,5 +155,14 @@ public final class VmEvents {
     p.store(p.add(slot, TIMES), 0, now);
     p.fence();
     p.jumpIf(p.load(Word.of(CLOCK), 0), Test.UNEQUAL, now, again);
+
+    Label done = p.label();
+    Word alarm = Word.of(ALARM);
+    p.jumpIf(p.load(alarm, 0, 4), Test.UNEQUAL, Word.of(SET), done);
+    p.jumpIf(
+        p.exchange(alarm, 0, Word.of(SET), Word.of(RINGING)), Test.UNEQUAL, Word.of(SET), done);
+    p.call(Libjvm.symbol("_ZN6Parker6unparkEv"), p.load(alarm, Long.BYTES));
+    p.store(alarm, 0, Word.of(OFF), 4);
+    p.mark(done);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
  * found by the first bytes of its name, as reading all names would cost a start milliseconds.
  */
 public final class VmTables {
+  private static final int CHAINS = 1021;
   private static final long FIELD_ROW = Native.exported("gHotSpotVMStructEntryArrayStride");
   private static final long TYPE = Native.exported("gHotSpotVMStructEntryTypeNameOffset");
   private static final long NAME = Native.exported("gHotSpotVMStructEntryFieldNameOffset");
@@ -24,16 +25,22 @@ public final class VmTables {
   private final long start;
   private final long stride;
   private final long nameAt;
-  private int[] heads = new int[1024];
-  private int rows;
+
+  /** For each hash of a name's first bytes a row, and for each row the next: all plus one. */
+  private final int[] firsts = new int[CHAINS];
+
+  private int[] links = new int[1024];
 
   private VmTables(long start, long stride, long nameAt) {
     this.start = start;
     this.stride = stride;
     this.nameAt = nameAt;
+    int rows = 0;
     for (long name; (name = Raw.UNSAFE.getLong(null, start + rows * stride + nameAt)) != 0; ) {
-      heads = rows < heads.length ? heads : Arrays.copyOf(heads, 2 * rows);
-      heads[rows++] = Raw.UNSAFE.getInt(null, name);
+      links = rows < links.length ? links : Arrays.copyOf(links, 2 * rows);
+      int chain = (Raw.UNSAFE.getInt(null, name) & Integer.MAX_VALUE) % CHAINS;
+      links[rows] = firsts[chain];
+      firsts[chain] = ++rows;
     }
   }
 
@@ -85,16 +92,16 @@ public final class VmTables {
   /** The row with a name of three letters or more, and with this in its first column; or 0. */
   private long find(String name, String first) {
     byte[] wanted = terminated(name);
-    int head = Raw.UNSAFE.getInt(wanted, Raw.BYTES);
-    for (int i = 0; i < rows; i++) {
-      long row = start + i * stride;
-      if (heads[i] == head
-          && stands(wanted, Raw.word(row + nameAt))
+    int chain = (Raw.UNSAFE.getInt(wanted, Raw.BYTES) & Integer.MAX_VALUE) % CHAINS;
+    long found = 0;
+    for (int next = firsts[chain]; next != 0; next = links[next - 1]) {
+      long row = start + (next - 1) * stride;
+      if (stands(wanted, Raw.word(row + nameAt))
           && stands(terminated(first), Raw.word(row + TYPE))) {
-        return row;
+        found = row; // A chain ends with the table's first row of a name.
       }
     }
-    return 0;
+    return found;
   }
 
   private static byte[] terminated(String name) {

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.install.VmEvents;
+import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.names.World;
@@ -36,19 +37,11 @@ import java.util.Set;
  * as verdicts may then be wrong; and when the start is over, to give the service its heap back.
  */
 public final class Receiver implements Role, Observer<World> {
-  private static final long SHORTEST_PAUSE_NS = 4_000_000;
-  private static final long LONGEST_PAUSE_NS = 2_000_000_000;
-
   private static final int RECHECK_SHARE = 30;
   private static final long LONGEST_RECHECK_NS = 50_000_000;
 
   /** New loaders are rare, and the search for them passes one for each form of a method handle. */
   private static final long SURVEY_NS = 30_000_000;
-
-  /** A look that finds so many changes came late. */
-  private static final int BUSY = 24;
-
-  private static final long LONGEST_BUSY_PAUSE_NS = 100_000_000;
 
   /** So long after the last install, names are dropped if there are many; and later, entries. */
   private static final long SHED_NS = 3_000_000_000L;
@@ -59,32 +52,37 @@ public final class Receiver implements Role, Observer<World> {
   private static final int FEW_NAMES = 2000;
   private static final long SHRINK_NS = 15_000_000_000L;
 
+  /** More unused routines than these are kept until the process has worked or idled for so long. */
+  private static final int FEW_ROUTINES = 200;
+
+  private static final long AT_WORK_NS = 3_000_000_000L;
+  private static final long LONGEST_IDLING_NS = 600_000_000_000L;
+
   private final Loaders loaders = new Loaders();
   private final Totals totals = new Totals();
   private final MethodLookout unused = new MethodLookout();
   private final Search search = new Search(unused);
   private final Losses losses = new Losses(totals);
   private final Brake brake = new Brake();
+  private final Pauses pauses = new Pauses();
   private final List<MethodSlot> wanted = new ArrayList<>();
   private final Sharing<World> sharing;
   private final Handover handover;
   private World world = new World(new Vm(loaders));
-  private long pauseNs = SHORTEST_PAUSE_NS;
-  private long nextLookNs = System.nanoTime();
   private int looks;
   private int arrivals;
-  private long nextRecheckNs = nextLookNs;
-  private long nextSurveyNs = nextLookNs;
+  private long nextRecheckNs = System.nanoTime();
+  private long nextSurveyNs = nextRecheckNs;
   private long installsBraked;
   private long installsSeen;
-  private long lastInstallNs = nextLookNs;
+  private long lastInstallNs = nextRecheckNs;
+  private long cpuAtInstallNs;
   private int namesAfterShed;
   private boolean shrunk;
   private boolean redeployed;
 
   public Receiver(Sharing.Wiring wiring) {
     Tripwires.lay();
-    VmEvents.listen();
     sharing = Sharing.start(newLedger(), this, wiring, System.nanoTime());
     handover = new Handover(new Releases(sharing, losses));
   }
@@ -98,10 +96,10 @@ public final class Receiver implements Role, Observer<World> {
   public void arrived(int number, String text) {
     Routine routine = Routine.parse(text);
     if (routine != null) {
+      VmEvents.listen();
       search.add(number, routine);
       arrivals++;
-      pauseNs = SHORTEST_PAUSE_NS;
-      nextLookNs = Math.min(nextLookNs, System.nanoTime() + pauseNs);
+      pauses.hurry();
     } else {
       losses.heat.hear(number, text);
     }
@@ -113,27 +111,24 @@ public final class Receiver implements Role, Observer<World> {
 
   @Override
   public long work(long nowNs) {
-    long untilSampleNs = LONGEST_PAUSE_NS;
+    long untilSampleNs = Long.MAX_VALUE;
     try {
       if (world.vm.isStale()) {
         restart();
       }
       drain();
-      if (nowNs - nextLookNs >= 0 && isPastTheStart(nowNs) && Marking.isUnderWay()) {
-        nextLookNs = nowNs + MARKING_PAUSE_NS;
-      } else if (nowNs - nextLookNs >= 0) {
+      boolean isDue = pauses.isDue(nowNs);
+      if (isDue && isPastTheStart(nowNs) && Marking.isUnderWay()) {
+        pauses.putOffUntil(nowNs + MARKING_PAUSE_NS);
+      } else if (isDue) {
+        pauses.beginLook();
         int changes = look(nowNs);
         drain();
         recheck();
         tidy(nowNs);
-        pauseNs =
-            Math.clamp(
-                changes >= BUSY ? Math.min(pauseNs / 2, LONGEST_BUSY_PAUSE_NS) : pauseNs * 9 / 8,
-                SHORTEST_PAUSE_NS,
-                LONGEST_PAUSE_NS);
-        nextLookNs = System.nanoTime() + pauseNs;
+        pauses.endLook(changes);
       }
-      untilSampleNs = Math.min(untilSampleNs, handover.work(world.vm, System.nanoTime()));
+      untilSampleNs = handover.work(world.vm, System.nanoTime());
     } catch (Redefined e) {
       // Rows that were due may have been dropped halfway.
       restart();
@@ -146,9 +141,8 @@ public final class Receiver implements Role, Observer<World> {
     brake.progress(arrivals + (int) (installs - installsBraked), endNs);
     arrivals = 0;
     installsBraked = installs;
-    return Math.min(
-        nextLookNs - endNs,
-        brake.isOn() ? Math.min(brake.untilNs() - endNs, untilSampleNs) : untilSampleNs);
+    long pauseNs = Math.min(pauses.nextNs() - endNs, untilSampleNs);
+    return brake.isOn() ? Math.min(pauseNs, brake.untilNs() - endNs) : pauseNs;
   }
 
   /** Asks again about the claims that entries wait for, in a small share of the time. */
@@ -224,6 +218,7 @@ public final class Receiver implements Role, Observer<World> {
     if (installsSeen != totals.of(Installation.Outcome.INSTALLED)) {
       installsSeen = totals.of(Installation.Outcome.INSTALLED);
       lastInstallNs = nowNs;
+      cpuAtInstallNs = CpuTime.ofProcessNs();
       shrunk = false;
     } else if (nowNs - lastInstallNs > SHED_NS && namesAfterShed < 0) {
       namesAfterShed = world.size();
@@ -231,11 +226,18 @@ public final class Receiver implements Role, Observer<World> {
       dropServed();
       restart();
       namesAfterShed = -1;
-    } else if (nowNs - lastInstallNs > SHRINK_NS && !shrunk) {
+    } else if (nowNs - lastInstallNs > SHRINK_NS && !shrunk && !awaitsTraffic(nowNs)) {
       sharing.shrink();
       Symbols.rest();
       shrunk = true;
     }
+  }
+
+  /** A service may idle between its boot and its first requests, and would fetch entries singly. */
+  private boolean awaitsTraffic(long nowNs) {
+    return sharing.routineCount() - (installsSeen - totals.lost) > FEW_ROUTINES
+        && CpuTime.ofProcessNs() - cpuAtInstallNs < AT_WORK_NS
+        && nowNs - lastInstallNs < LONGEST_IDLING_NS;
   }
 
   /** Forgets the slots that have code, shared or the JVM's own, or no method any more. */
@@ -315,6 +317,7 @@ public final class Receiver implements Role, Observer<World> {
 
   @Override
   public void close() {
+    pauses.close();
     brake.set(false);
     world.vm.release();
   }

@@ -12,6 +12,7 @@ import java.util.List;
 public final class Unpublished {
   static final int THREAD_BYTES = 0x8A8;
   static final int THREAD_TERMINATED = 0x540;
+  static final int THREAD_PARKER = 0x710;
 
   /**
    * {@code JavaThread::_is_disable_suspend}, one of the flags that stop a thread's JVMTI events.

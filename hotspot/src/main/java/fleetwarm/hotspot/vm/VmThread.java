@@ -37,6 +37,11 @@ public final class VmThread implements IntUnaryOperator {
     return before;
   }
 
+  /** The address of what {@code LockSupport.park} waits on, which ends with the thread. */
+  public static long parker() {
+    return current() + Unpublished.THREAD_PARKER;
+  }
+
   /** 0 for a virtual thread. */
   public static long current() {
     return Raw.UNSAFE.getLong(Thread.currentThread(), RECORD);

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,8 @@ class VmEventsTest {
   static class Parent {}
 
   static final class Child extends Parent {}
+
+  static final class Waker {}
 
   static final class Called {
     static void twice() {}
@@ -70,6 +73,19 @@ class VmEventsTest {
     Called.twice();
 
     assertThat(lookout.look()).isOne();
+  }
+
+  @Test
+  void alarm_leavesAPermitAtTheNextEvent() {
+    LockSupport.parkNanos(1); // Uses up any earlier permit.
+    VmEvents.setAlarm();
+    try {
+      var unused = new Waker();
+      LockSupport.park(); // Without the permit, the test's time runs out and interrupts it.
+      assertThat(VmEvents.hasRung()).isTrue();
+    } finally {
+      VmEvents.clearAlarm();
+    }
   }
 
   @Test

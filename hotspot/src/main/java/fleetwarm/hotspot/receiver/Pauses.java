@@ -1,0 +1,73 @@
+package fleetwarm.hotspot.receiver;
+
+import fleetwarm.hotspot.install.VmEvents;
+
+/**
+ * When to look next. Pauses grow while looks find little, and an event in the VM ends a long one:
+ * the first requests often come to a service that has been idle since its boot.
+ */
+final class Pauses {
+  private static final long LONGEST_PAUSE_NS = 2_000_000_000;
+  private static final long SHORTEST_PAUSE_NS = 10_000_000;
+
+  /** An event cuts a pause down to this. It grows while events bring nothing for us. */
+  private static final long FIRST_STIRRED_NS = 30_000_000;
+
+  /** A look that finds so many changes came late. */
+  private static final int BUSY = 24;
+
+  private static final long LONGEST_BUSY_PAUSE_NS = 100_000_000;
+
+  private long pauseNs = SHORTEST_PAUSE_NS;
+  private long stirredNs = FIRST_STIRRED_NS;
+  private long lastNs = System.nanoTime();
+  private long nextNs = lastNs;
+  private boolean hasAlarm;
+
+  long nextNs() {
+    return nextNs;
+  }
+
+  boolean isDue(long nowNs) {
+    if (hasAlarm && VmEvents.hasRung()) {
+      hasAlarm = false;
+      pauseNs = stirredNs;
+      stirredNs += stirredNs / 4;
+      nextNs = lastNs + pauseNs;
+    }
+    return nowNs - nextNs >= 0;
+  }
+
+  /** For when there is something new to look for. */
+  void hurry() {
+    pauseNs = SHORTEST_PAUSE_NS;
+    nextNs = Math.min(nextNs, System.nanoTime() + pauseNs);
+  }
+
+  void putOffUntil(long laterNs) {
+    nextNs = laterNs;
+  }
+
+  /** Before a look, so that no event falls between that and the pause. */
+  void beginLook() {
+    if (!hasAlarm && pauseNs > 2 * stirredNs) {
+      hasAlarm = true;
+      VmEvents.setAlarm();
+    }
+  }
+
+  void endLook(int changes) {
+    pauseNs = changes >= BUSY ? Math.min(pauseNs / 2, LONGEST_BUSY_PAUSE_NS) : pauseNs * 9 / 8;
+    pauseNs = Math.clamp(pauseNs, SHORTEST_PAUSE_NS, LONGEST_PAUSE_NS);
+    stirredNs = changes > 0 ? FIRST_STIRRED_NS : stirredNs;
+    lastNs = System.nanoTime();
+    nextNs = lastNs + pauseNs;
+  }
+
+  void close() {
+    if (hasAlarm) {
+      hasAlarm = false;
+      VmEvents.clearAlarm();
+    }
+  }
+}
