@@ -214,8 +214,9 @@ final class Privacy {
     for (int i = 0; i < found.size(); i++) {
       Constant next = found.get(i);
       for (Read read : next.object instanceof Class ? List.<Read>of() : next.reads) {
-        if (isHandle(next.object)) {
-          return true;
+        if (Statics.isAccessor(next.object)) {
+          // A call through a variable method handle costs less than its caller's own compile.
+          return i == 0 || !(next.object instanceof MethodHandle);
         }
         if (read.value() != null && seen.add(read.value())) {
           found.add(read.value());

@@ -2,22 +2,15 @@ package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Loaders;
-import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Unpublished;
-import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
-import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmPool;
-import fleetwarm.hotspot.vm.VmProcedure;
 import fleetwarm.hotspot.vm.VmStatics;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.Modifier;
@@ -31,9 +24,7 @@ import java.lang.reflect.Modifier;
 public final class Tripwires {
   private static final String MEMBER = "_ZN27java_lang_invoke_MemberName";
 
-  private static final String FIELD_INFO = "_ZNK13InstanceKlass5fieldEi";
-  private static final long RESOLVE =
-      Libjvm.symbol("_ZN10JNIHandles22resolve_external_guardEP8_jobject");
+  static final String FIELD_INFO = "_ZNK13InstanceKlass5fieldEi";
 
   /** A member's flags hold its kind of reference above its modifiers. */
   private static final int KIND_SHIFT = 24;
@@ -43,7 +34,7 @@ public final class Tripwires {
       MethodHandleInfo.REF_putStatic << KIND_SHIFT | Modifier.FINAL;
 
   /** The word that describes a class's layout is negative for an array. */
-  private static final long ARRAY_LAYOUT = 1L << 31;
+  static final long ARRAY_LAYOUT = 1L << 31;
 
   /** It then has this bit too if the elements are primitive. */
   private static final long OF_PRIMITIVES = 1L << 30;
@@ -89,7 +80,7 @@ public final class Tripwires {
 
   private void watchStatics() {
     watchUnsafe();
-    watchNames();
+    UnsafeNatives.watch(locate);
     watchNativeCode();
     watchSetters();
   }
@@ -121,70 +112,6 @@ public final class Tripwires {
     p.call(locate, p.argument(1), p.low(p.argument(2), 4));
     p.give(p.call(original, p.argument(0), p.argument(1), p.argument(2)));
     detours.redirectIn(original, p.finish(), "Unsafe_StaticFieldOffset0");
-  }
-
-  /**
-   * The internal {@code Unsafe} finds statics too when it is asked for an object's field by name.
-   * Its search makes no call that could be redirected, so this stands in for the native method.
-   */
-  private void watchNames() {
-    long original = Libjvm.symbol("Unsafe_ObjectFieldOffset1");
-    long first = Raw.i4(Libjvm.symbol("_ZN19InstanceMirrorKlass24_offset_of_static_fieldsE"));
-    long search = locateByName();
-    Procedure p = new Procedure();
-    Label done = p.label();
-    Word offset = p.call(original, p.argument(0), p.argument(1), p.argument(2), p.argument(3));
-    p.jumpIf(offset, Test.BELOW, Word.of(first), done);
-    p.call(search, p.argument(0), Word.ZERO, Word.ZERO, p.argument(2), p.argument(3));
-    p.mark(done);
-    p.give(offset);
-    bindSearchByName(p.finish());
-  }
-
-  /** Takes a class and the name of a field that it is known to declare. */
-  private long locateByName() {
-    VmProcedure vm = new VmProcedure();
-    Procedure p = vm.code;
-    Word name =
-        p.call(
-            Libjvm.symbol("_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc"),
-            p.call(RESOLVE, vm.other));
-    Word holder = p.load(p.call(RESOLVE, vm.one), VmClass.KLASS);
-    Word entries = p.add(p.load(holder, VmClass.POOL), VmTables.sizeOf("ConstantPool"));
-    Word field = p.buffer(Unpublished.FIELD_INFO_BYTES);
-    Word index = p.variable(Word.of(-1));
-    Label next = p.here();
-    p.set(index, p.add(index, 1));
-    p.call(Libjvm.symbol(FIELD_INFO), field, holder, index);
-    Word entry = p.shift(p.load(field, Unpublished.FIELD_INFO_NAME, 2), 3);
-    p.jumpIf(p.load(p.add(entries, entry), 0), Test.UNEQUAL, name, next);
-    vm.giveIfZero(
-        p.and(p.load(field, Unpublished.FIELD_INFO_ACCESS, 2), Modifier.STATIC), Word.ZERO);
-    p.call(locate, holder, index);
-    return vm.finish();
-  }
-
-  private static void bindSearchByName(long function) {
-    Vm vm = new Vm(new Loaders());
-    try {
-      VmMethod search =
-          vm.classOf(Raw.UNSAFE.getClass())
-              .method("objectFieldOffset1", "(Ljava/lang/Class;Ljava/lang/String;)J");
-      if (search == null) {
-        throw new UnsupportedJvm("its Unsafe finds fields in another way");
-      }
-      VmProcedure bind = new VmProcedure();
-      bind.code.call(
-          Libjvm.symbol("_ZN6Method19set_native_functionEPhb"),
-          bind.code.load(bind.a, 0),
-          bind.b,
-          Word.ZERO);
-      Native.run(bind.finish(), null, null, search.id(), function);
-    } catch (Redefined e) {
-      bindSearchByName(function);
-    } finally {
-      vm.release();
-    }
   }
 
   private void watchNativeCode() {

@@ -18,6 +18,7 @@ public final class CleanValues {
   static final String[] TABLE =
       """
       *.$assertionsDisabled 1
+      *.reflectionFactory jdk.internal.reflect.ReflectionFactory
       java.lang.Character$CharacterCache.cache [128
       java.lang.Long$LongCache.cache [256
       java.lang.Math.negativeZeroDoubleBits -9223372036854775808

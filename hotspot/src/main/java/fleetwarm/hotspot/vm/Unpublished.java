@@ -39,6 +39,7 @@ public final class Unpublished {
   public static final int CLASS_FIELD_STATUS = 0x1D0;
   public static final int FIELD_FINAL_IS_WRITTEN_LATER = 4;
   public static final int FIELD_INFO_NAME = 0x4;
+  public static final int FIELD_INFO_OFFSET = 0x8;
   public static final int FIELD_INFO_ACCESS = 0xC;
   public static final int FIELD_INFO_BYTES = 0x40;
 

@@ -1,0 +1,202 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmProcedure;
+import fleetwarm.hotspot.vm.VmStatics;
+import java.lang.reflect.Modifier;
+
+/**
+ * The {@link Tripwires} that stand in for native methods of the internal {@code Unsafe}, which make
+ * no call that could be redirected.
+ */
+final class UnsafeNatives {
+  private static final long FIELD_INFO = Libjvm.symbol(Tripwires.FIELD_INFO);
+  private static final long RESOLVE =
+      Libjvm.symbol("_ZN10JNIHandles22resolve_external_guardEP8_jobject");
+  private static final Word FIRST_STATIC =
+      Word.of(Raw.i4(Libjvm.symbol("_ZN19InstanceMirrorKlass24_offset_of_static_fieldsE")));
+
+  /** No fraction is folded unless the operator names it. */
+  private static final String[] KINDS = {
+    "Boolean", "Byte", "Char", "Short", "Int", "Long", "Reference"
+  };
+
+  private static final String[] ATOMIC_KINDS = {"Int", "Long", "Reference"};
+
+  private final long locate;
+  private final long binder = binder();
+  private Vm vm = new Vm(new Loaders());
+
+  private UnsafeNatives(long locate) {
+    this.locate = locate;
+  }
+
+  /** Takes the tripwires' function that marks a field. */
+  static void watch(long locate) {
+    UnsafeNatives natives = new UnsafeNatives(locate);
+    try {
+      natives.watchNames();
+      natives.watchStores();
+    } finally {
+      natives.vm.release();
+    }
+  }
+
+  /** It finds statics too when it is asked for an object's field by name. */
+  private void watchNames() {
+    long original = Libjvm.symbol("Unsafe_ObjectFieldOffset1");
+    long search = locateByName();
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Word offset = p.call(original, p.argument(0), p.argument(1), p.argument(2), p.argument(3));
+    p.jumpIf(offset, Test.BELOW, FIRST_STATIC, done);
+    p.call(search, p.argument(0), Word.ZERO, Word.ZERO, p.argument(2), p.argument(3));
+    p.mark(done);
+    p.give(offset);
+    bind("objectFieldOffset1", "(Ljava/lang/Class;Ljava/lang/String;)J", p.finish());
+  }
+
+  /** Takes a class and the name of a field that it is known to declare. */
+  private long locateByName() {
+    VmProcedure inVm = new VmProcedure();
+    Procedure p = inVm.code;
+    Word name =
+        p.call(
+            Libjvm.symbol("_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc"),
+            p.call(RESOLVE, inVm.other));
+    Word holder = p.load(p.call(RESOLVE, inVm.one), VmClass.KLASS);
+    Word entries = p.add(p.load(holder, VmClass.POOL), VmTables.sizeOf("ConstantPool"));
+    Word field = p.buffer(Unpublished.FIELD_INFO_BYTES);
+    Word index = p.variable(Word.of(-1));
+    Label next = p.here();
+    p.set(index, p.add(index, 1));
+    p.call(FIELD_INFO, field, holder, index);
+    Word entry = p.shift(p.load(field, Unpublished.FIELD_INFO_NAME, 2), 3);
+    p.jumpIf(p.load(p.add(entries, entry), 0), Test.UNEQUAL, name, next);
+    inVm.giveIfZero(
+        p.and(p.load(field, Unpublished.FIELD_INFO_ACCESS, 2), Modifier.STATIC), Word.ZERO);
+    p.call(locate, holder, index);
+    return inVm.finish();
+  }
+
+  /**
+   * A service can also guess where a static lies. Only the interpreter calls these methods, as the
+   * compilers make one instruction of each.
+   */
+  private void watchStores() {
+    long check = checkStore();
+    for (String kind : KINDS) {
+      String value = descriptorOf(kind);
+      watchStore("Put", kind, "", value.concat(")V"), check);
+      watchStore("Put", kind, "Volatile", value.concat(")V"), check);
+    }
+    for (String kind : ATOMIC_KINDS) {
+      String value = descriptorOf(kind);
+      watchStore("CompareAndSet", kind, "", value + value + ")Z", check);
+      watchStore("CompareAndExchange", kind, "", value + value + ")" + value, check);
+    }
+  }
+
+  private static String descriptorOf(String kind) {
+    return switch (kind) {
+      case "Boolean" -> "Z";
+      case "Long" -> "J";
+      case "Reference" -> "Ljava/lang/Object;";
+      default -> kind.substring(0, 1);
+    };
+  }
+
+  private void watchStore(String verb, String kind, String suffix, String values, long check) {
+    Procedure p = new Procedure();
+    Word[] arguments = new Word[6];
+    for (int i = 0; i < arguments.length; i++) {
+      arguments[i] = p.argument(i);
+    }
+    p.call(check, arguments[0], arguments[2], arguments[3]);
+    p.give(p.call(Libjvm.symbol("Unsafe_" + verb + kind + suffix), arguments));
+    String name = Character.toLowerCase(verb.charAt(0)) + verb.substring(1) + kind + suffix;
+    bind(name, "(Ljava/lang/Object;J" + values, p.finish());
+  }
+
+  /** Takes JNI's environment, an object and an offset. */
+  private long checkStore() {
+    long search = locateByOffset();
+    long mirror = Raw.word(VmClass.addressOf(Class.class) + VmTables.offset("Klass::_java_mirror"));
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Word object = p.argument(1);
+    p.jumpIfZero(object, done);
+    p.jumpIf(p.argument(2), Test.BELOW, FIRST_STATIC, done);
+    Word isClass =
+        p.call(Libjvm.symbol("jni_IsInstanceOf"), p.argument(0), object, Word.of(mirror));
+    p.jumpIfZero(p.low(isClass, 1), done);
+    p.call(search, p.argument(0), Word.ZERO, Word.ZERO, object, Word.ZERO, p.argument(2));
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /**
+   * Takes a class and an offset. Most such stores are a handle's, into a static that may change.
+   */
+  private long locateByOffset() {
+    VmProcedure inVm = new VmProcedure();
+    Procedure p = inVm.code;
+    Label done = p.label();
+    Word holder = p.load(p.call(RESOLVE, inVm.one), VmClass.KLASS);
+    p.jumpIfZero(holder, done);
+    Word layout = p.load(holder, VmTables.offset("Klass::_layout_helper"), 4);
+    p.jumpUnlessZero(p.and(layout, Tripwires.ARRAY_LAYOUT), done);
+    Word statuses = p.load(holder, Unpublished.CLASS_FIELD_STATUS);
+    Word field = p.buffer(Unpublished.FIELD_INFO_BYTES);
+    Word index = p.load(statuses, 0, 4);
+    Label next = p.here();
+    p.jumpIfZero(index, done);
+    p.set(index, p.add(index, -1));
+    p.jumpIfZero(
+        p.and(p.load(p.add(statuses, index), VmStatics.MARKS, 1), VmStatics.TRUSTED), next);
+    p.call(FIELD_INFO, field, holder, index);
+    p.jumpIf(p.load(field, Unpublished.FIELD_INFO_OFFSET, 4), Test.UNEQUAL, inVm.a, next);
+    p.call(locate, holder, index);
+    p.mark(done);
+    return inVm.finish();
+  }
+
+  private void bind(String name, String descriptor, long function) {
+    try {
+      VmMethod method = vm.classOf(Raw.UNSAFE.getClass()).method(name, descriptor);
+      if (method == null || method.codeSize() != 0) {
+        throw new UnsupportedJvm("its Unsafe has no native method " + name);
+      }
+      Native.run(binder, null, null, method.id(), function);
+    } catch (Redefined e) {
+      vm.release();
+      vm = new Vm(new Loaders());
+      bind(name, descriptor, function);
+    }
+  }
+
+  private static long binder() {
+    VmProcedure bind = new VmProcedure();
+    bind.code.call(
+        Libjvm.symbol("_ZN6Method19set_native_functionEPhb"),
+        bind.code.load(bind.a, 0),
+        bind.b,
+        Word.ZERO);
+    return bind.finish();
+  }
+}
