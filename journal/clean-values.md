@@ -33,7 +33,7 @@ I still trusted the length that a concatenation keeps, until a model reviewer re
 
 ## Libraries' handles
 
-They stay private for now, but the checks do not depend on who holds a handle. `Layouts.agreesWith` passes any `VarHandle` or field updater whose offset is a field's, and
+They [are folded now](folding-statics.md). Then they stayed private, but the checks do not depend on who holds a handle. `Layouts.agreesWith` passes any `VarHandle` or field updater whose offset is a field's, and
 `Layouts.agreesWithStatic` any offset that follows a class and a name in an initializer, as JCTools' do. What is missing is a rule in `Privacy.ofStatic` that a library's handle reaches
 the very member which `NamedMember` finds, so that no setting can have chosen it.
 

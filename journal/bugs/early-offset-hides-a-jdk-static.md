@@ -10,4 +10,6 @@
 
 **Left.** [The JDK's handles, offsets and internals](final-of-a-public-object-is-trusted.md).
 
+**Since then.** [Another fix](../folding-statics.md) has taken its place.
+
 **Test.** `faults/claims/early-offset-hides-a-jdk-static`.

@@ -10,4 +10,6 @@
 
 **Cost.** Shared code runs such chains as they are written. The speed was not measured.
 
+**Since then.** [Another fix](../folding-statics.md) has taken its place.
+
 **Test.** `faults/claims/empty-builder-gives-another-string`.

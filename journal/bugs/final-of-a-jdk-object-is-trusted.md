@@ -17,6 +17,8 @@ With the Vector API's module, where [it is folded](vector-mask-crashes-the-seede
 **What failed.** At first a static was hidden when a record showed it folded, and its method was compiled again. The first code could trap meanwhile, and the second was then refused for
 [an unchecked copy](copy-fault-lacks-its-frames.md), as `OrdinaryJavaIT` showed.
 
+**Since then.** Statics [are folded again](../folding-statics.md), under tripwires.
+
 **Left.** What is still folded [keeps its value](final-of-a-public-object-is-trusted.md), and [is published](secret-in-a-jdk-internal-is-published.md).
 
 **Tests.** `faults/claims/final-of-a-jdk-object-is-trusted` and `faults/claims/literals-and-boxes-keep-their-old-values`.

@@ -12,4 +12,6 @@ since the asker may be a writer.
 
 **What failed.** To trust `String` whoever asks. A write to one of its statics then went unnoticed, and was published.
 
+**Since then.** [Another fix](../folding-statics.md) has taken its place.
+
 **Tests.** `faults/claims/reading-a-jdk-static-turns-code-away` and `faults/claims/reading-a-rarer-jdk-static-turns-code-away`.
