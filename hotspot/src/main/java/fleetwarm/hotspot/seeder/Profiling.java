@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Settling.Phase;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.io.PrintStream;
@@ -7,11 +8,13 @@ import java.io.PrintStream;
 /** Takes a census of the profiles now and then, and holds C2 until they have settled. */
 final class Profiling implements AutoCloseable {
   private static final long LEAST_PAUSE_NS = 100_000_000;
+  private static final long LONGEST_PAUSE_NS = 5_000_000_000L;
 
-  /** A census takes one part in so many of a core: while C2 waits for traffic that runs, or not. */
-  private static final int WHILE_HELD = 50;
+  /** A census takes one part in so many of a core. */
+  private static final int WHILE_BUSY = 50;
 
-  private static final int WHILE_FREE = 500;
+  private static final int WHILE_IDLE = 500;
+  private static final int FEW_COMPILES = 20;
 
   private final Thresholds thresholds = new Thresholds();
   private final Settling settling = new Settling();
@@ -19,6 +22,7 @@ final class Profiling implements AutoCloseable {
   private final long metaspaceLimit;
   private Phase phase;
   private boolean isOver;
+  private int lastCompile;
   private long facts;
   private long work;
   private long nextNs = System.nanoTime();
@@ -39,9 +43,10 @@ final class Profiling implements AutoCloseable {
   /** Takes a census if one is due. */
   void look() {
     long nowNs = System.nanoTime();
-    if (nowNs - nextNs < 0 || (isOver && metaspaceLimit <= 0)) {
+    if (nowNs - nextNs < 0 || (metaspaceLimit <= 0 && (isOver || isSteady()))) {
       return;
     }
+    lastCompile = Tap.lastCompile();
     Census census = Census.take();
     if (metaspaceLimit > 0 && metaspaceLimit + census.bytes() > 0) {
       // The limit is for the service's classes, and a seeder has more and larger profiles.
@@ -50,18 +55,23 @@ final class Profiling implements AutoCloseable {
     if (!isOver) {
       enter(settling.next(census.work(), census.facts(), nowNs));
     }
-    long tookNs = System.nanoTime() - nowNs;
-    boolean idles = census.facts() == facts && census.work() - work < work / WHILE_FREE;
-    int share = phase == Phase.SETTLED || idles ? WHILE_FREE : WHILE_HELD;
+    boolean idles = census.facts() == facts && census.work() - work < work / WHILE_IDLE;
     facts = census.facts();
     work = census.work();
-    nextNs = nowNs + Math.max(LEAST_PAUSE_NS, share * tookNs);
+    long pauseNs = (idles ? WHILE_IDLE : WHILE_BUSY) * (System.nanoTime() - nowNs);
+    long mostNs = phase == Phase.OPENING ? Settling.OPENING_NS : LONGEST_PAUSE_NS;
+    nextNs = nowNs + Math.clamp(pauseNs, LEAST_PAUSE_NS, mostNs);
   }
 
   /** For good, as somebody has vouched for the traffic so far, or the service ends. */
   void end() {
     isOver = true;
     enter(Phase.SETTLED);
+  }
+
+  /** Much that is new would have kept C1 busy. */
+  private boolean isSteady() {
+    return phase == Phase.SETTLED && Tap.lastCompile() - lastCompile < FEW_COMPILES;
   }
 
   private void enter(Phase next) {
