@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Settling.Phase;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.wire.Linux;
 import java.io.PrintStream;
 
 /** Takes a census of the profiles now and then, and holds C2 until they have settled. */
@@ -17,7 +18,7 @@ final class Profiling implements AutoCloseable {
   private static final int FEW_COMPILES = 20;
 
   private final Thresholds thresholds = new Thresholds();
-  private final Settling settling = new Settling();
+  private final Settling settling = new Settling(Runtime.getRuntime().availableProcessors());
   private final PrintStream log;
   private final long metaspaceLimit;
   private Phase phase;
@@ -53,7 +54,7 @@ final class Profiling implements AutoCloseable {
       VmFlags.set("MaxMetaspaceSize", metaspaceLimit + census.bytes());
     }
     if (!isOver) {
-      enter(settling.next(census.work(), census.facts(), nowNs));
+      enter(settling.next(census.work(), census.facts(), Linux.cpuNs(), nowNs));
     }
     boolean idles = census.facts() == facts && census.work() - work < work / WHILE_IDLE;
     facts = census.facts();

@@ -42,6 +42,13 @@ final class Settling {
   /** The opening ends when the facts have hardly grown in so long. */
   static final long OPENING_NS = 400_000_000;
 
+  /**
+   * A service that keeps making classes never settles. So all waits together take at most so much
+   * processor time for each of its cores, up to a few.
+   */
+  static final long MOST_CPU_NS = 150_000_000_000L;
+
+  private static final int FEW_CORES = 4;
   private static final int MOST_LOOKS = 1000;
 
   private record Look(long work, long facts, long atNs) {}
@@ -50,9 +57,20 @@ final class Settling {
   private Phase phase = Phase.OPENING;
   private long settledFacts;
   private long settledWork;
+  private long cpuLeftNs;
+  private long lastCpuNs;
 
-  Phase next(long work, long facts, long nowNs) {
-    if (phase != Phase.PROFILING
+  Settling(int cores) {
+    cpuLeftNs = MOST_CPU_NS * Math.min(cores, FEW_CORES);
+  }
+
+  /** Takes a census's work and facts, and the processor time of the whole process so far. */
+  Phase next(long work, long facts, long cpuNs, long nowNs) {
+    cpuLeftNs -= phase == Phase.PROFILING ? cpuNs - lastCpuNs : 0;
+    lastCpuNs = cpuNs;
+    if (cpuLeftNs <= 0) {
+      phase = Phase.SETTLED;
+    } else if (phase != Phase.PROFILING
         && facts - settledFacts > Math.max(MANY_FACTS, NEW_PHASE * settledFacts)) {
       phase = Phase.PROFILING;
       looks.clear();

@@ -7,8 +7,9 @@ import org.junit.jupiter.api.Test;
 
 class SettlingTest {
   private static final long STEP_NS = 500_000_000;
+  private static final long CPU_NS_PER_WORK = 500;
 
-  private final Settling settling = new Settling();
+  private final Settling settling = new Settling(1);
   private long work;
   private long facts;
   private long nowNs;
@@ -56,6 +57,13 @@ class SettlingTest {
     assertThat(stepsInWait(1_000_000, 50, 100)).isEqualTo(0);
   }
 
+  @Test
+  void next_newClassesForEver_stopsWaitingForGood() {
+    boot();
+    assertThat(stepsInWait(1_000_000, 50_000, 10_000))
+        .isEqualTo(Settling.MOST_CPU_NS / (1_000_000 * CPU_NS_PER_WORK) - 1);
+  }
+
   private void boot() {
     assertThat(step(10_000, 5_000)).isEqualTo(Phase.OPENING);
     assertThat(step(10_000, 5_000)).isEqualTo(Phase.OPENING);
@@ -74,6 +82,6 @@ class SettlingTest {
     work += moreWork;
     facts += moreFacts;
     nowNs += STEP_NS;
-    return settling.next(work, facts, nowNs);
+    return settling.next(work, facts, /* cpuNs= */ work * CPU_NS_PER_WORK, nowNs);
   }
 }
