@@ -292,6 +292,11 @@ public final class Sharing<W> {
     }
   }
 
+  /** Drops the received code of routines that have code. It can be had again. */
+  public void dropInstalled() {
+    stockroom.dropInstalled();
+  }
+
   /** Drops all received code but that for wanted routines which have none. It can be had again. */
   public void shrink() {
     stockroom.dropAllButWanted();

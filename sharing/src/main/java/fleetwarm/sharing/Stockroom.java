@@ -81,6 +81,10 @@ final class Stockroom<W> {
     drop(limit, WANTED);
   }
 
+  void dropInstalled() {
+    drop(0, SPARE);
+  }
+
   void dropAllButWanted() {
     drop(0, UNWANTED);
   }

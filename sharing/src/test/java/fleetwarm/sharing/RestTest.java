@@ -118,6 +118,19 @@ class RestTest {
   }
 
   @Test
+  void dropInstalled_keepsWhatIsNotInUseYet() {
+    bench.deliver(entry("resting", 1, FULL), entry("idle", 2, FULL));
+    long each = bench.count("entries_held_bytes") / 2;
+    bench.want("resting", RESTING);
+
+    sharing.dropInstalled();
+
+    assertThat(bench.count("entries_held_bytes")).isBetween(each - 4, each + 4);
+    assertThat(bench.want("idle").runs).isEqualTo("2");
+    assertThat(bench.asked).doesNotContain("resting");
+  }
+
+  @Test
   void shrink_keepsOnlyWhatAWantedRoutineWaitsFor_andTheRestCanBeFetched() {
     bench.world.set(7, NOT_YET);
     bench.deliver(entry("resting", 1, FULL), entry("idle", 2, FULL), entry("waits", 3, FULL, 7));

@@ -20,7 +20,7 @@ public final class Handover {
   private static final int BUDGET_DIVISOR = 100;
 
   /** While nothing stands out, sampling takes one part in so many. */
-  private static final int SAMPLING_DIVISOR = 2000;
+  private static final int SAMPLING_DIVISOR = 1000;
 
   /** A boot's hot code is not worth it. */
   private static final long FIRST_WINDOW_CPU_NS = 4_000_000_000L;
@@ -28,13 +28,13 @@ public final class Handover {
   private static final long LEAST_REST_CPU_NS = 10_000_000_000L;
 
   /** Not a round number, so as not to keep step with the service's timers. */
-  private static final long TICK_NS = 9_700_000;
+  private static final long TICK_NS = 4_900_000;
 
   /** What a tick costs beyond the time in {@link #tick}: a wake, and a thread's answer. */
-  private static final long TICK_OVERHEAD_NS = 30_000;
+  private static final long TICK_OVERHEAD_NS = 15_000;
 
-  private static final int WINDOW_SAMPLES = 256;
-  private static final int MOST_TICKS = 1024;
+  private static final int WINDOW_SAMPLES = 512;
+  private static final int MOST_TICKS = 2048;
   private static final long CLOCK_PAUSE_NS = 1_000_000_000;
   private static final int C1 = 3;
 
@@ -84,7 +84,7 @@ public final class Handover {
     for (Sample sample : sampler.take()) {
       open.add(sample);
     }
-    windowNs += Math.min(System.nanoTime() - nowNs, TICK_NS / 20) + TICK_OVERHEAD_NS;
+    windowNs += Math.min(System.nanoTime() - nowNs, TICK_NS / 10) + TICK_OVERHEAD_NS;
     if (open.size() >= WINDOW_SAMPLES || ++ticks >= MOST_TICKS) {
       window = null;
       samplingNs += windowNs;

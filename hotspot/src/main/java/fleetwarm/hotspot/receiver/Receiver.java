@@ -65,6 +65,7 @@ public final class Receiver implements Role, Observer<World> {
   private final Losses losses = new Losses(totals);
   private final Brake brake = new Brake();
   private final Pauses pauses = new Pauses();
+  private final Ebb ebb = new Ebb();
   private final List<MethodSlot> wanted = new ArrayList<>();
   private final Sharing<World> sharing;
   private final Handover handover;
@@ -215,6 +216,11 @@ public final class Receiver implements Role, Observer<World> {
     if (looks++ % 8 == 0) {
       dropServed();
     }
+    if (ebb.hasCome(totals.of(Installation.Outcome.INSTALLED), nowNs)) {
+      sharing.dropInstalled();
+      shed();
+      HeapSizing.reconsider();
+    }
     if (installsSeen != totals.of(Installation.Outcome.INSTALLED)) {
       installsSeen = totals.of(Installation.Outcome.INSTALLED);
       lastInstallNs = nowNs;
@@ -223,9 +229,7 @@ public final class Receiver implements Role, Observer<World> {
     } else if (nowNs - lastInstallNs > SHED_NS && namesAfterShed < 0) {
       namesAfterShed = world.size();
     } else if (nowNs - lastInstallNs > SHED_NS && world.size() > namesAfterShed + FEW_NAMES) {
-      dropServed();
-      restart();
-      namesAfterShed = -1;
+      shed();
     } else if (nowNs - lastInstallNs > SHRINK_NS && !shrunk && !awaitsTraffic(nowNs)) {
       sharing.shrink();
       Symbols.rest();
@@ -238,6 +242,12 @@ public final class Receiver implements Role, Observer<World> {
     return sharing.routineCount() - (installsSeen - totals.lost) > FEW_ROUTINES
         && CpuTime.ofProcessNs() - cpuAtInstallNs < AT_WORK_NS
         && nowNs - lastInstallNs < LONGEST_IDLING_NS;
+  }
+
+  private void shed() {
+    dropServed();
+    restart();
+    namesAfterShed = -1;
   }
 
   /** Forgets the slots that have code, shared or the JVM's own, or no method any more. */

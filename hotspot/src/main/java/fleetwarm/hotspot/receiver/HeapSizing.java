@@ -1,0 +1,44 @@
+package fleetwarm.hotspot.receiver;
+
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmProcedure;
+
+/**
+ * G1 gives heap back only after it has marked. Under plain {@code java} the compilers' profiles and
+ * code make it mark after the boot. A warm instance has few of either, and could keep its whole
+ * initial heap for good. See journal/resident-memory.md.
+ */
+final class HeapSizing {
+  private static final String CAUSE = "CodeCache GC Threshold";
+  private static final int MOST_CAUSES = 32;
+
+  private HeapSizing() {}
+
+  /** Has G1 start to mark, as the code cache would, unless the heap is as small as it may be. */
+  static void reconsider() {
+    if (VmFlags.isOn("UseG1GC")
+        && Runtime.getRuntime().totalMemory() > VmFlags.get("MinHeapSize")) {
+      VmProcedure vm = new VmProcedure();
+      vm.code.call(
+          Libjvm.symbol("_ZN15G1CollectedHeap7collectEN7GCCause5CauseE"),
+          Word.of(Raw.word(Libjvm.symbol("_ZN8Universe14_collectedHeapE"))),
+          Word.of(cause()));
+      Native.run(vm.finish(), null, null, 0, 0);
+    }
+  }
+
+  private static int cause() {
+    long toText = Libjvm.symbol("_ZN7GCCause9to_stringENS_5CauseE");
+    for (int cause = 0; cause < MOST_CAUSES; cause++) {
+      if (Raw.text(Native.call(toText, cause, 0, 0)).equals(CAUSE)) {
+        return cause;
+      }
+    }
+    throw new UnsupportedJvm("its collector has other causes");
+  }
+}
