@@ -9,7 +9,7 @@ def keeps_the_newer(r, c, title, sync_ms):
     for _ in range(1 if sync_ms else 2):
         assert c("publish", builds[1], "*", 1, 100)
     r.disk(0)
-    said = r.admin("retire", "--keep-last", 1, "--dry-run").stdout
+    said = r.admin("retire", "--one-service", "--keep-last", 1, "--dry-run").stdout
     dropped = [build for build in builds if fingerprint(build) in said]
     print(f"{title}: expected --keep-last 1 to drop {builds[0]}, got {dropped}")
     return dropped == [builds[0]]

@@ -35,11 +35,11 @@ if not until(lambda: any(fleet["warm"] for fleet in r.status()["running"]), 90):
 time.sleep(4)  # Its first polls are short.
 await_a_poll("v2")
 polled = time.time()
-if retire("control, just after a poll of v2:", "--dry-run", "--keep-last", "1", "--unused-for", "10s"):
+if retire("control, just after a poll of v2:", "--dry-run", "--one-service", "--keep-last", "1", "--unused-for", "10s"):
     broken("the control failed")
 r.instance(1, ms=1000)
 print("an instance of v1 has run and ended; status says:", r.run("status")[1].splitlines()[-1])
-wrong = retire("expected: v2 stays", "--dry-run", "--keep-last", "1")
+wrong = retire("expected: v2 stays", "--dry-run", "--one-service", "--keep-last", "1")
 time.sleep(max(0, polled + 10 - time.time()))
 wrong |= retire("expected: v2 stays", "--unused-for", "10s")
 print("status says:", r.run("status")[1].splitlines()[-1], "; entries left:", r.names())

@@ -39,7 +39,7 @@ def replace(node):
 
 between = prepare(1, 2, GAP)
 chooses_rightly("control", 1, 2, "--dry-run", *unused_since(between)) or broken("the control failed")
-chooses_rightly("control", 1, 2, "--dry-run", "--keep-last", "1") or broken("the control failed")
+chooses_rightly("control", 1, 2, "--dry-run", "--one-service", "--keep-last", "1") or broken("the control failed")
 
 r.stop(SERVER)
 print("== the node that served v1 is down:", *r.run("retire", *unused_since(between)))
@@ -50,12 +50,12 @@ r.ready(seconds=120) or broken("no restart")
 for node in SERVER, 0, 2:
     replace(node)
     right &= chooses_rightly("node %d is replaced" % node, 1, 2, "--dry-run", *unused_since(between))
-right &= chooses_rightly("all are replaced", 1, 2, "--keep-last", "1")
+right &= chooses_rightly("all are replaced", 1, 2, "--one-service", "--keep-last", "1")
 right &= r.names().get("v1", 0) > 0
 
 r.run("retire", "--keep-last", "0")
 prepare(3, 4, 1)
-chooses_rightly("control", 3, 4, "--dry-run", "--keep-last", "1") or broken("the control failed")
+chooses_rightly("control", 3, 4, "--dry-run", "--one-service", "--keep-last", "1") or broken("the control failed")
 replace(SERVER)
-right &= chooses_rightly("replaced right after the use", 3, 4, "--keep-last", "1")
+right &= chooses_rightly("replaced right after the use", 3, 4, "--one-service", "--keep-last", "1")
 sys.exit(int(not (right and r.names().get("v3", 0) > 0)))

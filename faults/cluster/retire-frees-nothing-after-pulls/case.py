@@ -35,7 +35,7 @@ def main():
     time.sleep(2)
     before, free = [store_mb(r, slot) for slot in (0, 1)], r.free_mb(0)
 
-    retire = r.admin("retire", "--keep-last", 1)
+    retire = r.admin("retire", "--one-service", "--keep-last", 1)
     if retire.returncode or retire.stdout.count("retired") != 41:
         could_not_run(retire.stdout, retire.stderr)
     deadline = time.time() + 30

@@ -24,6 +24,7 @@ final class Help {
         vouch     Say that a running seeder has had its traffic.
         inspect   Print a cached entry's code and claims.
         retire    Remove a build's entries.
+        expire    Retire each service's old builds, by a policy.
         pin       Keep a build from being retired. 'unpin' undoes it.
         revoke    Take a build's shared code out of all running instances, or lift that.
         keygen    Create a fleet key.

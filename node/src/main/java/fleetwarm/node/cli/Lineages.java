@@ -3,6 +3,7 @@ package fleetwarm.node.cli;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,9 +12,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Hands out the places of {@code --keep-last}. Builds share places only if all that they tell of
- * themselves agrees, so an error keeps too much: the service, the main class, and without a
- * service's key the name but for its version.
+ * Hands out the places of each service's last builds. Builds share places only if they say that
+ * they are of one service, by their key or by their name but for its version, and have one main
+ * class. One that does not say is kept.
  */
 final class Lineages {
   private static final String VERSION =
@@ -21,30 +22,45 @@ final class Lineages {
   private static final Pattern STEM_AND_VERSION =
       Pattern.compile("(?:(.*)[-_:@/ ])?" + VERSION, Pattern.CASE_INSENSITIVE);
 
-  /** Main classes that run anybody's code, and so say nothing of the service. */
-  private static final Pattern CONTAINER =
-      Pattern.compile(
-          "(org\\.(apache|eclipse|jboss|wildfly|glassfish|springframework|codehaus|jruby|python)"
-              + "|io\\.(quarkus|vertx|ktor|helidon)|com\\.(sun|ibm)|fish\\.payara|weblogic|executable"
-              + "|jdk|groovy|scala|play|clojure)\\..*");
-
   private record Lineage(String owner, String program, String stem) {}
 
-  private final int places;
+  private final boolean isOneService;
 
   private final Map<Lineage, List<Build>> kept = new HashMap<>();
 
   private final Map<String, Integer> seenByOwner = new HashMap<>();
 
-  Lineages(int places) {
-    this.places = places;
+  /** {@code isOneService} is the operator's word for the builds that do not say whose they are. */
+  Lineages(boolean isOneService) {
+    this.isOneService = isOneService;
+  }
+
+  /** The services that a build is of; none if it, or one of its names, does not say. */
+  static List<String> servicesOf(Build build) {
+    List<String> services =
+        Scope.ownerOf(build.fingerprint()).isEmpty()
+            ? build.notes().names().stream().map(Lineages::stemOf).distinct().toList()
+            : List.of(build.service());
+    return services.contains("") ? List.of() : services;
+  }
+
+  /** {@code more} is another way to tell, or the empty string. */
+  static void warnOfUnknown(List<Build> builds, String more, PrintWriter err) {
+    long unknown =
+        builds.stream().filter(build -> build.entries() > 0 && servicesOf(build).isEmpty()).count();
+    if (unknown > 0) {
+      err.printf(
+          "Warning: builds that do not say which service they are of are kept (%d). Give services"
+              + " their own keys, or names such as pay-1.4.0%s.%n",
+          unknown, more);
+    }
   }
 
   /**
    * Call it for each build that is not pinned, the last used first. One with no code takes no
    * place, and stays until its owner has enough later builds.
    */
-  boolean keeps(Build build) {
+  boolean keeps(Build build, int places) {
     String owner = Scope.ownerOf(build.fingerprint());
     if (build.entries() == 0) {
       return seenByOwner.getOrDefault(owner, 0) < places;
@@ -53,27 +69,27 @@ final class Lineages {
     String program = build.notes().textOf(Note.Kind.PROGRAM);
     List<String> names = build.notes().names();
     if (!owner.isEmpty() || names.isEmpty()) {
-      boolean isAnybodys = owner.isEmpty() && CONTAINER.matcher(program).matches();
-      return isAnybodys ? places > 0 : take(new Lineage(owner, program, ""), build, "");
+      boolean isUnknown = owner.isEmpty() && !isOneService;
+      return isUnknown ? places > 0 : take(new Lineage(owner, program, ""), build, "", places);
     }
     // Services that run the same code with the fleet key share a build.
     boolean hasPlace = false;
     for (String name : names) {
-      hasPlace |= keepsUnder(name, program, build);
+      hasPlace |= keepsUnder(name, program, build, places);
     }
     return hasPlace;
   }
 
-  private boolean keepsUnder(String name, String program, Build build) {
+  private boolean keepsUnder(String name, String program, Build build, int places) {
     String stem = stemOf(name);
-    if (stem.isEmpty() && (program.isEmpty() || CONTAINER.matcher(program).matches())) {
+    if (stem.isEmpty() && !isOneService) {
       return places > 0;
     }
-    return take(new Lineage("", program, stem), build, stem.equals(name) ? "" : name);
+    return take(new Lineage("", program, stem), build, stem.equals(name) ? "" : name, places);
   }
 
   /** Builds that have one versioned name are no successors of each other, and share a place. */
-  private boolean take(Lineage lineage, Build build, String release) {
+  private boolean take(Lineage lineage, Build build, String release, int places) {
     List<Build> holders = kept.computeIfAbsent(lineage, first -> new ArrayList<>());
     return holders.contains(build)
         || holders.stream().anyMatch(holder -> holder.notes().names().contains(release))

@@ -21,12 +21,15 @@ import picocli.CommandLine.ScopeType;
       AwaitCommand.class,
       VouchCommand.class,
       RetireCommand.class,
+      ExpireCommand.class,
       PinCommand.Pin.class,
       PinCommand.Unpin.class,
       RevokeCommand.class,
       KeygenCommand.class
     })
 public final class Main {
+  private static final String PATH_OPTIONS = "--(key-file|policy)";
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -38,11 +41,11 @@ public final class Main {
     System.exit(commandLine().execute(withNames(args)));
   }
 
-  /** Paths stay as the locale has them. Three commands take several, and the others one. */
+  /** Paths stay as the locale has them. Three commands take no names at all. */
   private static String[] withNames(String[] args) {
     String[] words = args.clone();
     for (int i = 1; i < args.length && !args[0].matches("node|cluster|keygen"); i++) {
-      if (!args[i - 1].equals("--key-file") && !args[i].startsWith("--key-file=")) {
+      if (!args[i - 1].matches(PATH_OPTIONS) && !args[i].matches("(?s)" + PATH_OPTIONS + "=.*")) {
         words[i] = GivenWords.asName(args, i);
       }
     }

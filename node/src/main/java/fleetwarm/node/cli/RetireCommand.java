@@ -1,19 +1,13 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.CacheAdmin;
-import fleetwarm.client.RetireException;
 import fleetwarm.protocol.NodeStatus.Build;
-import fleetwarm.protocol.Run;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -57,8 +51,14 @@ final class RetireCommand implements Callable<Integer> {
       names = "--keep-last",
       paramLabel = "N",
       description =
-          "Every build but the N of each service that were used last. Builds of no service's key count together if they have the same main class, and the same name but for its version. With --unused-for, both must apply.")
+          "Every build but the N of each service that were used last. Builds of no service's key count together if they have the same main class, and the same name before its version. With --unused-for, both must apply.")
   @Nullable Integer keepLast;
+
+  @Option(
+      names = "--one-service",
+      description =
+          "For --keep-last: builds that have no service's key, and no name but a version, are of one service if they have one main class. Otherwise they are kept.")
+  boolean isOneService;
 
   @Option(names = "--dry-run", description = "Only list what would be retired.")
   boolean dryRun;
@@ -79,15 +79,17 @@ final class RetireCommand implements Callable<Integer> {
       long cutoffMs =
           unusedFor == null ? Long.MAX_VALUE : System.currentTimeMillis() - unusedFor.toMillis();
       List<Build> builds =
-          wanted == null ? choose(survey, cutoffMs, out) : List.of(checked(survey.find(wanted)));
+          wanted == null
+              ? choose(survey, cutoffMs, command)
+              : List.of(checked(survey.find(wanted)));
       for (Build build : builds) {
+        // A use since the choice is later than those for which other builds are kept.
+        long spareAfterMs =
+            places() > 0 ? Math.min(cutoffMs, build.lastSeenInUseEpochMs()) : cutoffMs;
         out.println(
             dryRun
-                ? "would retire "
-                    + Survey.title(build)
-                    + ", which holds "
-                    + Units.size(build.bytes())
-                : retire(admin, build, cutoffMs));
+                ? Culling.wouldRetire(build)
+                : Culling.retire(admin, build, spareAfterMs, wanted == null));
       }
       if (builds.isEmpty()) {
         out.println("no build is to be retired");
@@ -105,68 +107,23 @@ final class RetireCommand implements Callable<Integer> {
     return build;
   }
 
-  /** Returns what became of the build. */
-  private String retire(CacheAdmin admin, Build chosen, long cutoffMs)
-      throws IOException, InterruptedException {
-    String title = Survey.title(chosen);
-    try {
-      long epoch = admin.retire(chosen.fingerprint(), now -> objection(chosen, now, cutoffMs));
-      return "retired " + title + "; its epoch is now " + epoch;
-    } catch (RetireException e) {
-      if (e.fate() != RetireException.Fate.SPARED) {
-        throw new IOException(title + ": " + e.getMessage(), e);
-      } else if (wanted != null) {
-        throw new IOException(title + " " + e.getMessage(), e);
-      }
-      return "kept " + title + ", which " + e.getMessage();
-    }
-  }
-
-  /** What has happened since the build was chosen, and undoes that choice. */
-  private String objection(Build chosen, Build now, long cutoffMs) {
-    if (now.epoch() != chosen.epoch()) {
-      return "has been retired meanwhile";
-    } else if (!chosen.notes().names().containsAll(now.notes().names())) {
-      return "has got another name meanwhile";
-    }
-    long usedMs = now.lastSeenInUseEpochMs();
-    // A use since the choice is later than those for which other builds are kept.
-    boolean takesAPlace =
-        keepLast != null && keepLast > 0 && usedMs > chosen.lastSeenInUseEpochMs();
-    return usedMs > cutoffMs || takesAPlace ? "has been used meanwhile" : "";
+  private int places() {
+    return keepLast == null ? 0 : keepLast;
   }
 
   /** Neither a pinned build nor one with no code yet takes one of the places that are kept. */
-  private List<Build> choose(Survey survey, long cutoffMs, PrintWriter out) {
-    Lineages lineages = new Lineages(keepLast == null ? 0 : keepLast);
-    List<Build> chosen = new ArrayList<>();
+  private List<Build> choose(Survey survey, long cutoffMs, CommandLine command) {
     List<Build> builds = survey.builds();
     for (Build build : builds) {
       if (build.notes().pinned()) {
-        out.println("kept " + Survey.title(build) + ", which is pinned");
-      } else if (!lineages.keeps(build)
-          && build.bytes() > 0
-          && build.lastUsedEpochMs() <= cutoffMs) {
-        chosen.add(build);
+        command.getOut().println("kept " + Survey.title(build) + ", which is pinned");
       }
     }
-    List<Build> left = builds.stream().filter(Predicate.not(Set.copyOf(chosen)::contains)).toList();
-    chosen.removeIf(build -> build.entries() == 0 && overrules(build, left));
-    return chosen;
-  }
-
-  /** Without a failed seeder's note, {@code await} would pass for the name's earlier build. */
-  private static boolean overrules(Build build, List<Build> others) {
-    return build.notes().notes().stream()
-        .map(Run::of)
-        .filter(Objects::nonNull)
-        .anyMatch(run -> run.turn() > lastTurn(run.name(), others).orElse(Long.MAX_VALUE));
-  }
-
-  private static OptionalLong lastTurn(String name, List<Build> builds) {
-    return builds.stream()
-        .flatMap(build -> build.notes().runs(name).stream())
-        .mapToLong(Run::turn)
-        .max();
+    if (places() > 0 && !isOneService) {
+      Lineages.warnOfUnknown(builds, ", or add --one-service", command.getErr());
+    }
+    Lineages lineages = new Lineages(isOneService);
+    return Culling.choose(
+        builds, build -> !lineages.keeps(build, places()) && build.lastUsedEpochMs() <= cutoffMs);
   }
 }

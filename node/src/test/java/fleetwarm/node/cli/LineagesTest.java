@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LineagesTest {
   private final FleetKey fleet = FleetKey.generate();
-  private final Lineages lineages = new Lineages(1);
+  private Lineages lineages = new Lineages(/* isOneService= */ false);
   private byte builds;
 
   @ParameterizedTest
@@ -72,7 +72,16 @@ class LineagesTest {
   }
 
   @Test
+  void keeps_buildsThatDoNotSayWhoseTheyAre_sparesAll() {
+    assertThat(keeps("", 1, "Main", "v2")).isTrue();
+    assertThat(keeps("", 1, "Main", "v1")).isTrue();
+    assertThat(keeps("", 1, "Main")).isTrue();
+    assertThat(keeps("", 1, "Main")).isTrue();
+  }
+
+  @Test
   void keeps_buildsOfOneName_shareAPlaceOnlyIfItHasAVersion() {
+    lineages = new Lineages(/* isOneService= */ true);
     assertThat(keeps("", 1, "Main", "v42")).isTrue();
     assertThat(keeps("", 1, "Main", "v42")).isTrue();
     assertThat(keeps("", 1, "Main", "v41")).isFalse();
@@ -95,6 +104,6 @@ class LineagesTest {
     for (String name : names) {
       notes.add(new Note(Note.Kind.NAME, name, 1));
     }
-    return lineages.keeps(new Build(fingerprint, 0, entries, 1, 0, 0, new BuildNotes(notes)));
+    return lineages.keeps(new Build(fingerprint, 0, entries, 1, 0, 0, new BuildNotes(notes)), 1);
   }
 }

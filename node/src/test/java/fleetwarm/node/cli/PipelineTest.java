@@ -286,12 +286,13 @@ class PipelineTest {
     }
     run("pin", "v1");
 
-    assertThat(run("retire", "--keep-last=2", "--unused-for=1h").out()).contains("no build");
-    assertThat(run("retire", "--keep-last=2", "--dry-run").out())
+    assertThat(run("retire", "--one-service", "--keep-last=2", "--unused-for=1h").out())
+        .contains("no build");
+    assertThat(run("retire", "--one-service", "--keep-last=2", "--dry-run").out())
         .containsOnlyOnce("would retire")
         .contains("(v2)");
     assertThat(run("status").out()).contains("v1", "v2", "v3", "v4");
-    assertThat(run("retire", "--keep-last=2").out()).containsOnlyOnce("retired");
+    assertThat(run("retire", "--one-service", "--keep-last=2").out()).containsOnlyOnce("retired");
     assertThat(run("status").out()).contains("v1", "v3", "v4").doesNotContain("v2");
     assertThat(run("retire", "v2").err()).contains("no build is named 'v2'");
   }
@@ -308,7 +309,7 @@ class PipelineTest {
       cluster.start(member);
       cluster.awaitReady(member);
 
-      assertThat(run("retire", "--keep-last=1", "--dry-run").out())
+      assertThat(run("retire", "--one-service", "--keep-last=1", "--dry-run").out())
           .containsSubsequence("(v3)", "(v2)", "(v1)")
           .doesNotContain("(v4)");
     }

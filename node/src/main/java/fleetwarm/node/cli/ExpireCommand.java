@@ -1,0 +1,107 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.NodeStatus.Build;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "expire",
+    sortOptions = false,
+    description = {
+      "Retire the old builds of each service that a policy names. Run it from a timer.",
+      "It never takes a build that is pinned or running, or a service's newest. The exit status is 1 if it could not do all its work, or if a node is still full; alert on that."
+    },
+    footerHeading = "%nA policy:%n",
+    footer = {
+      "  pay     unused-for 30d keep-last 5",
+      "  ledger  never",
+      "  *       unused-for 7d     # Every other service"
+    })
+final class ExpireCommand implements Callable<Integer> {
+  @Mixin CacheOptions cache = new CacheOptions();
+
+  @Option(
+      names = "--policy",
+      paramLabel = "FILE",
+      required = true,
+      description =
+          "A line for each service: that of a key, or a build's name without its version.")
+  Path file = Path.of("");
+
+  @Option(names = "--dry-run", description = "Only list what would be retired.")
+  boolean dryRun;
+
+  @Spec @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    Policy policy = Policy.read(file);
+    try (CacheAdmin admin = cache.connect()) {
+      Survey survey = Survey.ofAll(admin);
+      List<Build> builds = survey.builds();
+      List<Build> chosen =
+          new Expiry(policy, running(admin, survey), System.currentTimeMillis()).choose(builds);
+      for (String service : policy.unknownAmong(builds)) {
+        command
+            .getErr()
+            .println("Warning: the policy names '" + service + "', which has no build.");
+      }
+      Lineages.warnOfUnknown(builds, "", command.getErr());
+      retire(admin, chosen, command.getOut());
+      if (!dryRun) {
+        checkRoom(new Survey(admin.status()));
+      }
+    }
+    return 0;
+  }
+
+  /** No clock decides this. An instance that starts afterwards is a use, which spares its build. */
+  private static Set<Hash> running(CacheAdmin admin, Survey survey)
+      throws IOException, InterruptedException {
+    List<Census> censuses = admin.census(survey.answering());
+    if (censuses.size() < survey.answering().size()) {
+      throw new IOException("a node has not said which builds are running; see 'fleetwarm status'");
+    }
+    return Fleet.of(censuses).stream().map(Fleet::fingerprint).collect(Collectors.toSet());
+  }
+
+  private void retire(CacheAdmin admin, List<Build> chosen, PrintWriter out)
+      throws IOException, InterruptedException {
+    for (Build build : chosen) {
+      out.println(
+          dryRun
+              ? Culling.wouldRetire(build)
+              : Culling.retire(
+                  admin, build, build.lastSeenInUseEpochMs(), /* mayBeSpared= */ true));
+    }
+    if (chosen.isEmpty()) {
+      out.println("no build has expired");
+    }
+  }
+
+  private static void checkRoom(Survey after) throws IOException {
+    for (NodeStatus status : after.statuses()) {
+      if (status.state().contains(NodeStatus.FULL)) {
+        throw new IOException("nothing more may expire, and a node is " + status.state());
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package fleetwarm.node.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Note;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExpiryTest {
+  private static final long DAY_MS = 86_400_000;
+  private static final long NOW_MS = 1_000 * DAY_MS;
+
+  @TempDir Path folder;
+  private final FleetKey fleet = FleetKey.generate();
+  private final List<Build> builds = new ArrayList<>();
+  private final Set<Hash> running = new HashSet<>();
+
+  @Test
+  void choose_eachService_followsItsOwnLine() throws IOException {
+    for (int age = 10; age <= 40; age += 10) {
+      add("pay", age, age, "p" + age);
+      add("ledger", age, age, "l" + age);
+      add("", age, age, "shop-" + age);
+    }
+    assertThat(expired("pay unused-for 35d\nledger never # Audited\n\n* unused-for 1d keep-last 2"))
+        .containsExactlyInAnyOrder("p40", "shop-30", "shop-40");
+    assertThat(expired("shop unused-for 35d")).containsExactly("shop-40");
+  }
+
+  @Test
+  void choose_whateverThePolicy_sparesThePinnedTheRunningAndTheNewest() throws IOException {
+    add("pay", 2, 90, "used last");
+    add("pay", 3, 3, "newest");
+    add("pay", 4, 80, "old");
+    running.add(add("pay", 5, 70, "running"));
+    add("pay", 6, 60, "pinned", new Note(Note.Kind.PIN, "", 1));
+    assertThat(expired("* unused-for 0s")).containsExactly("old");
+  }
+
+  @Test
+  void choose_buildOfAnUnknownOrAnotherService_stays() throws IOException {
+    add("", 1, 1, "v3");
+    add("", 2, 2, "v2");
+    add("", 1, 1, "pay-3");
+    add("", 1, 1, "shop-3");
+    add("", 2, 2, "pay-2", new Note(Note.Kind.NAME, "shop-2", 1));
+    assertThat(expired("shop never\n* unused-for 0s")).isEmpty();
+    assertThat(expired("* unused-for 0s")).containsExactly("pay-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pay", "pay 7d", "pay unused-for 7", "pay unused-for 7d keep-last 0", "a never"})
+  void read_badLine_namesIt(String line) {
+    assertThatThrownBy(() -> expired("a never\n" + line)).hasMessageContaining("policy, line 2: ");
+  }
+
+  private Hash add(String service, int usedDaysAgo, int namedDaysAgo, String name, Note... more) {
+    FleetKey key = service.isEmpty() ? fleet : fleet.forService(service);
+    Hash fingerprint = key.scope().place(Hash.of(new byte[] {(byte) builds.size()}));
+    List<Note> notes = new ArrayList<>(List.of(more));
+    notes.add(new Note(Note.Kind.SERVICE, service, 0));
+    notes.add(new Note(Note.Kind.NAME, name, (NOW_MS - namedDaysAgo * DAY_MS) / 1_000));
+    long usedMs = NOW_MS - usedDaysAgo * DAY_MS;
+    builds.add(new Build(fingerprint, 0, 1, 1, usedMs, usedMs, new BuildNotes(notes)));
+    return fingerprint;
+  }
+
+  private List<String> expired(String text) throws IOException {
+    Policy policy = Policy.read(Files.writeString(folder.resolve("policy"), text));
+    return new Expiry(policy, running, NOW_MS)
+        .choose(builds).stream().map(build -> build.notes().names().get(0)).toList();
+  }
+}
