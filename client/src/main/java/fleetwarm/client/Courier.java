@@ -25,11 +25,20 @@ final class Courier {
 
   private static final int LEAST_PATIENCE_MS = 2_000;
 
+  /**
+   * Once the nodes have lacked the parts of so many parcels in a row, the next ones bring theirs
+   * along, which saves a round trip and sending the code twice. Now and then one still asks.
+   */
+  private static final int LACKING_IN_A_ROW = 4;
+
+  private static final int ASKS_ONE_IN = 16;
+
   private final CacheClient.Config config;
   private final List<Link> links;
   private final Diagnosis diagnosis;
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
   private long epoch;
+  private long lackingInARow;
 
   Courier(CacheClient.Config config, Network network, Consumer<String> warnings) {
     this.config = config;
@@ -172,7 +181,11 @@ final class Courier {
   private PublishAttempt.State attempt(Parcel parcel) throws InterruptedException {
     diagnosis.begin();
     PublishAttempt attempt = new PublishAttempt(parcel.entries, parcel.chunks, links.size(), epoch);
-    Request first = parcel.asksFirst ? attempt.bareRequest() : attempt.request();
+    boolean bringsParts = lackingInARow >= LACKING_IN_A_ROW && lackingInARow % ASKS_ONE_IN != 0;
+    Request first =
+        parcel.asksFirst
+            ? attempt.bareRequest()
+            : bringsParts ? attempt.wholeRequest() : attempt.request();
     Broadcast broadcast =
         new Broadcast(links, first, patience.begin() + parcel.extraMs * 1_000_000);
     while (attempt.state() == PublishAttempt.State.PENDING) {
@@ -203,6 +216,7 @@ final class Courier {
     }
     patience.end();
     epoch = attempt.epoch();
+    lackingInARow = bringsParts || attempt.hadPartsOfTheirOwn() ? lackingInARow + 1 : 0;
     return attempt.state();
   }
 }

@@ -48,6 +48,7 @@ public final class PublishAttempt {
   private int unfinished;
   private int refusals;
   private boolean decided;
+  private boolean hadPartsOfTheirOwn;
   private long epoch;
 
   /**
@@ -72,6 +73,16 @@ public final class PublishAttempt {
     return requestWith(List.of());
   }
 
+  /** A first request with every chunk, for entries whose parts are most likely new too. */
+  Request.Publish wholeRequest() {
+    return requestWith(new ArrayList<>(chunks.keySet()));
+  }
+
+  /** Whether a node has lacked as many parts as there are entries. */
+  boolean hadPartsOfTheirOwn() {
+    return hadPartsOfTheirOwn;
+  }
+
   /** A first request with no chunk, for entries that nodes may have, or that are slow to send. */
   Request.Publish bareRequest() {
     return new Request.Publish(fingerprint, named, entries, List.of());
@@ -84,6 +95,7 @@ public final class PublishAttempt {
         count(address, published.receipt());
       } else if (!sentParts[address]) {
         sentParts[address] = true;
+        hadPartsOfTheirOwn |= published.missing().size() >= entries.size();
         return requestWith(published.missing());
       }
     } else if (answer instanceof Answer.Refused refused

@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
             sealer,
             replicaThread,
             threads.workers,
+            threads.bulk,
             threads.presses,
             room,
             Node::nowMs,

@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class Threads {
   private static final long STOP_TIMEOUT_MS = Waits.LIMIT_SECONDS * 1_000L;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int POOL_SIZE = Math.max(2, Math.min(CORES, 4));
 
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
@@ -34,8 +35,9 @@ final class Threads {
   final EventLoopGroup peerLoop = loops("peers", 1);
 
   private final ScheduledExecutorService replicaPool = scheduler("replica");
-  private final ExecutorService workerPool = pool("worker", Math.max(2, Math.min(CORES, 4)));
-  private final ExecutorService pressPool = pool("press", 2);
+  private final ExecutorService workerPool = pool("worker", POOL_SIZE);
+  private final ExecutorService bulkPool = pool("bulk", POOL_SIZE);
+  private final ExecutorService pressPool = pool("press", POOL_SIZE);
   private final ExecutorService lookupPool = pool("lookup", Members.MAX_COUNT);
   private final ScheduledExecutorService timer = scheduler("timer");
   private final ScheduledExecutorService watchdog = scheduler("watchdog");
@@ -43,6 +45,7 @@ final class Threads {
 
   final Executor replica = guarded(replicaPool);
   final Executor workers = guarded(workerPool);
+  final Executor bulk = guarded(bulkPool);
   final Executor presses = guarded(pressPool);
   final Executor lookups = guarded(lookupPool);
 
@@ -110,7 +113,8 @@ final class Threads {
     for (EventLoopGroup loops : List.of(serverLoops, peerLoop)) {
       ended &= loops.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS).await(STOP_TIMEOUT_MS);
     }
-    for (ExecutorService pool : List.of(watchdog, timer, replicaPool, workerPool, pressPool)) {
+    for (ExecutorService pool :
+        List.of(watchdog, timer, replicaPool, workerPool, bulkPool, pressPool)) {
       pool.shutdown();
       ended &= pool.awaitTermination(STOP_TIMEOUT_MS, MILLISECONDS);
     }

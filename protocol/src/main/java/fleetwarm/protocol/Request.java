@@ -48,7 +48,7 @@ public sealed interface Request {
   /**
    * Stores entries of one build, but only while it is in this {@code epoch}: a request that was
    * held up or recorded cannot undo a retirement. It is answered by {@link Answer.Published}. The
-   * first request carries the entries' code only, and a second one the parts that the node lacks.
+   * first request carries the chunks that are likely new, and a second one what the node lacks.
    */
   record Publish(Hash fingerprint, long epoch, List<Entry> entries, List<Chunk> chunks)
       implements OfBuild {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.zip.Deflater;
 
 /**
  * Writes one chain of segments: a pack, and then the feed that continues it. Each distinct claim,
@@ -19,12 +20,15 @@ public final class SegmentWriter {
   /** Small enough to be usable early and to lose little when a download breaks. */
   private static final int TARGET_BYTES = 384 << 10;
 
-  private static final int DEFLATE_LEVEL = 6;
+  /** Level 6 takes twice as long for 3% less; see journal/a-companys-load.md. */
+  private static final int DEFLATE_LEVEL = 4;
+
   private static final long PART_HEAP_BYTES = 128;
   private static final long VARIANT_HEAP_BYTES = 64;
 
   private final Hash fingerprint;
   private final int deflateLevel;
+  private boolean isHurried;
   private final ClaimTable claimIndexes = new ClaimTable();
   private final Map<Hash, Integer> partIndexes = new HashMap<>();
   private final Set<Long> variants = new HashSet<>();
@@ -80,6 +84,11 @@ public final class SegmentWriter {
     writeIndexes(out.unsigned(label.publisher()).unsigned(variant).bytes(code), indexes);
     variants.add(variant);
     cutAt(TARGET_BYTES);
+  }
+
+  /** Whether the next segments go uncompressed: in a quarter of the time, and twice as large. */
+  public void hurry(boolean isHurried) {
+    this.isHurried = isHurried;
   }
 
   /** Returns the segments for all that was added since the last call; none if nothing was. */
@@ -140,7 +149,13 @@ public final class SegmentWriter {
     byte[] claimSection = claims.appendTo(new ByteWriter()).toByteArray();
     byte[] entrySection = entries.appendTo(parts.appendTo(new ByteWriter())).toByteArray();
     Segment segment =
-        Segment.of(fingerprint, chain, history, claimSection, entrySection, deflateLevel);
+        Segment.of(
+            fingerprint,
+            chain,
+            history,
+            claimSection,
+            entrySection,
+            isHurried ? Deflater.NO_COMPRESSION : deflateLevel);
     finished.add(segment);
     chain = segment.chain();
     history = chain;

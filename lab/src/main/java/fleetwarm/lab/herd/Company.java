@@ -5,11 +5,13 @@ import static fleetwarm.lab.measure.Figures.format;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.support.LabException;
+import fleetwarm.node.disk.Descriptors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,6 +24,9 @@ final class Company extends Scenario {
   private static final int CROWD_SIZE = 10_000;
   private static final int SMALL_ROUTINES = 10;
 
+  /** So many later builds displace the packs of the whole ones. */
+  private static final int MORE_THAN_KEPT_PACKS = 512;
+
   /** The number of the first new build. */
   private static final int FIRST_SEEDED = 1_000_000;
 
@@ -31,8 +36,8 @@ final class Company extends Scenario {
   @Option(names = "--whole", description = "Those of them that have --routines. The rest have 10.")
   int whole = 200;
 
-  @Option(names = "--routines", description = "Entries of a build. 3,000 are stored as 17 MB.")
-  int routines = SyntheticBuild.ROUTINES;
+  @Option(names = "--routines", description = "Entries of a build. 4,200 are stored as 26 MB.")
+  int routines = 4_200;
 
   @Option(names = "--followers", description = "The nth build has an nth as many as the first.")
   int followers = 40_000;
@@ -55,6 +60,11 @@ final class Company extends Scenario {
   private double peakMb;
 
   @Override
+  SyntheticBuild.Shape shape() {
+    return SyntheticBuild.Shape.STOCK;
+  }
+
+  @Override
   boolean hasCoresForEachNode() {
     return true;
   }
@@ -64,15 +74,24 @@ final class Company extends Scenario {
     if (whole > builds || packs >= whole || 2 * kill >= nodeCount) {
       throw new LabException("it takes --packs < --whole <= --builds, and a majority left alive");
     }
+    int room = Descriptors.ofThisProcess().connections() / 8 * 7 * (nodeCount - kill);
+    if (followers > room) {
+      throw new LabException(
+          "ulimit -n leaves the surviving nodes room for only " + room + " followers");
+    }
     fill(stage);
-    restart(stage);
+    if (builds < whole + MORE_THAN_KEPT_PACKS) {
+      restart(stage);
+    }
     List<Child> crowds = startCrowds(stage);
     timeStatus(stage);
     serve(stage, crowds);
     notePeak(stage);
     timeReturn(stage);
     timeUnbuiltPacks(stage);
-    timeCatchUp(stage);
+    if (nodeCount > 1) {
+      timeCatchUp(stage);
+    }
     notePeak(stage);
     System.out.printf("peak resident memory of a node: %s MB%n", format(peakMb, 0));
   }
@@ -157,6 +176,9 @@ final class Company extends Scenario {
         "seeded in %s s, with %s CPU-seconds of all nodes%n",
         secondsSince(startNs), format(stage.nodes.cpuSeconds() - cpuBefore, 0));
     traffic.print();
+    if (IntStream.range(kill, nodeCount).anyMatch(node -> !stage.nodes.isRunning(node))) {
+      throw new LabException("a node has died by itself");
+    }
     Staff.collect(crowds, traffic.probes(), routines);
   }
 

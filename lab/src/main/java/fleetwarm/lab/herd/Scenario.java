@@ -18,6 +18,10 @@ abstract class Scenario implements Callable<Integer> {
 
   abstract void run(Stage stage) throws Exception;
 
+  SyntheticBuild.Shape shape() {
+    return SyntheticBuild.Shape.SMALL;
+  }
+
   /** Whether the servers' cores are divided among the nodes, if they can be. */
   boolean hasCoresForEachNode() {
     return false;
@@ -29,7 +33,7 @@ abstract class Scenario implements Callable<Integer> {
         Cores.divide(serverCores, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
     cores.stepAside();
     try (Scratch scratch = new Scratch()) {
-      Stage stage = new Stage(scratch, cores, nodeCount, hasCoresForEachNode());
+      Stage stage = new Stage(scratch, cores, nodeCount, hasCoresForEachNode(), shape());
       System.out.printf("%d nodes on %d cores%n", nodeCount, cores.count());
       run(stage);
     }

@@ -56,10 +56,12 @@ final class Stage {
   final Nodes nodes;
   final List<Address> addresses;
   final FleetKey key;
-  final SyntheticBuild build = new SyntheticBuild();
+  final SyntheticBuild build;
 
-  Stage(Scratch scratch, Cores cores, int nodeCount, boolean dividesCores)
+  Stage(
+      Scratch scratch, Cores cores, int nodeCount, boolean dividesCores, SyntheticBuild.Shape shape)
       throws IOException, InterruptedException {
+    build = new SyntheticBuild(shape);
     this.scratch = scratch;
     pin = cores.pinToAll();
     serverCores = cores.count();

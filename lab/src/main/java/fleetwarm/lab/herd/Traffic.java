@@ -114,10 +114,21 @@ final class Traffic {
     List<CompletableFuture<?>> all = new ArrayList<>();
     for (int i = 0; i < clients; i++) {
       all.add(
-          Downloads.boot(sealer, nodes.get(i % nodes.size()), piece -> {})
+          download(sealer, nodes, i, nodes.size())
               .thenRun(() -> downloads.add(System.currentTimeMillis() - startMs, 1)));
     }
     all.forEach(CompletableFuture::join);
+  }
+
+  /** Like a real client, it turns to the next node when one fails. */
+  private static CompletableFuture<Long> download(
+      Sealer sealer, List<Address> nodes, int node, int tries) {
+    return Downloads.boot(sealer, nodes.get(node % nodes.size()), piece -> {})
+        .exceptionallyCompose(
+            failure ->
+                tries > 1
+                    ? download(sealer, nodes, node + 1, tries - 1)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   void print() {

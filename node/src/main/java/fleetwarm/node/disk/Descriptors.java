@@ -18,6 +18,9 @@ public record Descriptors(int tables, int packs, int connections) {
 
   private static final int LEAST_LIMIT = 2 * OTHERS;
 
+  /** Below this, connections need the files more than packs do. */
+  private static final int ROOMY = 65_536;
+
   /** Less than tables hold on average. */
   private static final long BYTES_PER_TABLE = 5 << 20;
 
@@ -32,7 +35,7 @@ public record Descriptors(int tables, int packs, int connections) {
     }
     long rest = limit - OTHERS;
     int tables = (int) Math.min(rest / 4, Integer.MAX_VALUE);
-    int packs = (int) Math.min(rest / 4, 4_096);
+    int packs = (int) Math.min(rest / 4, rest < ROOMY ? 1_024 : 4_096);
     return new Descriptors(tables, packs, (int) Math.min(rest - tables - packs, 50_000));
   }
 

@@ -35,10 +35,14 @@ final class Headroom {
   /** Pulling leaves so much for the commits of a retirement. */
   private static final long RETIRING_BYTES = 4 << 20;
 
+  /** A smaller store is compacted as fast as it grows. */
+  private static final long LARGE_STORE_BYTES = 256 << 20;
+
   private final RocksDB db;
   private final Ballast ballast;
   private final SpareFiles spares;
   private volatile boolean compacts;
+  private boolean takesBursts;
   private long adjustments;
 
   Headroom(RocksDB db, Options options, Ballast ballast, SpareFiles spares) {
@@ -116,7 +120,23 @@ final class Headroom {
       db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!fits).build());
       compacts = fits;
     }
+    allowBursts(freeBytes >= ROOMY_BYTES && storeBytes >= LARGE_STORE_BYTES);
     spares.tend(isIdle());
+  }
+
+  /** Only a roomy disk can afford the one large compaction that ends a burst. */
+  private void allowBursts(boolean isAllowed) throws RocksDBException, IOException {
+    if (isAllowed != takesBursts) {
+      ballast.lend(MARGIN_BYTES);
+      spares.lend();
+      int tables = isAllowed ? Tuning.BURST_TABLES : Tuning.LEVEL_ZERO_TABLES;
+      db.setOptions(
+          MutableColumnFamilyOptions.builder()
+              .setLevel0SlowdownWritesTrigger(tables)
+              .setLevel0StopWritesTrigger(tables)
+              .build());
+      takesBursts = isAllowed;
+    }
   }
 
   private boolean isIdle() throws RocksDBException {

@@ -15,6 +15,13 @@ import org.rocksdb.WALRecoveryMode;
 /** RocksDB's options, and the native objects that they refer to. */
 final class Tuning implements AutoCloseable {
   static final long WRITE_BUFFER_BYTES = 32 << 20;
+
+  /** Writes wait for a compaction once level 0 has so many tables. */
+  static final int LEVEL_ZERO_TABLES = 3;
+
+  /** The same where there is room. It holds what 50 seeders publish, about 1.3 GB. */
+  static final int BURST_TABLES = 48;
+
   private static final long BLOCK_CACHE_BYTES = 64 << 20;
 
   private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
@@ -69,8 +76,8 @@ final class Tuning implements AutoCloseable {
   private static Options withSmallCompactions(Options options) {
     return options
         .setLevel0FileNumCompactionTrigger(2)
-        .setLevel0SlowdownWritesTrigger(3)
-        .setLevel0StopWritesTrigger(3)
+        .setLevel0SlowdownWritesTrigger(LEVEL_ZERO_TABLES)
+        .setLevel0StopWritesTrigger(LEVEL_ZERO_TABLES)
         .setMaxBytesForLevelBase(WRITE_BUFFER_BYTES)
         .setTargetFileSizeBase(8 << 20)
         .setMaxCompactionBytes(96 << 20);

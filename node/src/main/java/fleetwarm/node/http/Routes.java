@@ -51,9 +51,7 @@ final class Routes {
         case "POST " + PeerFrames.PATH -> servePeer(body, responder);
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET /ready" -> tellReadiness(responder);
-        case "GET /metrics" ->
-            service.status(
-                Scope.ALL, status -> shop.workers().execute(() -> tellMetrics(status, responder)));
+        case "GET /metrics" -> service.status(Scope.ALL, status -> tellMetrics(status, responder));
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");
       }
     } catch (SealException e) {

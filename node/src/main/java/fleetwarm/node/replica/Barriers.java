@@ -1,8 +1,13 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.protocol.Hash;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds reads until rounds that began after them have come in from a majority, this node included.
  * No clock vouches for a read, so a pause or a partition cannot make old data pass for complete;
- * the clock only says when to give up.
+ * the clock only says when to give up. A read of one build waits only for that build's entries.
  */
 final class Barriers {
   /** How long a read waits for a majority that is out of touch. */
@@ -27,7 +32,12 @@ final class Barriers {
     CUT_OFF
   }
 
-  private record Waiter(long ticket, long sinceMs, Consumer<Outcome> then) {}
+  private record Waiter(
+      long ticket, long sinceMs, Function<Peer, @Nullable Round> roundOf, Listener then) {}
+
+  private interface Listener {
+    void on(Outcome outcome, long ticket);
+  }
 
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final Self self;
@@ -40,33 +50,74 @@ final class Barriers {
     this.host = host;
   }
 
+  /** Waits for the entries of all builds. */
   void add(Consumer<Outcome> then) {
-    waiters.add(new Waiter(rounds.drawTicket(), host.nowMs(), then));
+    enqueue(peer -> peer.lastRound, (outcome, ticket) -> then.accept(outcome));
   }
 
+  /** Waits for those of one. */
+  void add(Hash build, Consumer<Outcome> then) {
+    enqueue(peer -> peer.lastRoundFor(build), (outcome, ticket) -> then.accept(outcome));
+  }
+
+  /** Waits only for the names in the logs, and tells for which builds the outcome does not hold. */
+  void addForNames(BiConsumer<Outcome, Set<Hash>> then) {
+    enqueue(Peer::lastListing, (outcome, ticket) -> then.accept(outcome, lagging(ticket, outcome)));
+  }
+
+  private void enqueue(Function<Peer, @Nullable Round> roundOf, Listener then) {
+    waiters.add(new Waiter(rounds.drawTicket(), host.nowMs(), roundOf, then));
+  }
+
+  private Set<Hash> lagging(long ticket, Outcome outcome) {
+    Predicate<Standing> counts =
+        outcome == Outcome.COMPLETE ? Standing.READY::equals : Standing::serves;
+    Set<Hash> builds = new HashSet<>();
+    rounds.peers().forEach(peer -> builds.addAll(peer.backlog.builds()));
+    builds.removeIf(build -> hasHeard(ticket, peer -> peer.lastRoundFor(build), counts));
+    return builds;
+  }
+
+  /** A listener may add a waiter, and call this again. */
   void advance() {
-    while (!waiters.isEmpty()) {
-      Outcome outcome = outcomeOf(waiters.getFirst());
+    Deque<Waiter> passedOver = new ArrayDeque<>();
+    while (!waiters.isEmpty() && mayBeOver(waiters.getFirst())) {
+      Waiter waiter = waiters.removeFirst();
+      Outcome outcome = outcomeOf(waiter);
       if (outcome == null) {
-        return;
+        passedOver.addFirst(waiter);
+      } else {
+        waiter.then().on(outcome, waiter.ticket());
       }
-      waiters.removeFirst().then().accept(outcome);
     }
+    passedOver.forEach(waiters::addFirst);
+  }
+
+  /** If not, no later one is. */
+  private boolean mayBeOver(Waiter waiter) {
+    return hasHeard(waiter.ticket(), Peer::lastListing, Standing::serves) || isOverdue(waiter);
   }
 
   private @Nullable Outcome outcomeOf(Waiter waiter) {
-    if (hasHeard(waiter, Standing.READY::equals)) {
+    if (hasHeard(waiter.ticket(), waiter.roundOf(), Standing.READY::equals)) {
       return Outcome.COMPLETE;
     }
-    if (hasHeard(waiter, Standing::serves) && !isConfirmedMajorityKeepingUp()) {
+    if (hasHeard(waiter.ticket(), waiter.roundOf(), Standing::serves)
+        && !isConfirmedMajorityKeepingUp()) {
       return Outcome.UNCONFIRMED;
     }
-    long patienceMs = isInTouch(Standing::serves) ? SLOW_PATIENCE_MS : PATIENCE_MS;
-    return host.nowMs() - waiter.sinceMs() >= patienceMs ? Outcome.CUT_OFF : null;
+    return isOverdue(waiter) ? Outcome.CUT_OFF : null;
   }
 
-  private boolean hasHeard(Waiter waiter, Predicate<Standing> counts) {
-    return isMajority(rounds.since(waiter.ticket()).map(Round::standing), counts);
+  private boolean isOverdue(Waiter waiter) {
+    long waitedMs = host.nowMs() - waiter.sinceMs();
+    return waitedMs >= SLOW_PATIENCE_MS
+        || (waitedMs >= PATIENCE_MS && !isInTouch(Standing::serves));
+  }
+
+  private boolean hasHeard(
+      long ticket, Function<Peer, @Nullable Round> roundOf, Predicate<Standing> counts) {
+    return isMajority(rounds.since(ticket, roundOf).map(Round::standing), counts);
   }
 
   /** A peer that trickles is in touch, but no more worth waiting for than a dead one. */

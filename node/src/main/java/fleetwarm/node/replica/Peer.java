@@ -4,6 +4,7 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class Peer {
   static final long NEVER = Long.MIN_VALUE;
 
   final int member;
+  final Backlog backlog;
 
   /** Its last word, or null if it did not answer the last call. */
   @Nullable Greeting greeting;
@@ -36,8 +38,21 @@ final class Peer {
   Peer(int member, Store store) {
     this.member = member;
     this.store = store;
+    backlog = new Backlog(store);
     byte[] saved = store.shelf().note(note());
     sightings = saved == null ? List.of() : Lists.read(new ByteReader(saved), Position::read);
+  }
+
+  /** The last pull that has read all names in its log, though their entries may be lacking. */
+  @Nullable Round lastListing() {
+    Round listing = backlog.listing();
+    return listing != null ? listing : lastRound;
+  }
+
+  /** The last pull that has brought all that it had of one build. */
+  @Nullable Round lastRoundFor(Hash build) {
+    Round round = backlog.roundFor(build);
+    return round != null ? round : lastRound;
   }
 
   boolean isInTouch() {

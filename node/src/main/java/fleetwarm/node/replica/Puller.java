@@ -1,5 +1,6 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.node.replica.Backlog.Wanted;
 import fleetwarm.node.replica.Origins.Origin;
 import fleetwarm.node.replica.PeerMessage.Body;
 import fleetwarm.node.replica.PeerMessage.GetChunks;
@@ -8,24 +9,24 @@ import fleetwarm.node.replica.PeerMessage.LogPage;
 import fleetwarm.node.replica.PeerMessage.ReadLog;
 import fleetwarm.node.replica.PeerMessage.Values;
 import fleetwarm.node.store.BuildId;
-import fleetwarm.node.store.LogRecord;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies one peer's log, a page at a time: the names in the page, then the entries that this node
- * lacks, then the chunks that those lack. One method a step; any failure starts the page again.
+ * Copies one peer's log: the names in a page, then the entries that this node lacks, then the
+ * chunks that those lack. It reads on in the log between two batches of entries, so the {@link
+ * Backlog} soon shows which builds lack nothing. One method a step; any failure starts again after
+ * the last page that was copied whole.
  */
 final class Puller {
   private static final long IDLE_INTERVAL_MS = 200;
@@ -39,12 +40,6 @@ final class Puller {
    */
   private static final long TRANSFER_MS = 1_000;
 
-  /** An entry that a page names, in a record whose number is at most {@code sequence}. */
-  private record Wanted(BuildId build, Hash name, long sequence) {}
-
-  /** A page that is being copied. */
-  private record Work(LogPage page, Greeting greeting, Deque<Wanted> wanted) {}
-
   private final Peer peer;
   private final Self self;
   private final Store store;
@@ -52,7 +47,10 @@ final class Puller {
   private final Host host;
   private final Rounds rounds;
   private final Line line;
+  private final Backlog backlog;
   private int entriesPerCall = MAX_ENTRIES_PER_CALL;
+  private @Nullable Hash copying;
+  private boolean favoursTheShortest;
   private boolean busy;
   private long ticket;
   private long notBeforeMs;
@@ -65,6 +63,7 @@ final class Puller {
     this.origins = origins;
     this.host = host;
     this.rounds = rounds;
+    backlog = peer.backlog;
     line = new Line(peer, self, host, this::retryLater);
     notBeforeMs = host.nowMs();
     dueMs = notBeforeMs;
@@ -72,16 +71,25 @@ final class Puller {
 
   void tick() {
     line.tick();
-    long nowMs = host.nowMs();
-    if (!busy && nowMs >= notBeforeMs && (nowMs >= dueMs || rounds.lastTicket() > ticket)) {
+    if (!busy && host.nowMs() >= notBeforeMs && isListingDue()) {
       readPage();
     }
+  }
+
+  /** The build of the entries that are on their way. */
+  @Nullable Hash copying() {
+    return copying;
+  }
+
+  private boolean isListingDue() {
+    return host.nowMs() >= dueMs || rounds.lastTicket() > ticket;
   }
 
   private void readPage() {
     busy = true;
     ticket = rounds.lastTicket();
-    line.call(new ReadLog(peer.cursor()), this::onPage);
+    Backlog.Page last = backlog.last();
+    line.call(new ReadLog(last == null ? peer.cursor() : last.end), this::onPage);
   }
 
   private void onPage(Greeting greeting, Body reply) {
@@ -93,77 +101,91 @@ final class Puller {
       retryLater();
       return;
     }
-    List<Wanted> wanted = new ArrayList<>();
-    long sequence = page.end().sequence() - page.records().size();
-    for (LogRecord record : page.records()) {
-      store.raiseEpoch(record.build());
-      sequence++;
-      for (Hash name : record.names()) {
-        wanted.add(new Wanted(record.build(), name, sequence));
-      }
+    Backlog.Page last = backlog.last();
+    if (last != null && last.end.run() != page.end().run()) {
+      startOver();
+      return;
     }
-    stagger(wanted);
-    getEntries(new Work(page, greeting, new ArrayDeque<>(wanted)));
+    backlog.add(page, new Round(ticket, greeting), host.random());
+    dueMs = host.nowMs() + (page.isLast() ? IDLE_INTERVAL_MS : 0);
+    getEntries();
+  }
+
+  private void startOver() {
+    copying = null;
+    backlog.clear();
+    readPage();
+  }
+
+  private void getEntries() {
+    List<Wanted> asked = nextBatch();
+    Backlog.Page last = backlog.last();
+    settle();
+    if (!asked.isEmpty()) {
+      BuildId build = asked.get(0).build();
+      copying = build.fingerprint();
+      get(
+          new GetEntries(build, asked.stream().map(Wanted::name).toList()),
+          values -> {
+            // What did not fit in the reply stays in the backlog.
+            long end =
+                asked.stream().limit(values.size()).mapToLong(Wanted::sequence).max().orElseThrow();
+            Position origin = new Position(asked.get(0).page().end.run(), end);
+            getChunks(build, values.stream().map(Entry::decode).toList(), origin, 0);
+          });
+      rounds.onProgress();
+    } else if (last != null && last.round == null) {
+      readPage();
+    } else {
+      endRound(0, self.standing().serves() ? IDLE_INTERVAL_MS : RETRY_INTERVAL_MS);
+    }
   }
 
   /**
-   * Pullers that each begin at another place seldom fetch the same entry. It rotates the first
-   * half, the next quarter and so on, so that the latest entries stay last; see {@link Origins}.
+   * Every other batch is of the build that lacks least, so that a few entries pass a flood. It
+   * leaves a build to another puller that is copying it, while there is other work.
    */
-  private void stagger(List<Wanted> wanted) {
-    for (int from = 0, size; (size = (wanted.size() - from) / 2) > 1; from += size) {
-      Collections.rotate(wanted.subList(from, from + size), host.random().nextInt(size));
+  private List<Wanted> nextBatch() {
+    favoursTheShortest = !favoursTheShortest;
+    List<Wanted> batch = List.of();
+    while (batch.isEmpty() && !backlog.builds().isEmpty()) {
+      Hash build = choose(rounds::isLeftAlone).or(() -> choose(any -> true)).orElseThrow();
+      batch = backlog.lacking(build, entriesPerCall);
     }
+    return batch;
   }
 
-  private void getEntries(Work work) {
-    Deque<Wanted> wanted = work.wanted();
-    while (!wanted.isEmpty() && !lacks(wanted.getFirst())) {
-      wanted.removeFirst();
-    }
-    if (wanted.isEmpty()) {
-      finish(work);
-      return;
-    }
-    BuildId build = wanted.getFirst().build();
-    List<Wanted> asked = takeLacking(wanted, build);
-    get(
-        new GetEntries(build, asked.stream().map(Wanted::name).toList()),
-        values -> {
-          // What did not fit in the reply is asked for again.
-          while (asked.size() > values.size()) {
-            wanted.addFirst(asked.remove(asked.size() - 1));
-          }
-          long last = asked.stream().mapToLong(Wanted::sequence).max().orElseThrow();
-          Position origin = new Position(work.page().end().run(), last);
-          getChunks(work, build, values.stream().map(Entry::decode).toList(), origin, 0);
-        });
+  private Optional<Hash> choose(Predicate<Hash> test) {
+    return favoursTheShortest ? backlog.shortest(test) : backlog.oldest(test);
   }
 
-  private boolean lacks(Wanted wanted) {
-    return store.isCurrent(wanted.build()) && !store.hasEntry(wanted.build(), wanted.name());
-  }
-
-  /** Takes the next lacking entries of one build out of the queue. */
-  private List<Wanted> takeLacking(Deque<Wanted> wanted, BuildId build) {
-    List<Wanted> taken = new ArrayList<>();
-    for (Iterator<Wanted> all = wanted.iterator();
-        all.hasNext() && taken.size() < entriesPerCall; ) {
-      Wanted next = all.next();
-      if (next.build().equals(build)) {
-        all.remove();
-        if (lacks(next)) {
-          taken.add(next);
-        }
+  /** Moves the cursor past the pages that have been copied whole. */
+  private void settle() {
+    for (Backlog.Page page = backlog.takeCopied(); page != null; page = backlog.takeCopied()) {
+      peer.advance(page.end);
+      if (page.round != null) {
+        peer.lastRound = page.round;
+        peer.drainedAtMs = host.nowMs();
       }
     }
-    return taken;
   }
 
-  private void getChunks(
-      Work work, BuildId build, List<Entry> entries, Position origin, long gotBytes) {
+  private void afterBatch(BuildId build) {
+    copying = null;
+    boolean hasMore =
+        !backlog.lacking(build.fingerprint(), 1).isEmpty() || !backlog.builds().isEmpty();
+    if (hasMore && isListingDue() && !backlog.isFull()) {
+      settle();
+      readPage();
+      rounds.onProgress();
+    } else {
+      getEntries();
+    }
+  }
+
+  private void getChunks(BuildId build, List<Entry> entries, Position origin, long gotBytes) {
     if (!store.isCurrent(build)) {
-      getEntries(work);
+      afterBatch(build);
       return;
     }
     List<Hash> missing = store.missingChunks(build, entries);
@@ -174,9 +196,9 @@ final class Puller {
             build,
             entries,
             record -> origins.note(new Origin(build, record, peer.member, origin, bytes)));
-        store.whenDurable(() -> getEntries(work));
+        store.whenDurable(() -> afterBatch(build));
       } else {
-        skimAfter(work.page());
+        skim();
       }
       return;
     }
@@ -185,14 +207,14 @@ final class Puller {
             build, missing.subList(0, Math.min(missing.size(), CHUNKS_PER_ENTRY * entriesPerCall))),
         values -> {
           if (!hasRoom(entries, values.stream())) {
-            skimAfter(work.page());
+            skim();
             return;
           }
           if (store.isCurrent(build)) {
             values.forEach(chunk -> store.putChunk(build, Chunk.of(chunk)));
           }
           long bytes = gotBytes + sizeOf(values.stream());
-          store.whenRoom(() -> getChunks(work, build, entries, origin, bytes));
+          store.whenRoom(() -> getChunks(build, entries, origin, bytes));
         });
   }
 
@@ -209,17 +231,22 @@ final class Puller {
    * With no room for a page, it reads the rest of the log only for the retirements that make some.
    * That is no round, so the node does not pass for complete.
    */
-  private void skimAfter(LogPage page) {
-    if (page.isLast()) {
+  private void skim() {
+    Backlog.Page last = Objects.requireNonNull(backlog.last());
+    skimAfter(last.end, last.round != null);
+  }
+
+  private void skimAfter(Position end, boolean isLast) {
+    if (isLast) {
       endRound(IDLE_INTERVAL_MS, IDLE_INTERVAL_MS);
       return;
     }
     line.call(
-        new ReadLog(page.end()),
+        new ReadLog(end),
         (greeting, reply) -> {
           if (reply instanceof LogPage next) {
             next.records().forEach(record -> store.raiseEpoch(record.build()));
-            skimAfter(next);
+            skimAfter(next.end(), next.isLast());
           } else {
             retryLater();
           }
@@ -241,20 +268,9 @@ final class Puller {
           if (reply instanceof Values found && !found.values().isEmpty()) {
             then.accept(found.values());
           } else {
-            readPage();
+            startOver();
           }
         });
-  }
-
-  private void finish(Work work) {
-    peer.advance(work.page().end());
-    if (!work.page().isLast()) {
-      readPage();
-      return;
-    }
-    peer.lastRound = new Round(ticket, work.greeting());
-    peer.drainedAtMs = host.nowMs();
-    endRound(0, self.standing().serves() ? IDLE_INTERVAL_MS : RETRY_INTERVAL_MS);
   }
 
   private void retryLater() {
@@ -263,8 +279,10 @@ final class Puller {
 
   private void endRound(long minPauseMs, long maxPauseMs) {
     busy = false;
+    copying = null;
+    backlog.clear();
     notBeforeMs = host.nowMs() + minPauseMs;
     dueMs = host.nowMs() + maxPauseMs;
-    rounds.onRoundEnd();
+    rounds.onProgress();
   }
 }

@@ -7,6 +7,7 @@ import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Receipt;
@@ -14,6 +15,7 @@ import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -183,29 +185,42 @@ public final class Replica {
   }
 
   /**
-   * Gives a view of all that a majority had when this was called, or refuses. Unless disks may be
-   * old, which the view tells, that is every entry saved by then.
+   * Gives a view of all that a majority had of a build when this was called, or refuses. Unless
+   * disks may be old, which the view tells, that is every entry saved by then.
    */
-  public void completeView(Consumer<View> onView, Consumer<? super Refused> onRefusal) {
+  public void completeView(Hash build, Consumer<View> onView, Consumer<? super Refused> onRefusal) {
     if (servesElse(onRefusal)) {
-      barriers.add(
-          outcome -> {
-            if (outcome == Barriers.Outcome.CUT_OFF) {
-              onRefusal.accept(Standing.CUT_OFF.refusal());
-            } else if (servesElse(onRefusal)) {
-              view(outcome == Barriers.Outcome.COMPLETE, onView);
-            }
-          });
+      barriers.add(build, outcome -> answer(outcome, Set.of(), onView, onRefusal));
       advance();
+    }
+  }
+
+  /** The same for all builds but those of which it says that it {@linkplain View#lags lags}. */
+  public void promptView(Consumer<View> onView, Consumer<? super Refused> onRefusal) {
+    if (servesElse(onRefusal)) {
+      barriers.addForNames((outcome, lagging) -> answer(outcome, lagging, onView, onRefusal));
+      advance();
+    }
+  }
+
+  private void answer(
+      Barriers.Outcome outcome,
+      Set<Hash> lagging,
+      Consumer<View> onView,
+      Consumer<? super Refused> onRefusal) {
+    if (outcome == Barriers.Outcome.CUT_OFF) {
+      onRefusal.accept(Standing.CUT_OFF.refusal());
+    } else if (servesElse(onRefusal)) {
+      view(outcome == Barriers.Outcome.COMPLETE, lagging, onView);
     }
   }
 
   /** Gives a view of what this node has now. */
   public void view(Consumer<View> onView) {
-    view(false, onView);
+    view(false, Set.of(), onView);
   }
 
-  private void view(boolean isComplete, Consumer<View> onView) {
+  private void view(boolean isComplete, Set<Hash> lagging, Consumer<View> onView) {
     List<Position> pulled =
         new ArrayList<>(Collections.nCopies(self.members().count(), Position.START));
     rounds.peers().forEach(peer -> pulled.set(peer.member, peer.cursor()));
@@ -215,7 +230,8 @@ public final class Replica {
           pulled.set(
               self.members().self(), new Position(identity.runs().current(), store.logEnd()));
           onView.accept(
-              new View(identity, origins, new Bookmark(pulled), store.logEnd(), isComplete));
+              new View(
+                  identity, origins, new Bookmark(pulled), store.logEnd(), isComplete, lagging));
         });
   }
 

@@ -1,20 +1,23 @@
 package fleetwarm.node.replica;
 
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the pullers, hands out tickets, and finds the rounds that have honoured one. */
 final class Rounds {
   private final List<Peer> peers = new ArrayList<>();
   private final List<Puller> pullers = new ArrayList<>();
-  private final Runnable onRoundEnd;
+  private final Runnable onProgress;
   private final Register register;
   private long lastTicket;
 
-  Rounds(Self self, Store store, Origins origins, Host host, Runnable onRoundEnd) {
-    this.onRoundEnd = onRoundEnd;
+  Rounds(Self self, Store store, Origins origins, Host host, Runnable onProgress) {
+    this.onProgress = onProgress;
     register = self.register();
     for (int member = 0; member < self.members().count(); member++) {
       if (member != self.members().self()) {
@@ -52,8 +55,13 @@ final class Rounds {
    * has been replaced. A node without a cluster knows no incarnations, and has nothing to outdate.
    */
   Stream<Round> since(long ticket) {
+    return since(ticket, peer -> peer.lastRound);
+  }
+
+  /** The same for rounds that need have brought only a part. */
+  Stream<Round> since(long ticket, Function<Peer, @Nullable Round> roundOf) {
     return peers.stream()
-        .flatMap(peer -> Stream.ofNullable(peer.lastRound))
+        .flatMap(peer -> Stream.ofNullable(roundOf.apply(peer)))
         .filter(round -> round.ticket() >= ticket)
         .filter(
             round ->
@@ -65,11 +73,16 @@ final class Rounds {
     return peers.stream().filter(Peer::isInTouch).flatMap(peer -> Stream.ofNullable(peer.greeting));
   }
 
+  /** Whether no puller is copying entries of the build. */
+  boolean isLeftAlone(Hash build) {
+    return pullers.stream().noneMatch(puller -> build.equals(puller.copying()));
+  }
+
   void tick() {
     pullers.forEach(Puller::tick);
   }
 
-  void onRoundEnd() {
-    onRoundEnd.run();
+  void onProgress() {
+    onProgress.run();
   }
 }

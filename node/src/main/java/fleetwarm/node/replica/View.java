@@ -3,7 +3,9 @@ package fleetwarm.node.replica;
 import fleetwarm.node.replica.Origins.Origin;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Hash;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** The durable part of this node's log at one instant. Any thread may use it. */
@@ -18,8 +20,16 @@ public final class View {
   private final byte[] position;
   private final long end;
   private final boolean isComplete;
+  private final Set<Hash> lagging;
 
-  View(Identity identity, Origins origins, Bookmark bookmark, long end, boolean isComplete) {
+  View(
+      Identity identity,
+      Origins origins,
+      Bookmark bookmark,
+      long end,
+      boolean isComplete,
+      Set<Hash> lagging) {
+    this.lagging = lagging;
     this.identity = identity;
     this.origins = origins;
     this.position = bookmark.encode();
@@ -30,6 +40,11 @@ public final class View {
   /** Whether it is sure to hold every entry that was saved before it was asked for. */
   public boolean isComplete() {
     return isComplete;
+  }
+
+  /** Whether entries of the build were still being pulled, so that it does not speak for those. */
+  public boolean lags(Hash build) {
+    return lagging.contains(build);
   }
 
   /** The answer to a fetch that found this. Only a complete view can say that there is no more. */

@@ -35,15 +35,18 @@ final class Boots {
     }
     List<Poll> boots = waiting;
     waiting = new ArrayList<>();
-    replica.completeView(
+    replica.promptView(
         view -> {
           ask();
-          onView.accept(
-              view, view.isComplete() ? boots : boots.stream().map(Poll::partial).toList());
+          serve(view, Laggards.holdBack(boots, view, replica, this::serve));
         },
         refusal -> {
           ask();
           boots.forEach(boot -> boot.reply().answer(refusal));
         });
+  }
+
+  private void serve(View view, List<Poll> boots) {
+    onView.accept(view, view.isComplete() ? boots : boots.stream().map(Poll::partial).toList());
   }
 }

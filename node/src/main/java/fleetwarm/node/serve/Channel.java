@@ -18,6 +18,11 @@ final class Channel {
   /** Idle polls are looked at this often at least, to notice clients that have hung up. */
   private static final long REST_MS = 1_000;
 
+  /** After a turn that wrote so much, it takes its turns apart from the quiet channels. */
+  private static final long BULKY_BYTES = 32 << 10;
+
+  private static final long BULKY_MS = 2_000;
+
   /** A poll, and the end of the view that came with it. */
   private record Held(Poll poll, long needed) {}
 
@@ -42,7 +47,9 @@ final class Channel {
   private final AtomicInteger connectedPublishers = new AtomicInteger();
   private final AtomicInteger heldBoots = new AtomicInteger();
   private long restUntilMs = Long.MIN_VALUE;
-  private long restingAt;
+  private volatile long restingAt;
+  private volatile long dormantUntilMs = Long.MIN_VALUE;
+  private volatile long bulkyUntilMs = Long.MIN_VALUE;
   private volatile long bootedAtMs;
   private volatile boolean wanted;
   private volatile boolean urgent;
@@ -118,6 +125,9 @@ final class Channel {
    */
   synchronized void submit(View view, List<Poll> polls, boolean heartbeat) {
     latest = view;
+    if (polls.isEmpty() && !heartbeat && isDormant()) {
+      return;
+    }
     heartbeatDue |= heartbeat;
     polls.forEach(this::countConnection);
     heldBoots.addAndGet((int) polls.stream().filter(Poll::isBoot).count());
@@ -126,6 +136,14 @@ final class Channel {
         .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
         .forEach(poll -> inbox.add(new Held(poll, view.end())));
     wake();
+  }
+
+  /** Whether a turn would find nothing to do, as in most channels at most beats. */
+  private boolean isDormant() {
+    return !working
+        && !wanted
+        && shop.nowMs() < dormantUntilMs
+        && shop.shelf().build(build.fingerprint()).lastSequence() == restingAt;
   }
 
   void close() {
@@ -183,8 +201,18 @@ final class Channel {
     hasWork = true;
     if (!working && latest != null) {
       working = true;
-      shop.workers().execute(this::work);
+      if (shop.nowMs() < bulkyUntilMs) {
+        shop.room().countBulky(1, shop.nowMs());
+        shop.bulk().execute(this::workInBulk);
+      } else {
+        shop.workers().execute(this::work);
+      }
     }
+  }
+
+  private void workInBulk() {
+    shop.room().countBulky(-1, shop.nowMs());
+    work();
   }
 
   private void work() {
@@ -241,8 +269,12 @@ final class Channel {
       press.keepFresh(now, view, bootedAtMs);
     }
     boolean hasMore = turn.finish();
+    if (turn.writtenBytes() >= BULKY_BYTES) {
+      bulkyUntilMs = shop.nowMs() + BULKY_MS;
+    }
     editions.prune();
     reports.age(shop.nowMs());
+    dormantUntilMs = editions.all().isEmpty() ? restUntilMs : Long.MIN_VALUE;
     return hasMore;
   }
 

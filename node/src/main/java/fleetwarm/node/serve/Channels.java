@@ -112,10 +112,13 @@ final class Channels {
     }
     long askedAtMs = shop.nowMs();
     shop.replica()
-        .completeView(
+        .promptView(
             view -> {
               if (view.isComplete()) {
-                deliver(view, polls, heartbeat && shop.nowMs() - askedAtMs <= PROMPT_MS);
+                boolean isPrompt = shop.nowMs() - askedAtMs <= PROMPT_MS;
+                List<Poll> served =
+                    Laggards.holdBack(polls, view, shop.replica(), this::deliverLate);
+                deliver(view, served, heartbeat && isPrompt);
               } else {
                 // Any answer to a poll passes for complete.
                 refuse(polls, View.UNSURE);
@@ -134,7 +137,20 @@ final class Channels {
     Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
     channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
     polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
-    byChannel.forEach((channel, its) -> channel.submit(view, its, heartbeat));
+    byChannel.forEach(
+        (channel, its) ->
+            channel.submit(view, its, heartbeat && !view.lags(channel.build.fingerprint())));
+  }
+
+  /** The view speaks only for the build of these polls. */
+  private void deliverLate(View view, List<Poll> polls) {
+    if (view.isComplete()) {
+      Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
+      polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
+      byChannel.forEach((channel, its) -> channel.submit(view, its, false));
+    } else {
+      polls.forEach(poll -> poll.reply().answer(View.UNSURE));
+    }
   }
 
   private void trim() {

@@ -7,6 +7,7 @@ import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.SegmentWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -100,25 +101,26 @@ final class Edition {
             new Names(plan.names(), shop.shelf(), build, Need.allAfter(rest), view.end()), view);
   }
 
-  /** Writes a slice of what is lacking of the view. */
-  synchronized Progress extendTo(View view) {
+  /** Writes a slice of what is lacking of the view; see {@link SegmentWriter#hurry}. */
+  synchronized Progress extendTo(View view, boolean isHurried) {
     if (errand == null && view.end() >= state.covered()) {
       Need rest = new Need(state.covered(), whole.gaps());
       Names names = new Names(List.of(), shop.shelf(), build, rest, view.end());
       errand = new Errand(names, view);
     }
-    Progress progress = advance(/* isPack= */ false);
+    Progress progress = advance(/* isPack= */ false, isHurried);
     return progress == Progress.DONE && state.covered() < view.end() ? Progress.MORE : progress;
   }
 
   /** Writes a slice of what has been begun. */
-  synchronized Progress advance(boolean isPack) {
+  synchronized Progress advance(boolean isPack, boolean isHurried) {
     if (closed || errand == null) {
       return closed ? Progress.STUCK : Progress.DONE;
     }
     Names names = errand.names();
     View view = errand.view();
-    if (names.hasNext() && !(shop.room().spool.hasRoom(isPack) && append(scribe.write(names)))) {
+    if (names.hasNext()
+        && !(shop.room().spool.hasRoom(isPack) && append(scribe.write(names, isHurried)))) {
       return Progress.STUCK;
     }
     if (names.hasNext()) {

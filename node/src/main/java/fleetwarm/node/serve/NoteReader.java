@@ -14,21 +14,21 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Traits;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Tells a build's notes from its code, for the node's status. It reads a build again only when that
- * has changed. It belongs to one thread.
+ * has changed. Any thread may call it.
  */
 final class NoteReader {
   private record Reading(Holding build, long noteEntries, BuildNotes notes, Traits traits) {}
 
   private final Shelf shelf;
-  private final Map<Hash, Reading> readings = new HashMap<>();
+  private final Map<Hash, Reading> readings = new ConcurrentHashMap<>();
 
   NoteReader(Shelf shelf) {
     this.shelf = shelf;

@@ -1,7 +1,10 @@
 package fleetwarm.node.serve;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,6 +17,7 @@ final class Permits {
 
   private final Spool spool;
   private final Map<Press, LongSupplier> unwrittenBytes = new HashMap<>();
+  private final Set<Press> refused = new LinkedHashSet<>();
 
   Permits(Spool spool) {
     this.spool = spool;
@@ -24,18 +28,30 @@ final class Permits {
     long claimed = unwrittenBytes.values().stream().mapToLong(LongSupplier::getAsLong).sum();
     boolean fits = claimed + unwritten.getAsLong() <= spool.roomBytes();
     if (!unwrittenBytes.isEmpty() && (unwrittenBytes.size() == MOST || !fits)) {
+      refused.add(press);
       return false;
     }
+    refused.remove(press);
     unwrittenBytes.put(press, unwritten);
     return true;
   }
 
-  synchronized void giveBack(Press press) {
-    unwrittenBytes.remove(press);
+  /** Has those that were refused ask again at once. */
+  void giveBack(Press press) {
+    List<Press> next;
+    synchronized (this) {
+      refused.remove(press);
+      if (unwrittenBytes.remove(press) == null) {
+        return;
+      }
+      next = List.copyOf(refused);
+      refused.clear();
+    }
+    next.forEach(Press::wake);
   }
 
-  /** Half are kept for packs that somebody is waiting for. */
+  /** Packs that nobody is waiting for take one core at most. */
   synchronized boolean areSpare() {
-    return unwrittenBytes.size() < MOST / 2;
+    return unwrittenBytes.isEmpty();
   }
 }

@@ -101,7 +101,7 @@ final class Press {
     boolean isQuiet = shop.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
     boolean isDue =
         editions.current() == null ? isQuiet : (isQuiet || bootedAtMs > lastAtMs) && isStale();
-    if (isDue && running == null && shop.room().hasRoomForUnasked(build)) {
+    if (isDue && running == null && shop.room().hasRoomForUnasked(build, shop.nowMs())) {
       start(build, view);
     }
   }
@@ -130,6 +130,11 @@ final class Press {
       editions.install(running.edition);
     }
     running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+  }
+
+  /** Any thread may call this. */
+  void wake() {
+    afterSlice.run();
   }
 
   void close() {

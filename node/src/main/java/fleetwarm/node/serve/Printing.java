@@ -59,7 +59,7 @@ final class Printing {
               if (!edition.isClosed()) {
                 first.run();
               }
-              Progress made = edition.advance(/* isPack= */ true);
+              Progress made = edition.advance(/* isPack= */ true, /* isHurried= */ false);
               costMs += shop.nowMs() - startMs;
               if (made == Progress.MORE) {
                 resume();

@@ -4,6 +4,7 @@ import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.Hash;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -11,11 +12,13 @@ import java.util.function.Consumer;
 /** The way to the replica and its store from other threads. Callbacks run on its thread. */
 public final class ReplicaThread {
   private final Executor thread;
+  private final Executor slowLane;
   private final Replica replica;
   private final Store store;
 
   public ReplicaThread(Executor thread, Replica replica, Store store) {
     this.thread = thread;
+    slowLane = new Lane(thread);
     this.replica = replica;
     this.store = store;
   }
@@ -28,15 +31,20 @@ public final class ReplicaThread {
     thread.execute(() -> action.accept(store));
   }
 
-  void withReplicaAndStore(BiConsumer<Replica, Store> action) {
-    thread.execute(() -> action.accept(replica, store));
+  /** Long actions wait in a lane of their own, so that reads and peers pass them. */
+  void withReplicaAndStore(boolean isLong, BiConsumer<Replica, Store> action) {
+    (isLong ? slowLane : thread).execute(() -> action.accept(replica, store));
   }
 
   void view(Consumer<View> onView) {
     thread.execute(() -> replica.view(onView));
   }
 
-  void completeView(Consumer<View> onView, Consumer<Refused> onRefusal) {
-    thread.execute(() -> replica.completeView(onView, onRefusal));
+  void completeView(Hash build, Consumer<View> onView, Consumer<Refused> onRefusal) {
+    thread.execute(() -> replica.completeView(build, onView, onRefusal));
+  }
+
+  void promptView(Consumer<View> onView, Consumer<Refused> onRefusal) {
+    thread.execute(() -> replica.promptView(onView, onRefusal));
   }
 }

@@ -36,10 +36,11 @@ final class Scribe {
   }
 
   /** Takes the next slice of the names. */
-  List<Segment> write(Iterator<Hash> names) {
+  List<Segment> write(Iterator<Hash> names, boolean isHurried) {
     Budgets budgets = shop.room().budgets;
     SegmentWriter kept = shop.room().tables.of(this);
     SegmentWriter writer = kept != null ? kept : SegmentWriter.after(build.fingerprint(), chain);
+    writer.hurry(isHurried);
     sliceBytes = 0;
     do {
       Entry entry = shop.shelf().entry(build, names.next());

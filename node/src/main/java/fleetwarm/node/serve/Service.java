@@ -3,13 +3,14 @@ package fleetwarm.node.serve;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Bookmark;
-import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
@@ -27,6 +28,7 @@ public final class Service {
 
   private static final int BEATS_PER_SECOND = 10;
   private static final int MAX_FETCHES = 4_096;
+  private static final int FEW_ENTRIES = 8;
 
   private final Workshop shop;
   private final Supplier<Standing> standing;
@@ -147,9 +149,12 @@ public final class Service {
     } else if (request instanceof Request.Follow follow) {
       follow(follow, revocations.guard(follow, reply));
     } else if (request instanceof Request.FetchName fetch) {
-      fetch(() -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()), reply);
+      fetch(
+          fetch.fingerprint(),
+          () -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()),
+          reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
-      fetch(() -> byRoutine(fetch), reply);
+      fetch(fetch.fingerprint(), () -> byRoutine(fetch), reply);
     } else if (request instanceof Request.Report report) {
       report(report, reply);
     } else if (request instanceof Request.Nearest nearest) {
@@ -186,6 +191,7 @@ public final class Service {
         };
     shop.replica()
         .withReplicaAndStore(
+            publish.entries().size() > FEW_ENTRIES,
             (replica, store) -> {
               Request.Publish stamped;
               try {
@@ -209,7 +215,7 @@ public final class Service {
         shop.shelf(), channel.build, fetch.routine(), channel.reports.ranking(), fetch.limit());
   }
 
-  private void fetch(Supplier<Answer.Found> read, Reply reply) {
+  private void fetch(Hash build, Supplier<Answer.Found> read, Reply reply) {
     Consumer<Answer> finish =
         answer -> {
           fetches.decrementAndGet();
@@ -221,6 +227,7 @@ public final class Service {
     }
     shop.replica()
         .completeView(
+            build,
             view -> shop.workers().execute(() -> finish.accept(view.vouchFor(read.get()))),
             finish::accept);
   }
@@ -238,11 +245,11 @@ public final class Service {
 
   /** It is a hint, so it waits for no peer. */
   private void findNearest(Request.Nearest request, Reply reply) {
-    shop.replica()
-        .withReplica(
-            replica -> {
+    shop.bulk()
+        .execute(
+            () -> {
               List<SeededBuild> builds = shop.shelf().builds().stream().map(notes::seeded).toList();
-              shop.workers().execute(() -> reply.answer(SeededBuild.nearest(request, builds)));
+              reply.answer(SeededBuild.nearest(request, builds));
             });
   }
 
@@ -265,12 +272,19 @@ public final class Service {
     return warmUp.isDone();
   }
 
-  /** Calls back on the replica thread. */
+  /** Calls back on another thread than the replica's: the first call reads every build's notes. */
   public void status(Scope scope, Consumer<NodeStatus> then) {
-    shop.replica().withReplica(replica -> then.accept(status(replica, scope)));
+    shop.replica()
+        .withReplica(
+            replica -> {
+              Member member = replica.member();
+              Standing now = replica.standing();
+              List<NodeStatus.Peer> peers = replica.peers();
+              shop.workers().execute(() -> then.accept(status(member, now, peers, scope)));
+            });
   }
 
-  private NodeStatus status(Replica replica, Scope scope) {
+  private NodeStatus status(Member member, Standing now, List<NodeStatus.Peer> peers, Scope scope) {
     List<NodeStatus.Build> builds =
         shop.shelf().builds().stream()
             .filter(build -> scope.admits(build.id().fingerprint()))
@@ -278,13 +292,13 @@ public final class Service {
             .toList();
     String full = fullness(scope).words();
     return new NodeStatus(
-        replica.member(),
-        replica.standing().isReady(),
-        replica.standing().isConfirmed(),
-        replica.standing().words() + (full.isEmpty() ? "" : NodeStatus.FULL + full),
+        member,
+        now.isReady(),
+        now.isConfirmed(),
+        now.words() + (full.isEmpty() ? "" : NodeStatus.FULL + full),
         builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
         channels.followers(),
-        replica.peers(),
+        peers,
         builds);
   }
 

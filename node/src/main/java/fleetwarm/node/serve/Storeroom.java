@@ -2,14 +2,22 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.store.Holding;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The memory and the disk that all channels share. Any thread may use it. */
 public final class Storeroom {
+  private static final int CONGESTED_CHANNELS = 8;
+
+  private static final long CONGESTED_MS = 3_000;
+
   final Quotas quotas;
   final Budgets budgets;
   final Spool spool;
   final Tables tables;
   final Permits permits;
+
+  private final AtomicInteger bulkyWaiting = new AtomicInteger();
+  private volatile long congestedUntilMs = Long.MIN_VALUE;
 
   public Storeroom(Quotas quotas, Budgets budgets, Spool spool) {
     this.quotas = quotas;
@@ -24,7 +32,21 @@ public final class Storeroom {
     return build.bytes() > budgets.sliceBytes();
   }
 
-  boolean hasRoomForUnasked(Holding build) {
-    return (!isLarge(build) || permits.areSpare()) && spool.hasRoom(/* forPack= */ true);
+  /** Counts a channel that gains much, as it begins or ends its wait for a turn. */
+  void countBulky(int more, long nowMs) {
+    if (bulkyWaiting.addAndGet(more) >= CONGESTED_CHANNELS) {
+      congestedUntilMs = nowMs + CONGESTED_MS;
+    }
+  }
+
+  /** Whether feeds have lately queued for want of cores. */
+  boolean isCongested(long nowMs) {
+    return nowMs < congestedUntilMs;
+  }
+
+  boolean hasRoomForUnasked(Holding build, long nowMs) {
+    return !isCongested(nowMs)
+        && (!isLarge(build) || permits.areSpare())
+        && spool.hasRoom(/* forPack= */ true);
   }
 }

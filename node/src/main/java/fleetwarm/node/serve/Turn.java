@@ -29,6 +29,9 @@ final class Turn {
    */
   private static final long LAG_BYTES = 2 << 20;
 
+  /** Sending to so few costs less than compressing for them. */
+  private static final int FEW_FOLLOWERS = 32;
+
   private final Workshop shop;
   private final Editions editions;
   private final Press press;
@@ -38,6 +41,7 @@ final class Turn {
   private final Map<Edition, Progress> written = new HashMap<>();
   private final List<Poll> idle = new ArrayList<>();
   private boolean hasMore;
+  private long writtenBytes;
 
   /** The build must have been read after the view was taken. */
   Turn(Workshop shop, Editions editions, Press press, Holding build, View view, Poll.Crowd crowd) {
@@ -135,6 +139,10 @@ final class Turn {
     return idle;
   }
 
+  long writtenBytes() {
+    return writtenBytes;
+  }
+
   private @Nullable Edition pack() {
     if (editions.current() == null) {
       press.start(build, view);
@@ -155,7 +163,11 @@ final class Turn {
     if (inPress != null) {
       return inPress;
     }
-    Progress progress = written.computeIfAbsent(edition, first -> edition.extendTo(view));
+    boolean isHurried = crowd.all() <= FEW_FOLLOWERS && shop.room().isCongested(shop.nowMs());
+    long before = edition.bytes();
+    Progress progress =
+        written.computeIfAbsent(edition, first -> edition.extendTo(view, isHurried));
+    writtenBytes += edition.bytes() - before;
     hasMore |= progress == Progress.MORE;
     return progress;
   }

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
  * What serving is done with.
  *
  * @param workers for short work that a client waits for
+ * @param bulk for the feeds of builds that gain much, and other work that may wait behind them
  * @param presses for building packs, which takes seconds
  * @param clockMs never goes back
  */
@@ -19,6 +20,7 @@ public record Workshop(
     Sealer sealer,
     ReplicaThread replica,
     Executor workers,
+    Executor bulk,
     Executor presses,
     Storeroom room,
     LongSupplier clockMs,

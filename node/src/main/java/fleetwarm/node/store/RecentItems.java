@@ -14,8 +14,10 @@ import java.util.Set;
 final class RecentItems {
   private static final int GENERATION_SIZE = 65_536;
   private static final int MAX_BUILDS = 4;
+  private static final int MAX_ABSENT = 32_768;
 
   private final Map<BuildId, Set<Hash>> parts = new HashMap<>();
+  private final Set<Item> absent = new HashSet<>();
   private Set<Item> young = new HashSet<>();
   private Set<Item> old = new HashSet<>();
 
@@ -36,6 +38,23 @@ final class RecentItems {
 
   boolean contains(Item item) {
     return young.contains(item) || old.contains(item);
+  }
+
+  /** A new item is asked for several times before it is put. */
+  boolean isAbsent(Item item) {
+    return absent.contains(item);
+  }
+
+  void noteAbsent(Item item) {
+    if (absent.size() == MAX_ABSENT) {
+      absent.clear();
+    }
+    absent.add(item);
+  }
+
+  /** Call for each item that is put, before it is durable. */
+  void notePut(Item item) {
+    absent.remove(item);
   }
 
   void add(Item item) {

@@ -151,7 +151,9 @@ public final class Store {
   }
 
   private boolean has(Item item) {
-    if (recent.contains(item)
+    if (recent.isAbsent(item)) {
+      return false;
+    } else if (recent.contains(item)
         || open.items.containsKey(item)
         || (syncing != null && syncing.items.containsKey(item))) {
       return true;
@@ -159,6 +161,8 @@ public final class Store {
     boolean onDisk = disk.contains(item.key());
     if (onDisk) {
       recent.add(item);
+    } else {
+      recent.noteAbsent(item);
     }
     return onDisk;
   }
@@ -207,6 +211,7 @@ public final class Store {
   private void put(Item item, byte[] value) {
     open.batch.put(item.key(), value);
     open.items.put(item, value);
+    recent.notePut(item);
     open.namesOf(item.build());
     Hash fingerprint = item.build().fingerprint();
     builds.put(fingerprint, build(fingerprint).plus(item.isEntry() ? 1 : 0, value.length));

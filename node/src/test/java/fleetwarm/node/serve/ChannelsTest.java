@@ -48,7 +48,7 @@ class ChannelsTest {
     ReplicaThread replica = new ReplicaThread(never, null, store);
     Storeroom room = new Storeroom(Quotas.STANDARD, Budgets.STANDARD, spool);
     return new Workshop(
-        store.shelf(), null, replica, never, never, room, () -> nowMs, NOPLogger.NOP_LOGGER);
+        store.shelf(), null, replica, never, never, never, room, () -> nowMs, NOPLogger.NOP_LOGGER);
   }
 
   private static Poll boot() {

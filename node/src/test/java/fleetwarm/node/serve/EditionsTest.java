@@ -66,7 +66,7 @@ class EditionsTest {
     Sealer sealer = new Sealer(FleetKey.generate());
     shop =
         new Workshop(
-            store.shelf(), sealer, null, null, null, room, () -> nowMs, NOPLogger.NOP_LOGGER);
+            store.shelf(), sealer, null, null, null, null, room, () -> nowMs, NOPLogger.NOP_LOGGER);
     editions = new Editions(shop, BUILD);
   }
 
@@ -97,7 +97,7 @@ class EditionsTest {
 
   private Edition installAPack() {
     Edition pack = new Edition(shop, BUILD, Need.allAfter(0));
-    assertThat(pack.extendTo(view)).isEqualTo(Edition.Progress.DONE);
+    assertThat(pack.extendTo(view, /* isHurried= */ false)).isEqualTo(Edition.Progress.DONE);
     editions.install(pack);
     return pack;
   }

@@ -55,10 +55,13 @@ class ScribeTest {
       replicaThread.take().run();
       Storeroom room = new Storeroom(Quotas.STANDARD, Budgets.STANDARD, spool);
       Logger log = new EventRecordingLogger(new SubstituteLogger("", warnings, false), warnings);
-      Workshop shop = new Workshop(store.shelf(), null, null, null, null, room, () -> 0, log);
+      Workshop shop = new Workshop(store.shelf(), null, null, null, null, null, room, () -> 0, log);
 
       retiresAfterARead = retired;
-      assertThat(new Scribe(shop, BUILD).write(List.of(entry.name()).iterator())).isEmpty();
+      assertThat(
+              new Scribe(shop, BUILD)
+                  .write(List.of(entry.name()).iterator(), /* isHurried= */ false))
+          .isEmpty();
       assertThat(warnings).hasSize(retired ? 0 : 1);
     }
   }

@@ -13,6 +13,8 @@ enum Bug {
   COUNT_ACKNOWLEDGEMENT_FROM_BEFORE_WIPE,
   /** A read is answered from what the node has, without asking its peers. */
   READ_WITHOUT_BARRIER(" lacks "),
+  /** A read is answered once the names in the logs are known, though its entries are not here. */
+  READ_A_BUILD_THAT_LAGS(" lacks "),
   /** A node stores a publish in whatever epoch the build is in by then. */
   PUBLISH_IN_ANY_EPOCH("come back"),
   /** Nodes take a replaced twin for the latest incarnation, and so does the twin. */

@@ -127,11 +127,15 @@ final class Promises {
   }
 
   /** A fetch finds all that was saved before it began, and no epoch that had been retired. */
-  void checkFetch(Moment began, SimNode node) {
+  void checkFetch(Moment began, Hash fingerprint, SimNode node) {
     Shelf shelf = node.store.shelf();
     for (Saved promised : saved.subList(0, began.saved())) {
       Item item = promised.item();
-      check(!isLive(promised) || holds(shelf, item), () -> "node " + node.index + " lacks " + item);
+      check(
+          !item.build().fingerprint().equals(fingerprint)
+              || !isLive(promised)
+              || holds(shelf, item),
+          () -> "node " + node.index + " lacks " + item);
     }
     for (BuildId build : retired.subList(0, began.retired())) {
       check(

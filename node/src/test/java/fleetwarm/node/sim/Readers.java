@@ -8,7 +8,6 @@ import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Hash;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** A client that fetches, and one that follows a build from node to node with its bookmark. */
 final class Readers {
@@ -29,28 +28,57 @@ final class Readers {
   }
 
   void read(SimNode node, Runnable onAnswer) {
-    Promises.Moment began = promises.now();
-    Bookmark bookmark = Bookmark.decode(position);
-    Consumer<View> onView =
-        view -> {
-          answers++;
-          onAnswer.run();
-          follow(node.store.shelf(), view, bookmark);
-          if (view.isComplete()
-              || !promises.sawOldDiskSince(began)
-              || world.bug == Bug.ABSENT_ON_AN_OLD_DISK) {
-            promises.checkFetch(began, node);
-            promises.checkFeed(began, followed, sent);
-          }
-        };
+    Read read = new Read(node, onAnswer);
     node.run(
         () -> {
           if (world.bug == Bug.READ_WITHOUT_BARRIER && node.isReady()) {
-            node.replica.view(onView);
+            node.replica.view(read::onPromptView);
           } else {
-            node.replica.completeView(onView, refusal -> {});
+            node.replica.promptView(read::onPromptView, refusal -> {});
           }
         });
+  }
+
+  /** A read of every build. It is answered once the last build is. */
+  private final class Read {
+    private final Promises.Moment began = promises.now();
+    private final Bookmark bookmark = Bookmark.decode(position);
+    private final SimNode node;
+    private final Runnable onAnswer;
+    private int buildsLeft = Writers.BUILDS.size();
+
+    Read(SimNode node, Runnable onAnswer) {
+      this.node = node;
+      this.onAnswer = onAnswer;
+    }
+
+    void onPromptView(View view) {
+      for (Hash build : Writers.BUILDS) {
+        if (view.lags(build) && world.bug != Bug.READ_A_BUILD_THAT_LAGS) {
+          node.replica.completeView(build, later -> onView(build, later), refusal -> {});
+        } else {
+          onView(build, view);
+        }
+      }
+    }
+
+    private void onView(Hash build, View view) {
+      if (--buildsLeft == 0) {
+        answers++;
+        onAnswer.run();
+      }
+      if (build.equals(followed)) {
+        follow(node.store.shelf(), view, bookmark);
+      }
+      if (view.isComplete()
+          || !promises.sawOldDiskSince(began)
+          || world.bug == Bug.ABSENT_ON_AN_OLD_DISK) {
+        promises.checkFetch(began, build, node);
+        if (build.equals(followed)) {
+          promises.checkFeed(began, followed, sent);
+        }
+      }
+    }
   }
 
   private void follow(Shelf shelf, View view, Bookmark bookmark) {

@@ -49,6 +49,7 @@ final class SimService implements AutoCloseable {
             setup.sealer(),
             new ReplicaThread(oneThread(world), replica, node.store),
             task -> node.after(world.skewed(20), task),
+            task -> node.after(world.skewed(20), task),
             task -> node.after(world.skewed(80), task),
             new Storeroom(Quotas.STANDARD, setup.budgets(), spool),
             world::nowMs,
