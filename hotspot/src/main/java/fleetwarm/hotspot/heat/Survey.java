@@ -18,21 +18,32 @@ public final class Survey {
   /** Fewer samples would leave much of the hot code for cold. */
   private static final int LEAST_SAMPLES = 2000;
 
-  /** More would find nothing new, so the survey ends. */
-  private static final int MOST_SAMPLES = 32_000;
+  /**
+   * Code falls out of use as C2 inlines it in its callers, so a map is of the latest samples. After
+   * so many, all earlier ones count half, and there is a new map.
+   */
+  private static final int EPOCH_SAMPLES = 8000;
+
+  /** Code that has not been seen for so many is cold. So many without new code end the survey. */
+  private static final int RECENT_SAMPLES = 3 * EPOCH_SAMPLES;
 
   private static final class Method {
     final long name;
+    long seenAt = -RECENT_SAMPLES;
 
-    /** Those that were taken before it had code do not count against it. */
-    final int samplesBefore;
+    /** Of the samples since it has had code: those before this epoch, and the first in this one. */
+    int earlierSamples;
 
-    boolean isSeen;
+    long firstSample;
     int charges;
 
-    Method(long name, int samplesBefore) {
+    Method(long name, long firstSample) {
       this.name = name;
-      this.samplesBefore = samplesBefore;
+      this.firstSample = firstSample;
+    }
+
+    int samplesUpTo(long sample) {
+      return earlierSamples + (int) (sample - firstSample);
     }
   }
 
@@ -42,8 +53,9 @@ public final class Survey {
   private @Nullable Sampler sampler;
   private long tickNs = TICK_NS;
   private long nextTickNs = System.nanoTime();
-  private int samples;
-  private int samplesAtMap;
+  private long samples;
+  private long samplesAtMap;
+  private long samplesAtNewMethod;
 
   /** Hears of published code. The method goes by its name, as in a {@link HeatMap}. */
   public void add(int compileId, long name) {
@@ -52,18 +64,19 @@ public final class Survey {
       method = new Method(name, samples);
       byName.put(name, method);
       methods.add(method);
+      samplesAtNewMethod = samples;
     }
     byCompileId.put(compileId, method);
   }
 
   /** Returns how long it can wait for the next call. */
   public long work(long nowNs) {
-    if (methods.size() < LEAST_METHODS || samples >= MOST_SAMPLES) {
+    if (methods.size() < LEAST_METHODS || samples - samplesAtNewMethod >= RECENT_SAMPLES) {
       return Long.MAX_VALUE;
     }
     if (nowNs - nextTickNs >= 0) {
       sampler = sampler != null ? sampler : new Sampler();
-      int before = samples;
+      long before = samples;
       for (Sample sample : sampler.take()) {
         count(sample);
       }
@@ -74,19 +87,21 @@ public final class Survey {
   }
 
   /**
-   * Returns a map each time that the samples have doubled, and otherwise null.
+   * Returns a map each time that the samples have doubled or an epoch has passed, or else null.
    *
    * @param isLast whether any new sample is enough
    */
   public @Nullable HeatMap draw(boolean isLast) {
-    if (samples < Math.max(LEAST_SAMPLES, isLast ? samplesAtMap + 1 : 2 * samplesAtMap)) {
+    long due = samplesAtMap + (isLast ? 1 : Math.min(samplesAtMap, EPOCH_SAMPLES));
+    if (samples < Math.max(LEAST_SAMPLES, due)) {
       return null;
     }
     samplesAtMap = samples;
     HeatMap map = new HeatMap();
     for (Method method : methods) {
-      if (method.isSeen) {
-        map.add(method.name, HeatMap.WHOLE * method.charges / (samples - method.samplesBefore));
+      if (samples - method.seenAt < RECENT_SAMPLES) {
+        int share = HeatMap.WHOLE * method.charges / Math.max(1, method.samplesUpTo(samples));
+        map.add(method.name, Math.min(share, HeatMap.WHOLE));
       }
     }
     return map;
@@ -97,14 +112,23 @@ public final class Survey {
     samplesAtMap = 0;
   }
 
-  private void count(Sample sample) {
-    samples += sample.compileIds().length > 0 ? 1 : 0;
+  void count(Sample sample) {
+    if (sample.compileIds().length == 0) {
+      return;
+    }
+    samples++;
     for (int frame = 0; frame < sample.compileIds().length; frame++) {
       Method method = byCompileId.get(sample.compileIds()[frame]);
       if (method != null) {
-        method.isSeen = true;
+        method.seenAt = samples;
         method.charges += sample.charges(frame) ? 1 : 0;
       }
+    }
+    for (int i = 0; samples % EPOCH_SAMPLES == 0 && i < methods.size(); i++) {
+      Method method = methods.get(i);
+      method.earlierSamples = method.samplesUpTo(samples) / 2;
+      method.firstSample = samples;
+      method.charges /= 2;
     }
   }
 }
