@@ -2,8 +2,6 @@
 # A hot recursion that catches a failed cast overflows the stack in seeders and instances, at a depth that warm plain java handles.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-# With this option the launcher leaves stacks at their usual size. Twice that would hide the fault.
-jvm="$jvm -XX:ThreadStackSize=1024"
 compile classes "$here/Cells.java"
 seed -cp classes Cells numbers
 plain -cp classes Cells numbers

@@ -1,9 +1,8 @@
 #!/bin/sh
 # Shared code that is dropped at the top of a deep recursion leaves the descent to the interpreter, where plain java has C1's code.
+. "$(dirname "$0")/../../lib/usual-stacks.sh"
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-# With this option the launcher leaves stacks at their usual size. Twice that would hide the fault.
-jvm="$jvm -XX:ThreadStackSize=1024"
 compile classes "$here/Ledger.java"
 seed -cp classes Ledger 100000 1
 plain -cp classes Ledger 150 1

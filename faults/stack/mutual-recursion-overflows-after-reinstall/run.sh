@@ -2,8 +2,6 @@
 # In a recursion through two methods, dropped shared code is still put back, and a depth that plain java handles overflows the stack.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-# With this option the launcher leaves stacks at their usual size. Twice that would hide the fault.
-jvm="$jvm -XX:ThreadStackSize=1024"
 compile classes "$here/Ledger.java"
 seed -cp classes Ledger 1 100000
 plain -cp classes Ledger 1 150

@@ -1,8 +1,6 @@
 #!/bin/sh
 # A caught IllegalAccessError makes an instance drop all compiled code, so a deep request that it has just served overflows the stack.
 . "$(dirname "$0")/../../lib/common.sh"
-# With this option the launcher leaves stacks at their usual size. Twice that would hide the fault.
-jvm="$jvm -XX:ThreadStackSize=1024"
 compile classes --add-exports java.base/sun.nio.ch=ALL-UNNAMED "$here/Tree.java"
 seed -cp classes Tree none
 plain -cp classes Tree none

@@ -2,8 +2,6 @@
 # Shared code that has just been dropped is put back over C1's, and sends a deep recursion into the interpreter, where it overflows.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-# With this option the launcher leaves stacks at their usual size. Twice that would hide the fault.
-jvm="$jvm -XX:ThreadStackSize=1024"
 compile classes "$here/Ledger.java"
 seed -cp classes Ledger 1 100000
 plain -cp classes Ledger 1 150

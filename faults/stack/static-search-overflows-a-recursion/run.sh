@@ -4,8 +4,6 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 export=--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
-# With this option the launcher leaves stacks at their usual size. Twice that would hide the fault.
-jvm="$jvm -XX:ThreadStackSize=1024"
 compile classes "$export" --add-exports java.base/sun.nio.ch=ALL-UNNAMED "$here/Search.java" "$here/../probe-overflows-a-recursion/Tree.java"
 set -- "$export" -cp classes Search
 seed_public "$@" 200000 none

@@ -2,8 +2,6 @@
 # A seeder takes a hot recursive method's code away to compile it again, and deep requests overflow the stack meanwhile.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-# With this option the launcher leaves stacks at their usual size. Twice that would hide the fault.
-jvm="$jvm -XX:ThreadStackSize=1024"
 compile classes "$here/Fees.java"
 
 # both KIND
