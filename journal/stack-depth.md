@@ -45,3 +45,30 @@ makes up for a part of it.
 
 An entry names each class from which it folded a static, and an install adds the classes whose instructions the code has. `faults/claims/tripwire-misses-inlined-code` breaks both kinds
 through an inlined method of another class. A recursion within the discarded code still goes on in the interpreter, as [after a first trap](bugs/first-trap-overflows-a-recursion.md).
+
+## Doubled stacks
+
+**Problem.** The rule above was by far the largest refusal. In seeders of payments, documents and shop it turned away 29, 83 and 109 methods, with 7.8, 8.5 and 8.1% of the time in Java code
+(`perf` for 12 s after 170 s at full load, one seeder each). The instance's C2 then compiled them with hardly any inlining.
+
+| Option | Result |
+| --- | --- |
+| Prove that a call cannot recurse | Not built. Nearly every large method has a virtual call on some path. |
+| Check the depth at each entry, and leave deep calls to the interpreter | Not built. The frames above that depth still need room from somewhere, and the first deep request would run in the interpreter, where warm plain `java` has compiled code. |
+| Four times the stack | Not built. It would cover the last three frames in 10,000 methods. But a runaway recursion would touch 4 MB in each thread, and a stack of that size can get a huge page on an older kernel. |
+| Run `main` on a stack of ours | Not built. Native libraries ask the C library where the stack lies. |
+| Compile all of them again with less inlining | Not built for all, as these are the methods that gain most from inlining. |
+| **Twice the stack, and less inlining for what is still too large** | Chosen. |
+
+`heap.so` runs before the JVM has started a thread, and redirects the one call that sizes a stack. That leaves the main thread, which the `java` command makes first. That command reads only `-Xss`, and the JVM takes the last of `-Xss` and
+`-XX:ThreadStackSize`. So the launcher gives both. Where it cannot be the last to speak, it doubles nothing, and the claim `DoubledStacks` keeps large frames out.
+
+| Methods refused as `recursion` | payments | documents | shop |
+| --- | --- | --- | --- |
+| Before | 29 | 83 | 109 |
+| With doubled stacks | 1 | 0 | 2 |
+| With a second compile too, which calls the largest method of the deepest chain | 0 | 0 | 0 |
+
+**What it costs.** A recursion that needs between one and two stacks now finishes, where plain `java` throws. A runaway one touches twice the memory. Threads that native code starts keep their size.
+
+**Wrong guess.** I expected the cases on discarded code to need no change. They passed, but twice the stack would also have hidden their faults. Each now runs a second time with usual stacks.

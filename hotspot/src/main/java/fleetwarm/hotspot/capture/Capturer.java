@@ -124,8 +124,9 @@ public final class Capturer {
       }
     }
     boolean found = false;
-    for (Compilation.Parsed parsed : compilation.parsed()) {
-      found |= Profiles.forget(unnamed, parsed.method());
+    // C2 also reads the profiles of methods that it then does not inline.
+    for (VmMethod method : compilation.methods()) {
+      found |= Profiles.forget(unnamed, method);
     }
     return found;
   }

@@ -7,6 +7,7 @@ import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a recursion that the interpreter serves within the stack. A frame of C2's has room for all
@@ -35,11 +36,45 @@ final class Frames {
     if (words > 2L * least) {
       throw new Refusal(
           Reason.RECURSION,
-          "its frame has " + words + " words at a call where the interpreter needs " + least);
+          "its frame has " + words + " words at a call where the interpreter needs " + least,
+          cutDeepest(scopes));
     }
     if (words > least) {
       naming.claim(new DoubledStacks());
     }
+  }
+
+  /**
+   * A frame holds what is alive at its deepest call. So one of the methods that are inlined there
+   * is called from now on: the largest, as a call costs that one least. Tells whether there is one.
+   */
+  private static boolean cutDeepest(Scopes scopes) {
+    VmMethod cut = null;
+    int deepest = 0;
+    for (int row = 0; row < scopes.rows(); row++) {
+      List<VmMethod> methods = scopes.underWayAt(row);
+      VmMethod largest = largestInlined(methods);
+      if (largest != null && interpretedWords(methods) > deepest) {
+        deepest = interpretedWords(methods);
+        cut = largest;
+      }
+    }
+    if (cut != null) {
+      cut.addFlags(VmMethod.DONT_INLINE);
+    }
+    return cut != null;
+  }
+
+  private static @Nullable VmMethod largestInlined(List<VmMethod> underWay) {
+    VmMethod largest = null;
+    for (int i = 0; i < underWay.size() - 1; i++) {
+      VmMethod method = underWay.get(i);
+      if (!method.hasFlags(VmMethod.FORCE_INLINE)
+          && (largest == null || method.codeSize() > largest.codeSize())) {
+        largest = method;
+      }
+    }
+    return largest;
   }
 
   /** The least that the interpreter takes for these methods. */

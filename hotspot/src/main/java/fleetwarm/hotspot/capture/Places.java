@@ -26,10 +26,17 @@ public final class Places {
   /** What saves wide vectors at a safepoint. A VM that uses none itself has no such code. */
   static final Name WIDE_SAFEPOINT = findWideSafepoint();
 
+  /** These lie in a library of their own. The VM picks those for its processor, or has none. */
+  private static final List<String> SORTERS = List.of("array_sort", "array_partition");
+
   private final List<EntryPoint> entryPoints = new ArrayList<>();
   private final LongMap<Place> known = new LongMap<>();
 
   public Places() {
+    for (String label : SORTERS) {
+      long holder = Libjvm.symbol("_ZN12StubRoutines" + (label.length() + 1) + "_" + label + "E");
+      entryPoints.add(new EntryPoint(label, offsetOf(holder), false));
+    }
     for (String holder : List.of("_ZN11OptoRuntime", "_ZN13SharedRuntime")) {
       for (Symbol symbol : Symbols.startingWith(holder)) {
         String name = symbol.name();
@@ -59,6 +66,11 @@ public final class Places {
     return place;
   }
 
+  /** Only such an address is within a short call's reach in every process. */
+  static boolean isInCodeCache(long address) {
+    return address >= LOW && address < HIGH;
+  }
+
   private static Name findWideSafepoint() {
     String label = "_polling_page_vectors_safepoint_handler_blob";
     long holder = Libjvm.symbol("_ZN13SharedRuntime" + label.length() + label + "E");
@@ -69,13 +81,13 @@ public final class Places {
     if (Libjvm.contains(address)) {
       return new Place(new InLibrary(offsetOf(address)), address);
     }
-    if (address < LOW || address >= HIGH) {
-      return null;
-    }
     for (EntryPoint entry : entryPoints) {
-      if (entry.address() == address) {
+      if (address != 0 && entry.address() == address) {
         return new Place(entry, address);
       }
+    }
+    if (!isInCodeCache(address)) {
+      return null;
     }
     VmStubs.Stub stub = VmStubs.around(address);
     if (stub == null || !Libjvm.contains(stub.name()) || VmStubs.named(stub.name()) == null) {

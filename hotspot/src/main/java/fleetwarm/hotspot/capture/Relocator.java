@@ -8,7 +8,6 @@ import fleetwarm.hotspot.code.Patch;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.CopyEntry;
-import fleetwarm.hotspot.names.InLibrary;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.VmValue;
 import fleetwarm.hotspot.record.Compilation;
@@ -292,8 +291,7 @@ final class Relocator {
         self + (blob.isCallOrJump(at) ? hole + Integer.BYTES : blob.next(at)) + blob.i4(hole);
     if (!isInside(target)) {
       Place place = target == Raw.word(SLOW_COPY) ? framedCopy(at, target) : placeOf(target);
-      if (place.name() instanceof InLibrary
-          || (blob.isCallOrJump(at) && target != place.address())) {
+      if (!Places.isInCodeCache(target) || (blob.isCallOrJump(at) && target != place.address())) {
         throw new Refusal(
             Reason.ADDRESS, "it reaches " + place.name() + " in a way that holds only here");
       }

@@ -27,6 +27,7 @@ final class Wording {
                   + " ByteBuddy HibernateProxy HibernateInstantiator HibernateAccessOptimizer"
                   + " hibernate interceptor read write"
                   + " opentelemetryVirtualField VirtualFieldImpl VirtualFieldAccessor field set"
+                  + " ref WeakReference"
                   + " eventConfiguration startTime duration begin end commit shouldCommit isEnabled")
               .split(" "));
 

@@ -9,9 +9,12 @@ import fleetwarm.hotspot.machine.Raw;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import jdk.internal.loader.BootLoader;
 import org.jspecify.annotations.Nullable;
 
 /** A class loader, and what the VM has noted of it. It is never asked, nor kept alive. */
@@ -109,6 +112,9 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   /** The dynamic proxy class for exactly these interfaces, if this loader has defined it. */
   public @Nullable Class<?> proxyOf(Class<?>[] interfaces) {
     ClassLoader loader = get();
+    if (loader == null && isBuiltIn()) {
+      return bootProxyOf(interfaces);
+    }
     for (Class<?> type; loader != null && (type = classAt(loader, searched)) != null; searched++) {
       if (VmClass.isProxy(type)) {
         proxies.add(new WeakReference<>(type));
@@ -116,13 +122,30 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
     }
     for (int i = 0; i < proxies.size(); i++) {
       Class<?> type = proxies.get(i).get();
-      if (type != null
-          && VmClass.isInitialized(type)
-          && Arrays.equals(type.getInterfaces(), interfaces)) {
+      if (type != null && isProxyOf(type, interfaces)) {
         return type;
       }
     }
     return null;
+  }
+
+  /** The boot loader keeps no list of classes, but {@code Proxy} keeps their constructors there. */
+  private static @Nullable Class<?> bootProxyOf(Class<?>[] interfaces) {
+    Map<?, ?> kept = BootLoader.getClassLoaderValueMap();
+    for (Object key : kept.keySet()) { // The classes for its entries may not be loaded.
+      Class<?> type =
+          kept.get(key) instanceof Constructor<?> made ? made.getDeclaringClass() : null;
+      if (type != null && isProxyOf(type, interfaces)) {
+        return type;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isProxyOf(Class<?> type, Class<?>[] interfaces) {
+    return VmClass.isProxy(type)
+        && VmClass.isInitialized(type)
+        && Arrays.equals(type.getInterfaces(), interfaces);
   }
 
   private long lookUp(long procedure, @Nullable ClassLoader loader, String name) {
