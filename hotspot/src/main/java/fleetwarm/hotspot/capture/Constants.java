@@ -11,6 +11,7 @@ import fleetwarm.hotspot.claims.SameText;
 import fleetwarm.hotspot.names.ClassOf;
 import fleetwarm.hotspot.names.ElementOf;
 import fleetwarm.hotspot.names.FieldOf;
+import fleetwarm.hotspot.names.FormOf;
 import fleetwarm.hotspot.names.Literal;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.TargetOf;
@@ -113,11 +114,11 @@ final class Constants {
   void readStatics(Class<?> type) throws Refusal {
     Node node = nodeOf(type);
     if (node != null && node.path == null && !node.constant.reads.isEmpty()) {
-      node.path =
-          new Path(
-              naming.of(type),
-              Objects.requireNonNullElse(hiddenLevels.get(VmClass.addressOf(type)), Level.VALUE),
-              null);
+      Name name = naming.of(type);
+      // The JDK builds an accessor's handle from its member alone, as it does a call site's.
+      Level usual = name instanceof FormOf ? Level.LINKED : Level.VALUE;
+      Level level = Objects.requireNonNullElse(hiddenLevels.get(VmClass.addressOf(type)), usual);
+      node.path = new Path(name, level, null);
       unread.add(node);
       drain();
     }
@@ -400,7 +401,8 @@ final class Constants {
   }
 
   private void hide(@Nullable VmField culprit) throws Refusal {
-    if (culprit == null) {
+    // A form that had to load its own handle would be many times slower.
+    if (culprit == null || Origins.isLambdaForm(culprit.holder.mirror())) {
       isBeyondMending = true;
     } else if (culprit.isStatic()
         && !Origins.isOfTheJdk(culprit.holder.mirror())

@@ -2,11 +2,13 @@ package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.names.ClassName;
+import fleetwarm.hotspot.names.FormOf;
 import fleetwarm.hotspot.names.LambdaAt;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.ProxyOf;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.secrets.Provenance;
+import fleetwarm.hotspot.vm.Accessors;
 import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
@@ -25,7 +27,10 @@ final class Origins {
   /** In the name of each class that the JDK makes for a lambda. */
   private static final String LAMBDA = "$$Lambda";
 
-  /** For a lambda's class, the site is the routine that makes it, with no member of its own. */
+  /**
+   * For a lambda's or a form's class, the site is the routine that makes it, with no member of its
+   * own.
+   */
   private record Origin(VmClass type, @Nullable Name name, @Nullable Routine site) {}
 
   final Provenance provenance;
@@ -52,7 +57,7 @@ final class Origins {
     }
     Routine routine =
         origin.site != null
-            ? origin.site.lambda(origin.site.bci(), memberOf(method))
+            ? origin.site.at(origin.site.site(), memberOf(method))
             : Routine.of(method);
     return routine.toString().equals(String.valueOf(Routine.parse(routine.toString())))
         ? routine
@@ -106,7 +111,7 @@ final class Origins {
       return new Origin(type, null, null);
     }
     if (mirror.isHidden()) {
-      return lambda(type);
+      return isLambdaForm(mirror) ? form(type) : lambda(type);
     }
     if (VmClass.hasStableName(mirror)) {
       boolean found = loader.asked(mirror.getName().replace('.', '/')) == mirror;
@@ -137,6 +142,18 @@ final class Origins {
         && provenance.mayTravel(first);
   }
 
+  private Origin form(VmClass type) {
+    Accessors.Accessor accessor = new Accessors(vm).behind(type.mirror());
+    if (accessor == null || !(nameOf(accessor.holder()) instanceof ClassName holder)) {
+      return new Origin(type, null, null);
+    }
+    String loader = vm.classOf(accessor.holder()).loader().label;
+    return new Origin(
+        type,
+        new FormOf(holder, accessor.member(), accessor.way()),
+        new Routine(loader, accessor.holder().getName(), accessor.member(), accessor.way(), ""));
+  }
+
   private Origin lambda(VmClass type) {
     String name = type.mirror().getName();
     int end = name.lastIndexOf(LAMBDA);
@@ -149,7 +166,9 @@ final class Origins {
           if (appendix != null && type.refersTo(VmHandles.lambdaMadeBy(appendix))) {
             Routine method = Routine.of(holder.method(i));
             return new Origin(
-                type, new LambdaAt(method.name(), site.bci), method.lambda(site.bci, ""));
+                type,
+                new LambdaAt(method.name(), site.bci),
+                method.at(Integer.toString(site.bci), ""));
           }
         }
       }

@@ -22,6 +22,7 @@ final class Names {
   static final int VM_VALUE = 15;
   static final int ADAPTER = 16;
   static final int COPY_ENTRY = 17;
+  static final int FORM = 18;
 
   private Names() {}
 
@@ -51,6 +52,7 @@ final class Names {
       case VM_VALUE -> new VmValue(choice(VmValue.Kind.values(), in));
       case ADAPTER -> new Adapter(index(in), in.string());
       case COPY_ENTRY -> new CopyEntry();
+      case FORM -> FormOf.decode(in);
       default -> throw new MalformedException("there is no kind of name " + kind);
     };
   }

@@ -1,25 +1,27 @@
 package fleetwarm.hotspot.names;
 
+import fleetwarm.hotspot.vm.Accessors;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A method that can have entries, and the text that the cache files them under: {@code
- * shop.Cart.add(I)V in app}, or for a lambda's {@code shop.Cart.add(I)V @12 run()V in app}.
+ * shop.Cart.add(I)V in app}, or for a lambda's {@code shop.Cart.add(I)V @12 run()V in app}. That of
+ * a reflected member's form has one of {@link Accessors#WAYS} in place of the number.
  *
  * @param loader the label of the loader that defines the class
  * @param member the method's name and descriptor; for a lambda, those of the method with its site
- * @param bci the lambda's site, or -1
- * @param lambdaMember the name and descriptor of the lambda's own method, or ""
+ * @param site where in the member a lambda is made, the way to its form, or ""
+ * @param madeMember the name and descriptor of that lambda's or form's own method, or ""
  */
 public record Routine(
-    String loader, String className, String member, int bci, String lambdaMember) {
+    String loader, String className, String member, String site, String madeMember) {
   /** For a method of a class that has a name. */
   public static Routine of(VmMethod method) {
     VmClass holder = method.holder;
     String member = method.name() + method.descriptor();
-    return new Routine(holder.loader().label, holder.mirror().getName(), member, -1, "");
+    return new Routine(holder.loader().label, holder.mirror().getName(), member, "", "");
   }
 
   /** Null if the text is not that of a routine. */
@@ -32,24 +34,32 @@ public record Routine(
     }
     String loader = text.substring(in + " in ".length());
     Routine method =
-        new Routine(loader, words[0].substring(0, dot), words[0].substring(dot + 1), -1, "");
+        new Routine(loader, words[0].substring(0, dot), words[0].substring(dot + 1), "", "");
     if (words.length == 1) {
       return method;
     }
+    return words.length == 3
+            && words[1].startsWith("@")
+            && isSite(words[1].substring(1))
+            && words[2].contains("(")
+        ? method.at(words[1].substring(1), words[2])
+        : null;
+  }
+
+  private static boolean isSite(String text) {
+    if (Accessors.WAYS.contains(text)) {
+      return true;
+    }
     try {
-      return words.length == 3
-              && words[1].startsWith("@")
-              && !words[1].startsWith("@-")
-              && words[2].contains("(")
-          ? method.lambda(Integer.parseInt(words[1].substring(1)), words[2])
-          : null;
+      return !text.startsWith("-") && Integer.parseInt(text) >= 0;
     } catch (NumberFormatException e) {
-      return null;
+      return false;
     }
   }
 
-  public Routine lambda(int site, String itsMember) {
-    return new Routine(loader, className, member, site, itsMember);
+  /** A method of the class that is made at a site of this one's. */
+  public Routine at(String itsSite, String itsMember) {
+    return new Routine(loader, className, member, itsSite, itsMember);
   }
 
   /** The class that must be loaded before the routine can be. */
@@ -58,7 +68,11 @@ public record Routine(
   }
 
   public boolean isOfLambda() {
-    return bci >= 0;
+    return !site.isEmpty() && !isOfForm();
+  }
+
+  public boolean isOfForm() {
+    return site.indexOf('.') >= 0;
   }
 
   /** Its method in its {@link #anchor}; for a lambda, the one with its site. Null if it may go. */
@@ -70,8 +84,13 @@ public record Routine(
   }
 
   public Name name() {
+    if (isOfForm()) {
+      return methodOf(new FormOf(anchor(), member, site), madeMember);
+    }
     Name method = methodOf(anchor(), member);
-    return bci < 0 ? method : methodOf(new LambdaAt(method, bci), lambdaMember);
+    return isOfLambda()
+        ? methodOf(new LambdaAt(method, Integer.parseInt(site)), madeMember)
+        : method;
   }
 
   private static Name methodOf(Name holder, String member) {
@@ -84,7 +103,7 @@ public record Routine(
     return className
         + "."
         + member
-        + (bci < 0 ? "" : " @" + bci + " " + lambdaMember)
+        + (site.isEmpty() ? "" : " @" + site + " " + madeMember)
         + " in "
         + loader;
   }

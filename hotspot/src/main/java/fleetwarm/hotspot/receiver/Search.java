@@ -117,6 +117,10 @@ final class Search {
     VmClass type = world.classOf(ofClass.anchor());
     for (int number = last[0]; type != null && number != END; number = earlier[number]) {
       Routine routine = number == first ? ofClass : routine(number, sharing);
+      if (routine.isOfForm()) {
+        unmade.add(number); // Its member may be a field or abstract, and so count no calls.
+        continue;
+      }
       VmMethod method = routine.memberIn(type);
       if (method != null && routine.isOfLambda()) {
         makers.awaitCalls(method.id(), number, 1);

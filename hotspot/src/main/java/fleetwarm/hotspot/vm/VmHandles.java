@@ -44,6 +44,14 @@ public final class VmHandles {
     return targets;
   }
 
+  /** The class of the form that a busy handle has got for itself, or null if it has none. */
+  static @Nullable Class<?> ownFormOf(Object handle) {
+    Object form = reference(handle, FORM);
+    return reference(form, CUSTOMIZED) == handle
+        ? (Class<?>) reference(reference(reference(form, ENTRY), RESOLVED), HOLDER)
+        : null;
+  }
+
   public static boolean isMember(Object object) {
     return object.getClass() == MEMBER;
   }

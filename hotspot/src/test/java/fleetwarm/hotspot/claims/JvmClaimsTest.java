@@ -43,6 +43,7 @@ class JvmClaimsTest {
           new Identity(ITEMS, CART),
           new SameText(ITEMS, DIGEST),
           new SameText(ITEMS, older(-1)),
+          new DoubledStacks(),
           new CpuFeatures(-1, "AVX2"));
 
   private static ClaimedDigest older(long number) {

@@ -49,6 +49,9 @@ class NamesTest {
           new EntryPoint("new_instance", 16, true),
           new VmValue(VmValue.Kind.CARD_TABLE),
           new VmValue(VmValue.Kind.CLASS_BASE),
+          new CopyEntry(),
+          new FormOf(CART, "total()", "declaredFields.fieldAccessor.getter"),
+          new FormOf(CART, "total()", "declaredFields.fieldAccessor.setter"),
           new Adapter(1, "(I)V"),
           new Adapter(2, "(I)V"));
 

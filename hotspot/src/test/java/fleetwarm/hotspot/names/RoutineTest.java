@@ -13,6 +13,7 @@ class RoutineTest {
         "Main.<init>()V in app",
         "shop.Cart$Line.add(Ljava/lang/String;[I)V in boot",
         "shop.Cart.add(I)V @12 run()V in app",
+        "shop.Cart.total() @declaredFields.fieldAccessor.getter invoke(Ljava/lang/Object;)I in app",
         "shop.Cart.add(I)V in my.Loader of shop.Plug in"
       })
   void parse_thenToString_givesTheText(String text) {
@@ -30,6 +31,7 @@ class RoutineTest {
         "shop.Cart.add in app",
         "shop.Cart.add(I)V @12 in app",
         "shop.Cart.add(I)V @x run()V in app",
+        "shop.Cart.add(I)V @declaredFields.name.value run()V in app",
         "shop.Cart.add(I)V @-2 run()V in app",
         "shop.Cart.add(I)V @12 run in app"
       })
