@@ -12,6 +12,7 @@ from rig import JVM, Rig, broken, until  # noqa: E402
 KINDS = ("buy", "sell")
 TRAFFIC = ("", "buy slowly", "sell slowly", "buy", "sell", "spin")
 METHODS = 12
+CENSUS = os.path.join(os.path.dirname(__file__), "../../agent/agent-threads-start-jdk-classes/census.py")
 CHOSEN = "was chosen to seed"
 
 # It checks each answer against the first, which the interpreter gave.
@@ -70,7 +71,9 @@ class Fleet:
 
     def start(self, name: str, *options: str, jvm: tuple[str, ...] = ()) -> None:
         log = f"-Xlog:nmethod+install:file={name}.installs:none:filecount=0"
-        words = ["java", *options, "--stats", name + ".json", "--", *self.jvm, *jvm, log, "-cp", "mart", "Mart"]
+        classes = f"-Xlog:class+init,class+load:file={name}.classes:tid:filecount=0"
+        java = [*self.jvm, *jvm, log, classes, "-cp", "mart", "Mart"]
+        words = ["java", *options, "--stats", name + ".json", "--", *java]
         self.running[name] = self.rig.spawn(name, *words)
 
     def seeders(self, *names: str) -> list[str]:
@@ -97,6 +100,8 @@ class Fleet:
         self.running[name].send_signal(signal.SIGTERM)
         self.running.pop(name).wait()
         self.expect(f"{name} gave right answers", "WRONG" not in self.rig.log(name))
+        loaded = self.rig.run(CENSUS, name + ".classes", launcher=sys.executable)[1]
+        self.expect("and its agent's threads loaded no class of the JDK", not loaded, loaded)
         with open(f"{self.rig.work}/{name}.json") as file:
             return dict(json.load(file))
 

@@ -66,7 +66,10 @@ final class Comeback {
         return;
       }
       Fingerprint covered = build.withCoverage();
-      if (covered.get().equals(build.get())) {
+      boolean isSameBuild = covered.get().equals(build.get());
+      if (instance.exiting) {
+        return;
+      } else if (isSameBuild) {
         instance.log.println("fleetwarm: this instance was chosen to seed its build");
         options.startSeeding(instance.log);
         SharedCode.dropAll(); // It collects no profile.

@@ -94,6 +94,7 @@ final class JdkClasses {
       java.lang.Readable
       java.lang.ScopedValue
       java.lang.StringIndexOutOfBoundsException
+      java.lang.ThreadLocal
       java.lang.Throwable$WrappedPrintWriter
       java.lang.UnsupportedOperationException
       java.lang.classfile.constantpool.InterfaceMethodRefEntry

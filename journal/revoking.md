@@ -1,0 +1,31 @@
+# Revoking a build's code
+
+**Problem.** Only a restart took bad code out of an instance. `retire` empties the cache, but instances keep what they run, and a seeder publishes it again.
+
+**Decision.** A revocation is a note whose number is odd, as a pin is. So it is saved, replicated and recovered by the code that does that for entries, and a lift
+cannot be replayed into another cluster. Three things are new.
+
+| Where | What | Why not the obvious way |
+| --- | --- | --- |
+| Node | It looks the note up as each answer to a follower leaves, and sends a flag in place of the code. | The first sketch let the feed carry the note. But a pack is built ahead and ordered by hotness, so a new instance would install code before it came to the note. And ad5bf258's instances ignore unknown notes; now they are refused. |
+| Instance | The receiver ends, one pass over the code cache deoptimizes all that has the name of shared code, and a lift starts a new receiver. | Discarding routine by routine lets running frames finish, misses code that an earlier receiver installed, and leaves `Losses` to put it back. |
+| Command | It counts the polls that say "revoked" in the census. An instance says so only after the pass. | Acknowledgements as notes would be 4,000 saved writes. |
+
+An instance takes the revocation for lifted only on an answer that is complete. A partial pack may come from a disk that missed the note.
+
+## Retiring
+
+Notes go with their epoch, so a retire would have lifted a revocation unasked, and a running seeder would have published the same code. The first run of the case showed it.
+Now no retire takes a revoked build. To lift first and retire then would let the bad code in for a moment, so `--lift --purge` does both in one vote.
+
+## What it does not do
+
+- It is all or nothing for a build. One routine cannot be revoked.
+- A cut-off or frozen instance runs the code until it is back. The command cannot know how many are cut off.
+- The whole fleet goes back to the interpreter at the same moment. Spreading that out would break the 2 s.
+- The command first asks every node for its status, so a node that hangs delays the note by the tool's timeout.
+
+## Tests
+
+`faults/cluster/bad-code-stays-in-running-instances` follows the runbook with real JVMs that spin inside shared code, and reads the deoptimization from HotSpot's own trace.
+`RevokingTest` has the nodes' side, and `GateTest` the small runtime's.
