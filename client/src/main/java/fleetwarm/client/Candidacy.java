@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that carries a {@link Candidate}'s bids. It outlives the {@link CacheClient}, which an
+ * The thread that carries a {@link Bidder}'s bids. It outlives the {@link CacheClient}, which an
  * instance replaces when it becomes a seeder. Any thread may call it, and only {@link #close}
  * waits.
  */
@@ -36,7 +36,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
   private final Meters meters = new Meters();
   private final long startNs = System.nanoTime();
   private volatile @Nullable Thread thread;
-  private volatile @Nullable Candidate candidate;
+  private volatile @Nullable Bidder bidder;
   private volatile @Nullable Network network;
   private volatile boolean closed;
   private int silences;
@@ -56,28 +56,28 @@ public final class Candidacy implements Runnable, AutoCloseable {
   }
 
   public Stance stance() {
-    Candidate known = candidate;
+    Bidder known = bidder;
     return known == null ? Stance.STARTING : known.stance();
   }
 
-  /** See {@link Candidate#bar}. */
+  /** See {@link Bidder#bar}. */
   public int bar() {
-    Candidate known = candidate;
+    Bidder known = bidder;
     return known == null ? Casting.NO_REPORTS : known.bar();
   }
 
-  /** See {@link Candidate#reportLack}. */
+  /** See {@link Bidder#reportLack}. */
   public void reportLack(int methods) {
-    Candidate known = candidate;
+    Bidder known = bidder;
     if (known != null) {
       known.reportLack(methods, nowMs());
       LockSupport.unpark(thread);
     }
   }
 
-  /** See {@link Candidate#report}. */
+  /** See {@link Bidder#report}. */
   public void report(Stance stance, int unshared) {
-    Candidate known = candidate;
+    Bidder known = bidder;
     if (known != null) {
       known.report(stance, unshared, nowMs());
       LockSupport.unpark(thread);
@@ -95,10 +95,10 @@ public final class Candidacy implements Runnable, AutoCloseable {
     Network opened = new Network(known.addresses(), known.key(), new Resolver(), meters);
     List<Link> links = opened.newShuffledLinks();
     boolean maySeed = known.key().mayPublish();
-    Candidate own =
-        new Candidate(known.fingerprint(), known.cohort(), maySeed, Chance.RANDOM, delayMs);
+    Bidder own =
+        new Bidder(known.fingerprint(), known.cohort(), maySeed, Chance.RANDOM, delayMs);
     network = opened;
-    candidate = own;
+    bidder = own;
     while (!closed) {
       try {
         if (nowMs() < own.dueMs()) {
@@ -112,7 +112,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
     }
   }
 
-  private void speak(Candidate own, Network opened, List<Link> links) {
+  private void speak(Bidder own, Network opened, List<Link> links) {
     List<Casting> answers = new ArrayList<>();
     Bid bid = own.speak(nowMs());
     try {
@@ -163,7 +163,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
   public void close() {
     closed = true;
     report(Stance.QUIT, 0);
-    Candidate own = candidate;
+    Bidder own = bidder;
     Network opened = network;
     if (own == null || opened == null) {
       return;

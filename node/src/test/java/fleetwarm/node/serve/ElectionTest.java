@@ -26,19 +26,19 @@ class ElectionTest {
 
   private static void tell(SimElection sim, List<Instance> seeders, Stance stance, int unshared) {
     sim.hasCode = true;
-    seeders.forEach(seeder -> seeder.candidate.report(stance, unshared, sim.nowMs));
+    seeders.forEach(seeder -> seeder.bidder.report(stance, unshared, sim.nowMs));
     sim.run(5_000);
   }
 
   private static void lack(SimElection sim, List<Instance> instances, int methods) {
-    instances.forEach(instance -> instance.candidate.reportLack(methods, sim.nowMs));
+    instances.forEach(instance -> instance.bidder.reportLack(methods, sim.nowMs));
     sim.run(5_000);
   }
 
   private static List<Instance> later(SimElection sim, int count) {
     List<Instance> started = sim.start(count, true);
     sim.run(5_000);
-    return started.stream().filter(instance -> instance.candidate.isChosen()).toList();
+    return started.stream().filter(instance -> instance.bidder.isChosen()).toList();
   }
 
   @Test

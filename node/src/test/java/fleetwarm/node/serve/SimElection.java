@@ -1,6 +1,6 @@
 package fleetwarm.node.serve;
 
-import fleetwarm.client.Candidate;
+import fleetwarm.client.Bidder;
 import fleetwarm.protocol.Answer.Casting;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Request.Bid;
@@ -13,7 +13,7 @@ import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
-/** The real {@link Election}s of five nodes and real {@link Candidate}s, on a simulated network. */
+/** The real {@link Election}s of five nodes and real {@link Bidder}s, on a simulated network. */
 final class SimElection {
   static final int NODES = 5;
   static final int LOST = -1;
@@ -24,17 +24,17 @@ final class SimElection {
 
   /** One JVM, with what its candidacy's thread does. */
   final class Instance {
-    final Candidate candidate;
+    final Bidder bidder;
     boolean isCutOff;
     long chosenAtMs = -1;
 
     Instance(boolean maySeed) {
-      candidate = new Candidate(build, "", maySeed, new Random(random.nextLong()), nowMs);
+      bidder = new Bidder(build, "", maySeed, new Random(random.nextLong()), nowMs);
     }
 
     private void look() {
-      if (nowMs < candidate.dueMs()) {
-        after(Math.min(candidate.dueMs() - nowMs, 20 * LOOK_MS), this::look);
+      if (nowMs < bidder.dueMs()) {
+        after(Math.min(bidder.dueMs() - nowMs, 20 * LOOK_MS), this::look);
       } else {
         new Round(this).send();
       }
@@ -51,8 +51,8 @@ final class SimElection {
 
     Round(Instance instance) {
       this.instance = instance;
-      bid = instance.candidate.speak(nowMs);
-      isForAll = instance.candidate.isForAll();
+      bid = instance.bidder.speak(nowMs);
+      isForAll = instance.bidder.isForAll();
     }
 
     /** A bid for any one node goes on to the next after a silence, as in a race. */
@@ -62,7 +62,7 @@ final class SimElection {
         int node = (first + i) % NODES;
         after(isForAll ? 0 : 200L * i, () -> sendTo(node));
       }
-      after(instance.candidate.patienceMs(), this::end);
+      after(instance.bidder.patienceMs(), this::end);
     }
 
     private void sendTo(int node) {
@@ -100,8 +100,8 @@ final class SimElection {
     private void end() {
       if (!isOver) {
         isOver = true;
-        instance.candidate.hear(bid, answers, answers.size() == NODES, nowMs);
-        if (instance.chosenAtMs < 0 && instance.candidate.isChosen()) {
+        instance.bidder.hear(bid, answers, answers.size() == NODES, nowMs);
+        if (instance.chosenAtMs < 0 && instance.bidder.isChosen()) {
           instance.chosenAtMs = nowMs;
         }
         instance.look();
@@ -159,7 +159,7 @@ final class SimElection {
 
   /** All that have ever been chosen. */
   List<Instance> seeders() {
-    return instances.stream().filter(instance -> instance.candidate.isChosen()).toList();
+    return instances.stream().filter(instance -> instance.bidder.isChosen()).toList();
   }
 
   void run(long ms) {

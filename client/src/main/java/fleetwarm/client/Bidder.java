@@ -12,7 +12,7 @@ import java.util.Random;
  * An instance's side of the choice of seeders: what to say, to whom and when. Only a node's word
  * makes it a seeder. It is handed the time and does no I/O. Any thread may call it.
  */
-public final class Candidate {
+public final class Bidder {
   /** In place of a time. */
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -47,7 +47,7 @@ public final class Candidate {
   private int lastWords;
 
   /** It first speaks at {@code startMs}. */
-  public Candidate(Hash fingerprint, String cohort, boolean maySeed, Random random, long startMs) {
+  public Bidder(Hash fingerprint, String cohort, boolean maySeed, Random random, long startMs) {
     this.fingerprint = fingerprint;
     this.cohort = cohort;
     this.random = random;
