@@ -172,10 +172,13 @@ final class Follower implements Runnable {
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
   }
 
-  /** Nodes answer at once from now on, so it pauses. It hurries until it has told of its drop. */
+  /**
+   * Nodes may answer at once from now on, so it pauses. It hurries until it has told of its drop.
+   */
   private int heedRevocation() {
     inbox.revoked(true);
     endSideFeed();
+    emptyAnswers = 0; // No long poll, as a lift may bring nothing that would end it.
     connected = true;
     failures = 0;
     backoff.reset();

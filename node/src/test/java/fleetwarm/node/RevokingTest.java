@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +63,22 @@ class RevokingTest {
       lift();
       follower.awaitRoutine("new0");
       assertThat(follower.isRevoked).isFalse();
+    }
+  }
+
+  @Test
+  void revoke_aSecondTime_endsALongPoll() throws Exception {
+    admin.revoke(build());
+    lift();
+    try (TestInstance follower = new TestInstance(cluster).awaitBoot()) {
+      // The pack and the short polls come first.
+      await("a long poll", () -> follower.client.counters().requests() >= 4);
+      Thread.sleep(3L * Heartbeat.INTERVAL_MS);
+      long startNs = System.nanoTime();
+      admin.revoke(build());
+      await("the revocation", () -> follower.isRevoked);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+          .isLessThan(Duration.ofMillis(Heartbeat.LONGEST_WAIT_MS * 3L / 4));
     }
   }
 

@@ -11,12 +11,13 @@ import fleetwarm.protocol.Request.Follow;
 import fleetwarm.protocol.Scope;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Keeps a revoked build's code from its followers, and tells them why. A revocation is a note, so
- * it ends every held poll, and an answer that has all saved entries has it too. It is looked up as
- * each answer leaves: in the feed it would come after the code. Any thread may call it.
+ * an answer that has all saved entries knows of it. It is looked up as each answer or heartbeat
+ * leaves: in the feed it would come after the code. Any thread may call it.
  */
 final class Revocations {
   private record Reading(Holding build, boolean isRevoked) {}
@@ -60,6 +61,7 @@ final class Revocations {
   private final class Guarded implements Reply {
     private final Follow follow;
     private final Reply reply;
+    private final AtomicBoolean isEnded = new AtomicBoolean();
 
     Guarded(Follow follow, Reply reply) {
       this.follow = follow;
@@ -71,18 +73,34 @@ final class Revocations {
     public void answer(Answer answer) {
       boolean isCurrent =
           !(answer instanceof Answer.Refused refused) || refused.reason() == Answer.Reason.FULL;
-      boolean isRevoked = isCurrent && has(follow.fingerprint());
-      reply.answer(isRevoked ? Answer.Segments.revoked(follow.cursor()) : answer);
+      if (!(isCurrent && endIfRevoked()) && !isEnded.getAndSet(true)) {
+        reply.answer(answer);
+      }
     }
 
     @Override
     public void send(Answer.Segments head, Stretch stretch) {
-      if (has(follow.fingerprint())) {
+      if (endIfRevoked() || isEnded.getAndSet(true)) {
         stretch.release().run();
-        reply.answer(Answer.Segments.revoked(follow.cursor()));
       } else {
         reply.send(head, stretch);
       }
+    }
+
+    /** The feed may leave the note out, as it does a second one with the same text. */
+    @Override
+    public void heartbeat() {
+      if (!endIfRevoked() && !isEnded.get()) {
+        reply.heartbeat();
+      }
+    }
+
+    private boolean endIfRevoked() {
+      boolean isRevoked = has(follow.fingerprint());
+      if (isRevoked && !isEnded.getAndSet(true)) {
+        reply.answer(Answer.Segments.revoked(follow.cursor()));
+      }
+      return isRevoked;
     }
 
     @Override
@@ -102,7 +120,7 @@ final class Revocations {
 
     @Override
     public boolean isAbandoned() {
-      return reply.isAbandoned();
+      return isEnded.get() || reply.isAbandoned();
     }
 
     @Override
@@ -113,11 +131,6 @@ final class Revocations {
     @Override
     public <T> void listIn(Map<Object, T> open, T value) {
       reply.listIn(open, value);
-    }
-
-    @Override
-    public void heartbeat() {
-      reply.heartbeat();
     }
   }
 }
