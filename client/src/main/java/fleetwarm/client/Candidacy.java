@@ -95,8 +95,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
     Network opened = new Network(known.addresses(), known.key(), new Resolver(), meters);
     List<Link> links = opened.newShuffledLinks();
     boolean maySeed = known.key().mayPublish();
-    Bidder own =
-        new Bidder(known.fingerprint(), known.cohort(), maySeed, Chance.RANDOM, delayMs);
+    Bidder own = new Bidder(known.fingerprint(), known.cohort(), maySeed, Chance.RANDOM, delayMs);
     network = opened;
     bidder = own;
     while (!closed) {

@@ -19,6 +19,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Stance;
 import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ class ServiceKeysTest {
               new Request.FetchName(build, build),
               new Request.Report(build, "", List.of()),
               new Request.Nearest(build, Traits.NONE),
+              new Request.Bid(build, "", 1, Stance.WATCHING, 0),
               new Request.Publish(build, 0, List.of(), List.of()),
               new Request.Retire(Request.Retire.Step.ASK, build, 0, 0, 0, List.of()));
       assertThat(requests).hasSameSizeAs(Request.OfBuild.class.getPermittedSubclasses());

@@ -21,6 +21,7 @@ public final class ClientTransport implements Transport {
   private volatile boolean closed;
   private volatile boolean revoked;
   private volatile boolean expectsEntries = true;
+  private volatile @Nullable Division division;
   private @Nullable CacheClient client;
 
   /** The client's thread calls {@code config}, which may read the key and hash the build. */
@@ -102,6 +103,11 @@ public final class ClientTransport implements Transport {
   /** For a seeder, which is expected to find its build empty. */
   public void expectNoEntries() {
     expectsEntries = false;
+  }
+
+  /** Has a seeder's division hear of all entries. Call it before {@link #start}. */
+  public void tell(Division listener) {
+    division = listener;
   }
 
   @Override
@@ -209,6 +215,10 @@ public final class ClientTransport implements Transport {
 
     @Override
     public void received(List<Received> entries) {
+      Division listener = division;
+      for (int i = 0; listener != null && i < entries.size(); i++) {
+        listener.saw(entries.get(i).routine(), entries.get(i).hotness());
+      }
       inbox.deliver(ReceivedOffer.listOf(entries));
     }
 
@@ -219,6 +229,10 @@ public final class ClientTransport implements Transport {
 
     @Override
     public void booted() {
+      Division listener = division;
+      if (listener != null) {
+        listener.packEnds();
+      }
       inbox.packEnds();
     }
 

@@ -4,6 +4,7 @@ import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.memory.NativeMemory;
+import fleetwarm.sharing.ClientTransport;
 import fleetwarm.sharing.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,7 @@ final class Comeback {
   private void work(Options options, Fingerprint build, @Nullable Volunteer volunteer)
       throws InterruptedException {
     do {
-      Transport transport = monitor.connect(options, build, instance.log);
+      ClientTransport transport = monitor.connect(options, build, instance.log);
       Work work = new Work(instance, options, build, transport, memory, volunteer);
       started = transport;
       work.run(monitor, limit);

@@ -9,8 +9,9 @@ import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.protocol.Run;
+import fleetwarm.sharing.ClientTransport;
+import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Sharing;
-import fleetwarm.sharing.Transport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -25,7 +26,7 @@ final class Work implements Monitor.Source {
   private static final long REVOKED_PAUSE_NS = 500_000_000;
 
   private final Instance instance;
-  private final Transport transport;
+  private final ClientTransport transport;
   private final Role role;
   private final Runnable wake;
   private final boolean seeds;
@@ -35,7 +36,7 @@ final class Work implements Monitor.Source {
       Instance instance,
       Options options,
       Fingerprint build,
-      Transport transport,
+      ClientTransport transport,
       Memory memory,
       @Nullable Volunteer volunteer) {
     this.instance = instance;
@@ -48,12 +49,15 @@ final class Work implements Monitor.Source {
   }
 
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
+    Division division = new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
+    transport.tell(division);
     return new Seeder(
         new Seeder.Setup(
             instance.instrumentation,
             options.publicPatterns,
             build,
             options.evidence,
+            division,
             instance.java(),
             instance.log,
             new Unable()),

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread that takes each record from the tap, and makes an entry of it or steers C2. */
 final class Reader implements Runnable {
-  /** An entry, and HotSpot's number for its compile. */
-  record Finished(Entry entry, int compileId) {}
+  /** An entry, HotSpot's number for its compile, and whether a sweep for lukewarm code was on. */
+  record Finished(Entry entry, int compileId, boolean isLukewarm) {}
 
   private static final int IDLE_MS = 250;
   private static final int SWEEPING_MS = 50;
@@ -257,7 +257,9 @@ final class Reader implements Runnable {
     }
     try {
       if (schedule.hear(compilation)) {
-        withheld.add(new Finished(session.capturer.capture(compilation), compilation.id()));
+        Entry entry = session.capturer.capture(compilation);
+        boolean isLukewarm = schedule.stage() == Schedule.Stage.LUKEWARM;
+        withheld.add(new Finished(entry, compilation.id(), isLukewarm));
         refusals.shared(method.toString());
       }
     } catch (Refusal refusal) {

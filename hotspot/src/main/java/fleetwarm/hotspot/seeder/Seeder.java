@@ -12,6 +12,7 @@ import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.protocol.Run.State;
+import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
@@ -40,6 +41,7 @@ public final class Seeder implements Role {
       List<String> publicPatterns,
       Fingerprint build,
       Evidence evidence,
+      Division division,
       List<String> java,
       PrintStream log,
       Consumer<String> unable) {}
@@ -65,6 +67,7 @@ public final class Seeder implements Role {
   private final BitSet unsaved = new BitSet();
   private final BitSet published = new BitSet();
   private int serviceMethods;
+  private int leftToOthers;
   private boolean askedToDrain;
   private boolean hasLastMap;
   private boolean isSeeded;
@@ -138,6 +141,7 @@ public final class Seeder implements Role {
     setup.log.println("fleetwarm: the build was retired, so this seeder compiles its code again");
     reader.startsOver = true;
     published.clear();
+    setup.division.forget();
     serviceMethods = 0;
     unsaved.clear();
     survey.forgetMaps();
@@ -167,14 +171,22 @@ public final class Seeder implements Role {
 
   /** A pack starts with the hottest entries, and a boot needs first what was compiled first. */
   private void publish(Reader.Finished finished, long nowNs) {
-    int number = sharing.number(finished.entry().routine().toString());
-    int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
-    sharing.publish(
-        number, finished.entry(), grade, Integer.MAX_VALUE - finished.compileId(), nowNs);
+    String routine = finished.entry().routine().toString();
+    int number = sharing.number(routine);
+    if (published.get(number)
+        || sharing.bestGrade(number) == Grade.NONE
+        || setup.division.isWanted(routine, finished.isLukewarm())) {
+      int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
+      long hotness = setup.division.hotness(finished.compileId());
+      sharing.publish(number, finished.entry(), grade, hotness, nowNs);
+      setup.division.countPublished();
+      unsaved.set(number);
+    } else {
+      leftToOthers++;
+    }
     if (!published.get(number) && !finished.entry().routine().loader().equals(VmLoader.BOOT)) {
       serviceMethods++;
     }
-    unsaved.set(number);
     published.set(number);
     survey.add(finished.compileId(), finished.entry().image().symbols()[0]);
   }
@@ -309,6 +321,7 @@ public final class Seeder implements Role {
   public void addStatistics(Map<String, Number> statistics) {
     reader.refusals.addTo(statistics);
     statistics.put("compiled_locally", reader.compiles.get());
+    statistics.put("left_to_other_seeders", leftToOthers);
     statistics.put("capture_ms", reader.busyNs.get() / 1e6);
   }
 

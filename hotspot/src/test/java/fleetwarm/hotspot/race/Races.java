@@ -5,6 +5,7 @@ import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Draft;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.Evidence;
@@ -54,6 +55,7 @@ public final class Races {
                 List.of(),
                 new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true),
                 new Evidence(),
+                new Division("", /* divides= */ false),
                 List.of(),
                 System.err,
                 why -> fail(Thread.currentThread(), new IllegalStateException(why))),

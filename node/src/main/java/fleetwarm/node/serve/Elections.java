@@ -62,6 +62,11 @@ final class Elections {
       return;
     }
     isUnused = false;
+    if (bid.stance().isOfASeeder()) {
+      // In no queue, or a busy node would take its seeders for lost, and add to its load.
+      reply.answer(answer(bid, /* rank= */ 0));
+      return;
+    }
     shop.replica()
         .withReplica(
             replica -> {

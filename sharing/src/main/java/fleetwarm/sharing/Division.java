@@ -1,0 +1,78 @@
+package fleetwarm.sharing;
+
+import java.util.BitSet;
+
+/**
+ * Lets the seeders of a build divide their work, so that one too many costs the cache and its
+ * followers next to nothing. It remembers for which routines others have published, by hashes. Any
+ * thread may call it. See journal/choosing-seeders.md.
+ *
+ * <p>The feed does not say of which cohort an entry is, so the low bits of its hotness do.
+ */
+public final class Division {
+  /** A seeder's first entries always go out: they are its hottest, and a small service's all. */
+  static final int ALWAYS_PUBLISHED = 256;
+
+  private static final int TAG_BITS = 10;
+  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
+  private static final int LAST_PLACE = (Integer.MAX_VALUE >> TAG_BITS) - 1;
+  private static final int HASH_BITS = 20;
+
+  private final boolean divides;
+  private final int tag;
+  private final BitSet ofAnyCohort = new BitSet();
+
+  /** Only what has come since the pack. A seeder is there to improve on what came before it. */
+  private final BitSet ofThisCohort = new BitSet();
+
+  private boolean hasPack;
+  private int published;
+
+  /** Unless it {@code divides}, a seeder publishes all: somebody may wait for just its code. */
+  public Division(String cohort, boolean divides) {
+    this.divides = divides;
+    tag = hash(cohort) & TAG_MASK;
+  }
+
+  /** For an entry that is to stand at this place in a pack, from 0. It is below an int's limit. */
+  public long hotness(int place) {
+    return ((long) (LAST_PLACE - Math.min(place, LAST_PLACE)) << TAG_BITS) | tag;
+  }
+
+  /**
+   * Tells whether to publish the first code for a routine that has an entry already. Code for a
+   * method that hardly runs is as good in one cohort as in another.
+   */
+  public synchronized boolean isWanted(String routine, boolean isLukewarm) {
+    return published < ALWAYS_PUBLISHED
+        || !(isLukewarm ? ofAnyCohort : ofThisCohort).get(hash(routine));
+  }
+
+  /** Counts one of this seeder's own entries. */
+  public synchronized void countPublished() {
+    published++;
+  }
+
+  /** For a build that was retired. */
+  public synchronized void forget() {
+    ofAnyCohort.clear();
+    ofThisCohort.clear();
+  }
+
+  synchronized void saw(String routine, long hotness) {
+    if (divides) {
+      ofAnyCohort.set(hash(routine));
+      if (hasPack && (hotness & TAG_MASK) == tag) {
+        ofThisCohort.set(hash(routine));
+      }
+    }
+  }
+
+  synchronized void packEnds() {
+    hasPack = true;
+  }
+
+  private static int hash(String text) {
+    return (text.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - HASH_BITS);
+  }
+}

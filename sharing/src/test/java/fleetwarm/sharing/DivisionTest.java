@@ -1,0 +1,56 @@
+package fleetwarm.sharing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class DivisionTest {
+  private final Division own = pastItsFirstEntries(new Division("retail", /* divides= */ true));
+  private final long ofTwin = new Division("retail", /* divides= */ true).hotness(7);
+  private final long ofOtherMix = new Division("travel", /* divides= */ true).hotness(7);
+
+  private static Division pastItsFirstEntries(Division division) {
+    for (int i = 0; i < Division.ALWAYS_PUBLISHED; i++) {
+      division.countPublished();
+    }
+    return division;
+  }
+
+  @Test
+  void isWanted_hotCode_unlessItsOwnCohortHasPublishedSinceThePack() {
+    own.saw("old", ofTwin);
+    own.packEnds();
+    own.saw("twin's", ofTwin);
+    own.saw("other's", ofOtherMix);
+
+    assertThat(own.isWanted("twin's", /* isLukewarm= */ false)).isFalse();
+    assertThat(own.isWanted("other's", /* isLukewarm= */ false)).isTrue();
+    assertThat(own.isWanted("old", /* isLukewarm= */ false)).isTrue();
+  }
+
+  @Test
+  void isWanted_lukewarmCode_unlessAnybodyHasPublishedSinceTheRetire() {
+    own.saw("old", ofOtherMix);
+    assertThat(own.isWanted("old", /* isLukewarm= */ true)).isFalse();
+    own.forget();
+    assertThat(own.isWanted("old", /* isLukewarm= */ true)).isTrue();
+  }
+
+  @Test
+  void isWanted_firstEntriesOrASeederByHand_always() {
+    Division young = new Division("retail", /* divides= */ true);
+    Division byHand = pastItsFirstEntries(new Division("retail", /* divides= */ false));
+    young.saw("a", ofTwin);
+    byHand.saw("a", ofTwin);
+
+    assertThat(young.isWanted("a", /* isLukewarm= */ true)).isTrue();
+    assertThat(byHand.isWanted("a", /* isLukewarm= */ true)).isTrue();
+  }
+
+  @Test
+  void hotness_anyCohort_keepsTheOrderOfPlaces() {
+    assertThat(own.hotness(0)).isLessThan(Integer.MAX_VALUE);
+    assertThat(ofOtherMix).isStrictlyBetween(own.hotness(8), own.hotness(6));
+    assertThat(own.hotness(Integer.MAX_VALUE)).isNotNegative();
+  }
+}
