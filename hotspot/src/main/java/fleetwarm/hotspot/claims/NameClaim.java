@@ -10,7 +10,11 @@ import fleetwarm.hotspot.vm.Redefined;
 
 /** A claim about what a name stands for. It waits until there is such a thing. */
 public abstract class NameClaim extends Claim<World> {
+  /** Most claims that do not hold after so many checks wait for seconds, or for good. */
+  private static final int EAGER_CHECKS = 6;
+
   final Name subject;
+  private int checks;
 
   NameClaim(Name subject) {
     this.subject = subject;
@@ -29,7 +33,8 @@ public abstract class NameClaim extends Claim<World> {
   public final Verdict check(World world, Watch watch) {
     Verdict verdict = verdictIn(world);
     if (verdict == Verdict.NOT_YET) {
-      watch.on(world.progress);
+      checks = Math.min(checks + 1, EAGER_CHECKS);
+      watch.on(checks < EAGER_CHECKS ? world.progress : world.slowProgress);
     }
     return verdict;
   }

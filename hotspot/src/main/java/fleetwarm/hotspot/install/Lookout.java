@@ -24,7 +24,7 @@ abstract class Lookout {
   private static final int ROW = 24;
 
   /** So often it tests all rows, for the events that no hook has heard. */
-  private static final long SWEEP_NS = 500_000_000;
+  private static final long SWEEP_NS = 2_000_000_000;
 
   /** The time of the last look, in a form that the procedure can take. */
   private final long[] since = new long[1];

@@ -31,6 +31,9 @@ public final class World {
   /** The VM tells nobody when a class is loaded or a call linked, so its owner polls with this. */
   public final Fact progress = new Fact();
 
+  /** The same for claims that have waited for long, which it polls less often. */
+  public final Fact slowProgress = new Fact();
+
   public final Vm vm;
   private final LongMap<Object> bindings = new LongMap<>();
 

@@ -39,6 +39,8 @@ import java.util.Set;
 public final class Receiver implements Role, Observer<World> {
   private static final int RECHECK_SHARE = 30;
   private static final long LONGEST_RECHECK_NS = 50_000_000;
+  private static final int SLOW_RECHECK_SHARE = 400;
+  private static final long LONGEST_SLOW_RECHECK_NS = 200_000_000;
 
   /** New loaders are rare, and the search for them passes one for each form of a method handle. */
   private static final long SURVEY_NS = 30_000_000;
@@ -73,6 +75,7 @@ public final class Receiver implements Role, Observer<World> {
   private int looks;
   private int arrivals;
   private long nextRecheckNs = System.nanoTime();
+  private long nextSlowRecheckNs = nextRecheckNs;
   private long nextSurveyNs = nextRecheckNs;
   private long installsBraked;
   private long installsSeen;
@@ -153,6 +156,11 @@ public final class Receiver implements Role, Observer<World> {
       world.progress.changed();
       long endNs = System.nanoTime();
       nextRecheckNs = endNs + Math.min(RECHECK_SHARE * (endNs - startNs), LONGEST_RECHECK_NS);
+      if (startNs - nextSlowRecheckNs >= 0) {
+        world.slowProgress.changed();
+        long tookNs = System.nanoTime() - endNs;
+        nextSlowRecheckNs = endNs + Math.min(SLOW_RECHECK_SHARE * tookNs, LONGEST_SLOW_RECHECK_NS);
+      }
       drain();
     }
   }

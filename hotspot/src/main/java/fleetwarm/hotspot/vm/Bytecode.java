@@ -143,7 +143,8 @@ public final class Bytecode {
   public Hash digest() {
     VmPool pool = method.holder.pool;
     int numbers = VmClass.hasStableName(method.holder.mirror()) ? -1 : 0;
-    Transcript out = new Transcript().number(Raw.i4(body + FLAGS)).number(bytes.length);
+    Transcript out = method.holder.vm.transcript.begin();
+    out.number(Raw.i4(body + FLAGS)).number(bytes.length);
     out.number((long) Raw.u2(body + MAX_STACK) << 16 | Raw.u2(body + MAX_LOCALS));
     for (int at = 0, end; at < bytes.length; at = end) {
       end = next(at);

@@ -34,7 +34,12 @@ final class Shapes {
   static Hash of(VmClass type) {
     Class<?> mirror = type.mirror();
     long klass = type.klass;
-    Transcript out = new Transcript().bytes(type.loader().labelBytes);
+    List<VmClass> supertypes = type.supertypes();
+    Hash[] inherited = new Hash[supertypes.size()];
+    for (int i = 0; i < inherited.length; i++) {
+      inherited[i] = supertypes.get(i).shape(); // First, as it uses the transcript too.
+    }
+    Transcript out = type.vm.transcript.begin().bytes(type.loader().labelBytes);
     if (VmClass.hasStableName(mirror)) {
       String module = mirror.getModule().getName();
       out.symbol(Raw.word(klass + VmClass.NAME));
@@ -54,9 +59,8 @@ final class Shapes {
     for (int i = 0; i < fields.size(); i++) {
       fields.get(i).write(out);
     }
-    List<VmClass> supertypes = type.supertypes();
-    for (int i = 0; i < supertypes.size(); i++) {
-      out.bytes(supertypes.get(i).shape().bytes());
+    for (Hash shape : inherited) {
+      out.bytes(shape.bytes());
     }
     return out.hash();
   }

@@ -2,14 +2,25 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Hash;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * What a claim's SHA-256 is taken of. It is written in whole words, which is quick in a cold JVM.
  */
 final class Transcript {
-  private byte[] bytes = new byte[512];
+  private static final byte[] NO_HEAD = {};
+  private static final int FIRST_BYTES = 512;
+  private static final int MOST_KEPT_BYTES = 32 << 10;
+
+  private byte[] bytes = new byte[FIRST_BYTES];
   private int size;
+
+  /** Forgets what was written. A start would otherwise leave tens of megabytes of garbage. */
+  Transcript begin() {
+    size = 0;
+    return this;
+  }
 
   Transcript number(long value) {
     if (size == bytes.length) {
@@ -46,6 +57,8 @@ final class Transcript {
   }
 
   Hash hash() {
-    return Hash.of(Arrays.copyOf(bytes, size));
+    Hash hash = Hash.of(NO_HEAD, ByteBuffer.wrap(bytes, 0, size));
+    bytes = bytes.length <= MOST_KEPT_BYTES ? bytes : new byte[FIRST_BYTES];
+    return hash;
   }
 }

@@ -18,6 +18,9 @@ public final class Vm {
   private final LongMap<VmClass> classes = new LongMap<>();
   private final Pins pins = new Pins();
 
+  /** For one digest at a time. */
+  final Transcript transcript = new Transcript();
+
   /** Counts the releases. A class that was pinned before the last one is so no longer. */
   int round = 1;
 
