@@ -26,5 +26,10 @@ keys:
   # Needed for those: an image that you trust, whose entry point is kubectl. It never sees the fleet key.
   kubectlImage: ""
 
+expiry:
+  # The text for "fleetwarm expire --policy". While it is empty, nothing expires.
+  policy: ""
+  schedule: "@hourly"
+
 # Whether a pod can opt in with an annotation, where Kubernetes has MutatingAdmissionPolicy.
 annotation: true

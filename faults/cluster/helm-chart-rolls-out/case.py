@@ -133,6 +133,14 @@ def roll_out():
     eventually("the second pod runs the first's code", has_code)
 
 
+def expire():
+    (work / "values.yaml").write_text("expiry:\n  policy: |\n    shop unused-for 1s\n    pay never\n")
+    api.must(f"helm upgrade fleetwarm -n fleetwarm --reuse-values -f {work}/values.yaml", chart)
+    api.must("kubectl create job now -n fleetwarm --from=cronjob/fleetwarm-expiry")
+    job = kubelet.start(api.pods("fleetwarm", "now-")[0])
+    assert job.process.wait() == 0 and "names 'pay'" in job.output() and "no build has expired" in job.output()
+
+
 os.umask(0o022)
 run("mount", "-t", "tmpfs", "none", work)
 network = Network()
@@ -144,6 +152,7 @@ try:
     install()
     check_opting_in()
     roll_out()
+    expire()
 except Exception as failure:
     print(f"failed: {failure}")
     for box in kubelet.boxes:
