@@ -71,9 +71,15 @@ public final class Seeder {
 
   /** The outcome's curve ends when the build was seeded. */
   public Outcome await(Duration limit) throws IOException, InterruptedException {
-    String problem = serve(limit);
-    problem = problem.isEmpty() ? tool("vouch") : problem;
-    problem = problem.isEmpty() ? tool("await", "--timeout", SAVING_LIMIT) : problem;
+    String problem;
+    if (tool("vouch", "--help").isEmpty()) {
+      problem = serve(limit);
+      problem = problem.isEmpty() ? tool("vouch") : problem;
+      problem = problem.isEmpty() ? tool("await", "--timeout", SAVING_LIMIT) : problem;
+    } else {
+      // In a version without that command, the seeder judges its traffic itself.
+      problem = tool("await", "--timeout", limit.toSeconds() + "s");
+    }
     Outcome outcome = seeder.terminate().orThrow();
     if (!problem.isEmpty()) {
       throw new LabException("the build is not seeded: " + problem + seeder.messages());
