@@ -1,28 +1,31 @@
 package fleetwarm.hotspot.seeder;
 
 /**
- * When C2 may have the next few methods that the seeder itself does not need. They get the
- * processor time that the service leaves, and a thirtieth of the time if it leaves none.
+ * When C2 may have the next few methods that the seeder itself does not need. It pauses after each
+ * batch, the longer the busier the service is, so that it takes a thirtieth of a busy one's time.
  */
 final class Pace {
-  private static final int WHEN_BUSY = 30;
-
   /** The use of the processors is judged over so long. */
   static final long WINDOW_NS = 100_000_000;
 
-  private static final double SPARE_CORES = 0.25;
+  /** The longest pause, in times that the batch before it took. */
+  private static final int WHEN_BUSY = 30;
+
+  /** Shares of the cores. A service that gets only the second may have neighbours on them. */
+  private static final double CALM = 0.3;
+
+  private static final double BUSY = 0.6;
 
   private final int cores;
   private boolean isWorking;
+  private long batchNs;
   private long sinceNs;
   private long cpuSinceNs;
-  private long dueNs;
 
   Pace(int cores, long nowNs, long cpuNs) {
     this.cores = cores;
     sinceNs = nowNs;
     cpuSinceNs = cpuNs;
-    dueNs = nowNs;
   }
 
   /**
@@ -33,15 +36,18 @@ final class Pace {
   boolean allows(long nowNs, long cpuNs) {
     long tookNs = nowNs - sinceNs;
     if (isWorking) {
-      dueNs = nowNs + WHEN_BUSY * tookNs;
-      isWorking = false;
-    } else if (tookNs >= WINDOW_NS) {
-      isWorking = nowNs - dueNs >= 0 || cpuNs - cpuSinceNs < (cores - SPARE_CORES) * tookNs;
-    } else {
+      batchNs = tookNs;
+    } else if (tookNs < Math.max(WINDOW_NS, batchNs * pauseAt(cpuNs - cpuSinceNs, tookNs))) {
       return false;
     }
+    isWorking = !isWorking;
     sinceNs = nowNs;
     cpuSinceNs = cpuNs;
     return isWorking;
+  }
+
+  private double pauseAt(long cpuNs, long tookNs) {
+    double use = (double) cpuNs / Math.max(1, cores * tookNs);
+    return WHEN_BUSY * Math.clamp((use - CALM) / (BUSY - CALM), 0, 1);
   }
 }

@@ -7,12 +7,12 @@ import org.junit.jupiter.api.Test;
 class PaceTest {
   @Test
   void allows_spareTime_givesC2HalfOfIt() {
-    assertThat(batchesIn(620, 2, 1.0)).isEqualTo(310);
+    assertThat(batchesIn(620, 2, 0.5)).isEqualTo(310);
   }
 
   @Test
   void allows_noSpareTime_givesC2AThirtieth() {
-    assertThat(batchesIn(620, 2, 1.9)).isEqualTo(20);
+    assertThat(batchesIn(620, 2, 1.4)).isEqualTo(20);
   }
 
   /** Each batch takes one step. */
