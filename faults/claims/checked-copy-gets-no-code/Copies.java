@@ -31,8 +31,14 @@ public class Copies {
   }
 
   public static void main(String[] args) throws Exception {
-    for (int i = 0, calls = Integer.parseInt(args[0]); i < calls; i++) {
-      answer(i % 3, i > 100 && i % 99 == 0);
+    // A seeder goes on until it gets some input.
+    boolean seeds = args[0].equals("seed");
+    for (int i = 0; i < 30 || (seeds && (i % 1000 != 0 || System.in.available() == 0)); i++) {
+      answer(i % 3, i > 100 && i / 3 % 33 == 0);
+      if (i == 99_000) {
+        i = 1000;
+        Thread.sleep(50);
+      }
     }
     System.in.read();
     // Often enough for the JVM to give arraycopy code of its own, with collections in between.
