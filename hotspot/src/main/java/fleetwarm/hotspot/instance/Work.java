@@ -57,6 +57,7 @@ final class Work implements Monitor.Source {
             options.publicPatterns,
             build,
             options.evidence,
+            !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
             division,
             instance.java(),
             instance.log,

@@ -5,6 +5,7 @@ import fleetwarm.hotspot.seeder.Settling.Phase;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.wire.Linux;
 import java.io.PrintStream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a census of the profiles now and then, and holds C2 until they have settled. */
 final class Profiling implements AutoCloseable {
@@ -19,7 +20,7 @@ final class Profiling implements AutoCloseable {
 
   private final Thresholds thresholds = new Thresholds();
   private final Settling settling = new Settling(Runtime.getRuntime().availableProcessors());
-  private final PrintStream log;
+  private final @Nullable PrintStream log;
   private final long metaspaceLimit;
   private Phase phase;
   private boolean isOver;
@@ -28,7 +29,8 @@ final class Profiling implements AutoCloseable {
   private long work;
   private long nextNs = System.nanoTime();
 
-  Profiling(PrintStream log) {
+  /** An operator who is to vouch should hear when it is too early for that. */
+  Profiling(@Nullable PrintStream log) {
     this.log = log;
     metaspaceLimit = VmFlags.isGiven("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     Thresholds.profileFromTheFirstCall();
@@ -80,10 +82,16 @@ final class Profiling implements AutoCloseable {
     phase = next;
     if (next == Phase.PROFILING && before != Phase.PROFILING) {
       thresholds.hold(true);
-      log.println("fleetwarm: this seeder is profiling the service, and C2 waits for that");
+      tell("fleetwarm: this seeder is profiling the service, and C2 waits for that");
     } else if (next != Phase.PROFILING && before == Phase.PROFILING) {
       thresholds.hold(false);
-      log.println("fleetwarm: this seeder's profiles have settled, and C2 compiles them");
+      tell("fleetwarm: this seeder's profiles have settled, and C2 compiles them");
+    }
+  }
+
+  private void tell(String line) {
+    if (log != null) {
+      log.println(line);
     }
   }
 

@@ -109,7 +109,7 @@ final class Reader implements Runnable {
       setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
       return;
     }
-    try (Profiling profiling = new Profiling(setup.log());
+    try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null);
         Tap tap = new Tap()) {
       opened = tap;
       Receivers.install();

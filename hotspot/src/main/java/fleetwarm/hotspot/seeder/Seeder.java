@@ -33,6 +33,7 @@ public final class Seeder implements Role {
   /**
    * How a seeder is set up.
    *
+   * @param awaitsOperator whether it has a name, and no evidence but the operator's word
    * @param java a command that runs a class of ours, but for its name
    * @param unable is told why the seeder can publish nothing more, on any thread
    */
@@ -41,6 +42,7 @@ public final class Seeder implements Role {
       List<String> publicPatterns,
       Fingerprint build,
       Evidence evidence,
+      boolean awaitsOperator,
       Division division,
       List<String> java,
       PrintStream log,

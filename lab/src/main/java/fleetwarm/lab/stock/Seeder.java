@@ -59,12 +59,6 @@ public final class Seeder {
     return new Seeder(jvm, work, cache, options).await(limit);
   }
 
-  /** Tells whether a line of a seeder's is one of the two that report no trouble. */
-  public static boolean tellsOfItsWait(String line) {
-    return line.startsWith("fleetwarm: this seeder")
-        && (line.contains(HOLDS_BACK) || line.contains(LETS_GO));
-  }
-
   public Instance instance() {
     return seeder;
   }

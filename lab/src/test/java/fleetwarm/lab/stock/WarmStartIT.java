@@ -169,8 +169,7 @@ final class WarmStartIT {
     // On a slow machine it has saved that many before Spring has booted.
     await(seeder, () -> seeder.answers() > 0 && cache.entries() >= SEEDED_ENTRIES);
     seeder.terminate().orThrow();
-    assertThat(seeder.messages().lines().filter(line -> !Seeder.tellsOfItsWait(line)))
-        .noneMatch(line -> line.contains("fleetwarm:"));
+    assertThat(seeder.messages()).doesNotContain("fleetwarm:");
   }
 
   private Run run(Checked work, String collector, int installs) throws Exception {

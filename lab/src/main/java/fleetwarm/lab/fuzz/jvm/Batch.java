@@ -11,7 +11,6 @@ import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.stock.Jdk;
-import fleetwarm.lab.stock.Seeder;
 import fleetwarm.lab.support.Folders;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
@@ -101,9 +100,7 @@ public final class Batch {
       return fault(role, "it does not end");
     }
     for (String line : Files.readAllLines(file(role, LOG), ISO_8859_1)) {
-      if (role == Role.SEEDER && Seeder.tellsOfItsWait(line)) {
-        counts.merge("seeder_waits_begun_or_ended", 1L, Long::sum);
-      } else if (line.startsWith("fleetwarm:")) {
+      if (line.startsWith("fleetwarm:")) {
         fault(role, line);
       }
     }
