@@ -24,7 +24,9 @@ def trial(r, c, prefix, used):
         return bool(found)
 
     reader, writer = full_pipe()
-    retire = spawn(r.cli, "retire", "--cache", r.cache(), "--key-file", r.key, "--one-service", "--keep-last", 1, stdout=writer)
+    retire = spawn(
+        r.cli, "retire", "--cache", r.cache(), "--key-file", r.key, "--one-service", "--keep-last", 1, stdout=writer
+    )
     os.close(writer)
     while holds(1):
         assert retire.poll() is None
