@@ -55,6 +55,7 @@ public final class Races {
                 List.of(),
                 new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true),
                 new Evidence(),
+                /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
                 List.of(),
                 System.err,
