@@ -202,16 +202,15 @@ final class Channel {
     if (!working && latest != null) {
       working = true;
       if (shop.nowMs() < bulkyUntilMs) {
-        shop.room().countBulky(1, shop.nowMs());
-        shop.bulk().execute(this::workInBulk);
+        long sinceMs = shop.nowMs();
+shop.bulk().execute(() -> workInBulk(sinceMs));
       } else {
         shop.workers().execute(this::work);
       }
     }
   }
 
-  private void workInBulk() {
-    shop.room().countBulky(-1, shop.nowMs());
+  private void workInBulk(long sinceMs) { shop.room().noteWait(sinceMs, shop.nowMs());
     work();
   }
 

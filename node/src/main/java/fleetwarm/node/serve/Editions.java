@@ -26,6 +26,14 @@ final class Editions {
 
   private static final long JOINABLE_BYTES = 1 << 20;
 
+  /** A need of more records is dear to write, so followers with nearly the same one share it. */
+  private static final int FEW_RECORDS = 64;
+
+  private static final int COUNTED_RECORDS = 16_384;
+
+  /** Such an edition is the last to make way for so long, as its readers may be asking elsewhere. */
+  private static final long DEAR_MS = 15_000;
+
   private static final class Side {
     final Edition edition;
     final long sinceMs;
@@ -37,11 +45,6 @@ final class Editions {
       usedAtMs = nowMs;
     }
   }
-
-  /** Of those that are being downloaded the youngest, so that a slow reader gets to an end. */
-  private static final Comparator<Side> FIRST_TO_GO =
-      Comparator.comparing((Side side) -> side.edition.isDownloaded())
-          .thenComparingLong(side -> side.edition.isDownloaded() ? -side.sinceMs : side.usedAtMs);
 
   private final Workshop shop;
   private final BuildId build;
@@ -98,9 +101,20 @@ final class Editions {
    * An edition without a pack that meets the need; null while all places are taken by editions that
    * others are waiting for.
    */
-  @Nullable Edition meeting(Need need) {
+  @Nullable Edition meeting(Need need, long end) {
     Edition joined = use(side -> isJoinable(side, need));
-    return joined != null ? joined : addSide(new Edition(shop, build, need));
+    if (joined != null) {
+      return joined;
+    }
+    int records = shop.shelf().sequences(build, need.after(), end, COUNTED_RECORDS).size();
+    if (records <= FEW_RECORDS || 2 * need.gaps().size() > records) {
+      return addSide(new Edition(shop, build, need));
+    }
+    // Reading up to twice as much costs a follower less than waiting for an edition of its own.
+    long span = end - need.after();
+    joined = use(side -> !side.edition.hasPack && side.edition.meets(need) && side.edition.from >= need.after() - span);
+    Need wider = Need.allAfter(Math.max(0, need.after() - span / 4));
+    return joined != null ? joined : addSide(new Edition(shop, build, wider));
   }
 
   private boolean isJoinable(Side side, Need need) {
@@ -127,7 +141,7 @@ final class Editions {
     if (sides.size() == MAX_SIDE_EDITIONS) {
       sides.stream()
           .filter(side -> side.edition.state().isWhole())
-          .min(FIRST_TO_GO)
+          .min(firstToGo())
           .ifPresent(side -> side.edition.close());
       sides.removeIf(side -> side.edition.isClosed());
     }
@@ -136,6 +150,14 @@ final class Editions {
     }
     sides.add(new Side(edition, shop.nowMs()));
     return edition;
+  }
+
+  /** Of those that are being downloaded the youngest, so that a slow reader gets to an end. */
+  private Comparator<Side> firstToGo() {
+    long dearSinceMs = shop.nowMs() - DEAR_MS;
+    return Comparator.comparing((Side side) -> side.edition.isDownloaded())
+        .thenComparing(side -> !side.edition.isDownloaded() && !side.edition.hasPack && side.edition.bytes() > JOINABLE_BYTES && side.sinceMs > dearSinceMs)
+        .thenComparingLong(side -> side.edition.isDownloaded() ? -side.sinceMs : side.usedAtMs);
   }
 
   List<Edition> all() {

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The memory and the disk that all channels share. Any thread may use it. */
 public final class Storeroom {
-  private static final int CONGESTED_CHANNELS = 8;
+  private static final long LONG_WAIT_MS = 100;
 
   private static final long CONGESTED_MS = 3_000;
 
@@ -16,7 +16,7 @@ public final class Storeroom {
   final Tables tables;
   final Permits permits;
 
-  private final AtomicInteger bulkyWaiting = new AtomicInteger();
+  
   private volatile long congestedUntilMs = Long.MIN_VALUE;
 
   public Storeroom(Quotas quotas, Budgets budgets, Spool spool) {
@@ -32,9 +32,9 @@ public final class Storeroom {
     return build.bytes() > budgets.sliceBytes();
   }
 
-  /** Counts a channel that gains much, as it begins or ends its wait for a turn. */
-  void countBulky(int more, long nowMs) {
-    if (bulkyWaiting.addAndGet(more) >= CONGESTED_CHANNELS) {
+  /** Notes how long a channel that gains much has waited for its turn. */
+  void noteWait(long sinceMs, long nowMs) {
+    if (nowMs - sinceMs >= LONG_WAIT_MS) {
       congestedUntilMs = nowMs + CONGESTED_MS;
     }
   }

@@ -1,5 +1,8 @@
 package fleetwarm.node.serve;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.RocksDisk;
@@ -42,7 +45,7 @@ class EditionsTest {
   private long nowMs;
 
   @BeforeEach
-  void storeALargeEntry(@TempDir Path folder) throws Exception {
+  void storeSmallEntriesAndThenALargeOne(@TempDir Path folder) throws Exception {
     BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
     disk = new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {});
     spool = new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> nowMs, disk.waits());
@@ -54,6 +57,13 @@ class EditionsTest {
     store.putChunk(BUILD, code);
     Label label = new Label(BUILD.fingerprint(), "r", "", 1, 1);
     store.putEntries(BUILD, List.of(Entry.of(label, code.hash(), List.of())));
+    for (int record = 0; record < 200; record++) {
+      byte[] own = new byte[16 << 10];
+      random.nextBytes(own);
+      store.putChunk(BUILD, Chunk.of(own));
+      Label its = new Label(BUILD.fingerprint(), "r" + record, "", 1, 1);
+      store.putApart(BUILD, List.of(Entry.of(its, Hash.of(own), List.of())), sequence -> {});
+    }
     Host host = new Host(() -> nowMs, null, random, line -> {});
     List<View> views = new ArrayList<>();
     new Replica(new Members(List.of("a:1"), 0), store, host, false, Quotas.STANDARD)
@@ -95,8 +105,27 @@ class EditionsTest {
     assertThat(first.isClosed()).isTrue();
   }
 
+  @Test
+  void meeting_followersThatAreAboutAsFarBehind_shareOneEdition() {
+    Set<Edition> written = new HashSet<>();
+    for (int follower = 0; follower < 40; follower++) {
+      long after = 50 + follower * 7 % 40 - 20;
+      Need need = new Need(after, new TreeSet<>(Set.of(100L + follower)));
+      Edition edition = editions.meeting(need, view.end());
+      while (edition.extendTo(view, /* isHurried= */ false) == Edition.Progress.MORE) {
+        nowMs++;
+      }
+      assertThat(edition.meets(need)).isTrue();
+      written.add(edition);
+      nowMs += 4_000;
+    }
+
+    assertThat(written).hasSize(1);
+    assertThat(editions.meeting(Need.allAfter(view.end() - 1), view.end())).isNotIn(written);
+  }
+
   private Edition installAPack() {
-    Edition pack = new Edition(shop, BUILD, Need.allAfter(0));
+    Edition pack = new Edition(shop, BUILD, Need.allAfter(view.end() - 1));
     assertThat(pack.extendTo(view, /* isHurried= */ false)).isEqualTo(Edition.Progress.DONE);
     editions.install(pack);
     return pack;
