@@ -42,11 +42,24 @@ public final class CacheClient implements AutoCloseable {
       String cohort,
       String name,
       Traits traits,
-      Run run) {
+      Run run,
+      Approach approach) {
     public Config {
       Label.checkCohort(cohort);
       Note.checkName(name);
       fingerprint = key.scope().place(fingerprint);
+    }
+
+    /** For a client that reads from any node. */
+    public Config(
+        List<Address> addresses,
+        FleetKey key,
+        Hash fingerprint,
+        String cohort,
+        String name,
+        Traits traits,
+        Run run) {
+      this(addresses, key, fingerprint, cohort, name, traits, run, Approach.ANY);
     }
 
     /** For an instance that is no seeder. */

@@ -19,6 +19,9 @@ final class Network {
   final Resolver resolver;
   final Strays strays;
 
+  /** Set it before any link is made. */
+  Approach approach = Approach.ANY;
+
   private final List<Address> addresses;
   private final FleetKey key;
   private final List<Link> all = new CopyOnWriteArrayList<>();
@@ -59,10 +62,18 @@ final class Network {
     return linksTo(addresses);
   }
 
-  /** In an order of their own, so that a dead node's clients spread over all the others. */
+  /** The nearest, and the rest in an order of their own, so that a dead node's clients spread. */
   List<Link> newShuffledLinks() {
     List<Address> shuffled = new ArrayList<>(addresses);
     Collections.shuffle(shuffled, Chance.RANDOM);
+    Address nearest = approach.nearest();
+    for (int i = 0; nearest != null && i < shuffled.size(); i++) {
+      // A record's equals would take a cold JVM tens of milliseconds.
+      if (shuffled.get(i).port() == nearest.port()
+          && shuffled.get(i).host().equals(nearest.host())) {
+        Collections.swap(shuffled, 0, i);
+      }
+    }
     return linksTo(shuffled);
   }
 

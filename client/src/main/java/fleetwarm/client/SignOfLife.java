@@ -32,7 +32,7 @@ public final class SignOfLife implements Runnable {
   private final List<String> problems = new ArrayList<>();
   private final Resolver resolver = new Resolver();
   private int asked;
-  private boolean alive;
+  private @Nullable Address answered;
   private boolean over;
 
   /** {@code log} gets a line once every node has failed, and another if one answers after that. */
@@ -55,6 +55,14 @@ public final class SignOfLife implements Runnable {
     } finally {
       close();
     }
+  }
+
+  /**
+   * The node that answered first, or null. Of five, one that is 60 ms or more nearer than the
+   * others wins, also behind a proxy; among equals it is one at random.
+   */
+  public synchronized @Nullable Address first() {
+    return answered;
   }
 
   /** Why each node that has failed did so at first, in words for the user. */
@@ -101,7 +109,7 @@ public final class SignOfLife implements Runnable {
     while (!over) {
       Threads.await(this, 0);
     }
-    return alive;
+    return answered != null;
   }
 
   /** Each of its threads asks one node until it is over. */
@@ -181,7 +189,7 @@ public final class SignOfLife implements Runnable {
       if (status.charAt(0) == '5') {
         return "it answers with HTTP status " + status;
       }
-      markAlive();
+      markAlive(address);
       return null;
     } catch (IOException e) {
       return Route.describe(e);
@@ -208,8 +216,8 @@ public final class SignOfLife implements Runnable {
     return line.substring(STATUS_LINE.length());
   }
 
-  private synchronized void markAlive() {
-    alive |= !over;
+  private synchronized void markAlive(Address address) {
+    answered = over ? answered : address;
     close();
   }
 

@@ -82,6 +82,15 @@ class SignOfLifeTest extends Fixture {
   }
 
   @Test
+  void first_oneNodeAnswersAndTheOthersDoNot_isThatOne() throws Exception {
+    Server near = new Server("HTTP/1.1 200 OK\r\n\r\n");
+    SignOfLife life = lifeOf(new Server(""), near, new Server(""));
+
+    assertThat(life.await()).isTrue();
+    assertThat(life.first()).isEqualTo(near.address());
+  }
+
+  @Test
   void close_whileANodeIsSilent_endsTheWait() throws Exception {
     Server silent = new Server("");
     SignOfLife life = lifeOf(silent);

@@ -272,7 +272,9 @@ public final class Instance implements Runnable {
   private boolean awaitNode(Options options) throws InterruptedException {
     SignOfLife life = new SignOfLife(options.cache.addresses(), log);
     awaited = life;
-    return !exiting && life.await() && room.await(0);
+    boolean isAlive = !exiting && life.await();
+    options.cache.prefer(life.first());
+    return isAlive && room.await(0);
   }
 
   /** Returns why this JVM can take no shared code, or null if it can. */

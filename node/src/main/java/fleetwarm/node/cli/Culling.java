@@ -16,13 +16,15 @@ final class Culling {
   private Culling() {}
 
   /**
-   * Those of all builds that pass the test and may go. It asks about each unpinned one, in turn.
+   * Those of all builds that pass the test and may go. It asks in turn about each that is neither
+   * pinned nor revoked.
    */
   static List<Build> choose(List<Build> builds, Predicate<Build> goes) {
     List<Build> chosen = new ArrayList<>();
     List<Build> left = new ArrayList<>();
     for (Build build : builds) {
-      (!build.notes().pinned() && goes.test(build) && build.bytes() > 0 ? chosen : left).add(build);
+      boolean isHeld = build.notes().pinned() || build.notes().revoked();
+      (!isHeld && goes.test(build) && build.bytes() > 0 ? chosen : left).add(build);
     }
     chosen.removeIf(build -> build.entries() == 0 && overrules(build, left));
     return chosen;

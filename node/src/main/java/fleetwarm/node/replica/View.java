@@ -86,6 +86,14 @@ public final class View {
     return identity.runs().translate(bookmark.at(identity.members().self()));
   }
 
+  /** How much this node has pulled for the records that a need leaves out. */
+  public long bytesOfGaps(BuildId build, Need need) {
+    return origins.between(build, need.after(), end).stream()
+        .filter(origin -> need.gaps().contains(origin.record()))
+        .mapToLong(Origin::bytes)
+        .sum();
+  }
+
   /** How much of the build this node has pulled after a record. */
   public long pulledBytes(BuildId build, long after) {
     return origins.between(build, after, end).stream().mapToLong(Origin::bytes).sum();

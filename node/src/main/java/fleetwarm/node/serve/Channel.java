@@ -203,14 +203,15 @@ final class Channel {
       working = true;
       if (shop.nowMs() < bulkyUntilMs) {
         long sinceMs = shop.nowMs();
-shop.bulk().execute(() -> workInBulk(sinceMs));
+        shop.bulk().execute(() -> workInBulk(sinceMs));
       } else {
         shop.workers().execute(this::work);
       }
     }
   }
 
-  private void workInBulk(long sinceMs) { shop.room().noteWait(sinceMs, shop.nowMs());
+  private void workInBulk(long sinceMs) {
+    shop.room().noteWait(sinceMs, shop.nowMs());
     work();
   }
 

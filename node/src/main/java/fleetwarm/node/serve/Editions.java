@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Need;
+import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,12 @@ final class Editions {
 
   private static final int COUNTED_RECORDS = 16_384;
 
-  /** Such an edition is the last to make way for so long, as its readers may be asking elsewhere. */
+  /** So much that a follower has had from another node may be sent again, to share an edition. */
+  private static final long FEW_GAP_BYTES = 4 << 20;
+
+  /**
+   * Such an edition is the last to make way for so long, as its readers may be asking elsewhere.
+   */
   private static final long DEAR_MS = 15_000;
 
   private static final class Side {
@@ -101,20 +107,32 @@ final class Editions {
    * An edition without a pack that meets the need; null while all places are taken by editions that
    * others are waiting for.
    */
-  @Nullable Edition meeting(Need need, long end) {
+  @Nullable Edition meeting(Need need, View view) {
     Edition joined = use(side -> isJoinable(side, need));
     if (joined != null) {
       return joined;
     }
-    int records = shop.shelf().sequences(build, need.after(), end, COUNTED_RECORDS).size();
-    if (records <= FEW_RECORDS || 2 * need.gaps().size() > records) {
+    int records = recordsAfter(need.after(), view);
+    if (records <= FEW_RECORDS || view.bytesOfGaps(build, need) > FEW_GAP_BYTES) {
       return addSide(new Edition(shop, build, need));
     }
     // Reading up to twice as much costs a follower less than waiting for an edition of its own.
-    long span = end - need.after();
-    joined = use(side -> !side.edition.hasPack && side.edition.meets(need) && side.edition.from >= need.after() - span);
-    Need wider = Need.allAfter(Math.max(0, need.after() - span / 4));
-    return joined != null ? joined : addSide(new Edition(shop, build, wider));
+    joined =
+        use(
+            side ->
+                !side.edition.hasPack
+                    && side.edition.meets(need)
+                    && recordsAfter(side.edition.from, view) <= 2 * records);
+    if (joined != null) {
+      return joined;
+    }
+    long earlier = Math.max(0, need.after() - (view.end() - need.after()) / 4);
+    boolean addsLittle = 2 * recordsAfter(earlier, view) <= 3 * records;
+    return addSide(new Edition(shop, build, Need.allAfter(addsLittle ? earlier : need.after())));
+  }
+
+  private int recordsAfter(long record, View view) {
+    return shop.shelf().sequences(build, record, view.end(), COUNTED_RECORDS).size();
   }
 
   private boolean isJoinable(Side side, Need need) {
@@ -156,7 +174,12 @@ final class Editions {
   private Comparator<Side> firstToGo() {
     long dearSinceMs = shop.nowMs() - DEAR_MS;
     return Comparator.comparing((Side side) -> side.edition.isDownloaded())
-        .thenComparing(side -> !side.edition.isDownloaded() && !side.edition.hasPack && side.edition.bytes() > JOINABLE_BYTES && side.sinceMs > dearSinceMs)
+        .thenComparing(
+            side ->
+                !side.edition.isDownloaded()
+                    && !side.edition.hasPack
+                    && side.edition.bytes() > JOINABLE_BYTES
+                    && side.sinceMs > dearSinceMs)
         .thenComparingLong(side -> side.edition.isDownloaded() ? -side.sinceMs : side.usedAtMs);
   }
 

@@ -2,7 +2,6 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.store.Holding;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The memory and the disk that all channels share. Any thread may use it. */
 public final class Storeroom {
@@ -16,7 +15,6 @@ public final class Storeroom {
   final Tables tables;
   final Permits permits;
 
-  
   private volatile long congestedUntilMs = Long.MIN_VALUE;
 
   public Storeroom(Quotas quotas, Budgets budgets, Spool spool) {

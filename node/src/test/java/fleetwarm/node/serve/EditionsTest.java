@@ -1,8 +1,5 @@
 package fleetwarm.node.serve;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.RocksDisk;
@@ -24,8 +21,11 @@ import fleetwarm.protocol.Sealer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -109,9 +109,9 @@ class EditionsTest {
   void meeting_followersThatAreAboutAsFarBehind_shareOneEdition() {
     Set<Edition> written = new HashSet<>();
     for (int follower = 0; follower < 40; follower++) {
-      long after = 50 + follower * 7 % 40 - 20;
+      long after = 30 + follower * 7L % 40;
       Need need = new Need(after, new TreeSet<>(Set.of(100L + follower)));
-      Edition edition = editions.meeting(need, view.end());
+      Edition edition = editions.meeting(need, view);
       while (edition.extendTo(view, /* isHurried= */ false) == Edition.Progress.MORE) {
         nowMs++;
       }
@@ -121,7 +121,7 @@ class EditionsTest {
     }
 
     assertThat(written).hasSize(1);
-    assertThat(editions.meeting(Need.allAfter(view.end() - 1), view.end())).isNotIn(written);
+    assertThat(editions.meeting(Need.allAfter(view.end() - 1), view)).isNotIn(written);
   }
 
   private Edition installAPack() {

@@ -1,6 +1,7 @@
 package fleetwarm.sharing.cli;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.Approach;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.codec.MalformedException;
@@ -33,6 +34,7 @@ public final class CacheOptions {
   private String name = "";
   private volatile @Nullable FleetKey lastKey;
   private @Nullable Run seeding;
+  private volatile @Nullable Address nearest;
 
   public CacheOptions() {
     this(new Variables());
@@ -72,6 +74,11 @@ public final class CacheOptions {
 
   public List<Address> addresses() {
     return addresses;
+  }
+
+  /** Has an instance read from this node first. */
+  public void prefer(@Nullable Address node) {
+    nearest = node;
   }
 
   public boolean namesACache() {
@@ -153,7 +160,8 @@ public final class CacheOptions {
 
   /** For an instance that names a cache. It reads the key. */
   public CacheClient.Config config(Hash fingerprint, Traits traits) throws IOException {
-    return new CacheClient.Config(addresses, key(), fingerprint, cohort, name, traits, run());
+    return new CacheClient.Config(
+        addresses, key(), fingerprint, cohort, name, traits, run(), new Approach(nearest));
   }
 
   /** For a tool that fetches a pack, and must not count as one of the build's instances. */
