@@ -8,11 +8,11 @@ import java.util.List;
 
 /** The samples of a few seconds, and the code that stands out in them. Code goes by its number. */
 final class Window {
-  /** Code with this share may be as slow in the seeder, which could not fold a private value. */
-  private static final int DOMINANT = HeatMap.WHOLE / 20;
+  /** However slow code is that has less of the time, it alone leaves a service at 80%. */
+  private static final int DOMINANT = HeatMap.WHOLE / 5;
 
   /** Code with this share stands out if it had several times less in the seeder. */
-  private static final int NOTABLE = HeatMap.WHOLE / 50;
+  private static final int NOTABLE = HeatMap.WHOLE / 25;
 
   private static final int TIMES_THE_SEEDERS = 4;
 

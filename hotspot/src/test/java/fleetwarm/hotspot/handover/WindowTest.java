@@ -15,20 +15,20 @@ class WindowTest implements SharedCode {
 
   @Test
   void dominantCode_isSuspect_whateverItsSeedersShare() {
-    add(60, 1, 1);
-    add(40, 1, 2);
-    add(900, 1);
+    add(25, 1, 1);
+    add(15, 1, 2);
+    add(60, 1);
 
     assertThat(window.suspects(this)).containsExactly(1);
   }
 
   @Test
   void notableCode_isSuspect_onlyIfItsSeederSpentFarLessThere() {
-    seedersShares.putAll(Map.of(1, 5, 2, 10, 3, 0));
-    add(30, 1, 1);
-    add(30, 1, 2);
-    add(15, 1, 3);
-    add(925, 1);
+    seedersShares.putAll(Map.of(1, 10, 2, 30, 3, 0));
+    add(50, 1, 1);
+    add(50, 1, 2);
+    add(30, 1, 3);
+    add(870, 1);
 
     assertThat(window.suspects(this)).containsExactly(1);
   }
