@@ -57,6 +57,7 @@ f.rig.start(2)
 f.rig.ready()
 f.expect("and takes no code", not until(lambda: f.installs("fresh", ""), 3) and not f.seeders())
 says("retire does not lift it", 1, "is revoked", "retire", "mart")
+says("nor would a policy", 0, "no build is to be retired", "retire", "--dry-run", "--keep-last", "0")
 
 says("the operator lifts it", 0, "lifted", "revoke", "--lift", "mart")
 f.expect("the running instance takes code again", until(lambda: f.installs("fresh", "buy") >= METHODS, 60))

@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Retire the old builds of each service that a policy names. Run it from a timer.",
-      "It never takes a build that is pinned or running, or a service's newest. The exit status is 1 if it could not do all its work, or if a node is still full; alert on that."
+      "It never takes a build that is pinned, revoked or running, or a service's newest. The exit status is 1 if it could not do all its work, or if a node is still full; alert on that."
     },
     footerHeading = "%nA policy:%n",
     footer = {

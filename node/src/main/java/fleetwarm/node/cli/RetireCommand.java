@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
     },
     description = {
       "Drop all entries of a build, to free the disk or to purge bad ones.",
-      "Every member of the cluster must be up. Instances of the build go on running. New ones, as in a rollback, start cold until it is seeded again. A build that is pinned ('fleetwarm pin') is never retired."
+      "Every member of the cluster must be up. Instances of the build go on running. New ones, as in a rollback, start cold until it is seeded again. A build that is pinned ('fleetwarm pin') or revoked is never retired."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -102,6 +102,9 @@ final class RetireCommand implements Callable<Integer> {
     if (build.notes().pinned()) {
       throw new IllegalArgumentException(
           Survey.title(build) + " is pinned; see 'fleetwarm unpin --help'");
+    } else if (build.notes().revoked()) {
+      throw new IllegalArgumentException(
+          Survey.title(build) + " is revoked; 'fleetwarm revoke --lift --purge' retires it");
     }
     Survey.checkMeansAll(Objects.requireNonNull(wanted), build, "retire");
     return build;
@@ -117,6 +120,8 @@ final class RetireCommand implements Callable<Integer> {
     for (Build build : builds) {
       if (build.notes().pinned()) {
         command.getOut().println("kept " + Survey.title(build) + ", which is pinned");
+      } else if (build.notes().revoked()) {
+        command.getOut().println("kept " + Survey.title(build) + ", which is revoked");
       }
     }
     if (places() > 0 && !isOneService) {
