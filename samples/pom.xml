@@ -16,6 +16,7 @@
     <module>shop</module>
     <module>parcels</module>
     <module>quotes</module>
+    <module>routes</module>
     <module>kernels</module>
   </modules>
 

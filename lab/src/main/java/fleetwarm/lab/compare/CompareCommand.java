@@ -1,7 +1,6 @@
 package fleetwarm.lab.compare;
 
 import fleetwarm.lab.bench.Lane;
-import fleetwarm.lab.bench.Timed;
 import fleetwarm.lab.measure.CorePool;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Gauge;
@@ -24,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,9 @@ import picocli.CommandLine.Option;
       "  fleetwarm lab compare --variant usual --variant 'wide seeder:-XX:TypeProfileWidth=8'"
     })
 public final class CompareCommand implements Callable<Integer> {
+  /** Lets each seeder ask for its cores before the next, so they go in the order of the options. */
+  private static final int QUEUEING_MS = 20;
+
   @Option(names = "--services", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
   List<StockSample> services = List.of(StockSample.PAYMENTS);
 
@@ -68,18 +72,30 @@ public final class CompareCommand implements Callable<Integer> {
       description = "The timed one is retail. The requests always differ.")
   Mix seederMix = Mix.RETAIL;
 
+  @Option(
+      names = "--skip",
+      paramLabel = "REGEX",
+      description =
+          "Leave out the rows whose 'SERVICE SHAPE VARIANT' has a match, such as 'shop usual|documents .* aot'.")
+  Pattern skipped = Pattern.compile("^$");
+
+  @Option(
+      names = "--within",
+      paramLabel = "SECONDS",
+      description = "After so long, print what has been measured and end.")
+  int withinSeconds = 86_400;
+
   @Mixin Effort effort = new Effort();
   @Mixin JvmOptions jvms = new JvmOptions();
   @Mixin WorkspaceOption workspaceOption = new WorkspaceOption();
 
-  private final Scoreboard board = new Scoreboard();
-  private int status;
+  /** One heat, its variants, and the work that ends when all its runs have. */
+  private record Entry(Tally tally, List<Variant> variants, Background<Boolean> work) {}
 
-  /** The runs of one heat that are under way. */
-  private record Runs(
-      Heat heat,
-      List<List<Background<Heat.Brood>>> broods,
-      @Nullable Background<List<Timed>> rival) {}
+  /** Some runs of a heat. */
+  private interface Runs {
+    void run() throws IOException, InterruptedException;
+  }
 
   public static void main(String[] arguments) {
     Commands.runAndExit(new CompareCommand(), arguments);
@@ -88,6 +104,7 @@ public final class CompareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     effort.check();
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(withinSeconds);
     List<Variant> variants = Variant.parseAll(variantTexts, jvms.fleetwarmOptions());
     Cores cores = Cores.divide(coreList, Integer.MAX_VALUE);
     var pool = new CorePool(cores);
@@ -103,24 +120,23 @@ public final class CompareCommand implements Callable<Integer> {
       var venue =
           new Heat.Venue(
               pool, some -> new Lane(some, gauge.narrowed(cores, some)), oracle.notebook(), effort);
-      List<Runs> all = new ArrayList<>();
+      List<Entry> entries = new ArrayList<>();
       for (int i = 0; i < services.size(); i++) {
         for (Shape shape : shapes) {
-          String name = (services.get(i) + " " + shape).toLowerCase(Locale.ROOT);
-          var jvm = jvms.withHugePages(workspace, shape.collector);
-          all.add(
-              begin(
-                  new Heat(name, venue, shape, jvm, works.get(2 * i), works.get(2 * i + 1)),
-                  variants));
+          var tally = new Tally((services.get(i) + " " + shape).toLowerCase(Locale.ROOT));
+          List<Variant> chosen =
+              variants.stream()
+                  .filter(variant -> !skipped.matcher(tally.heat() + " " + variant.name()).find())
+                  .toList();
+          if (!chosen.isEmpty()) {
+            var jvm = jvms.withHugePages(workspace, shape.collector);
+            var heat = new Heat(tally, venue, shape, jvm, works.get(2 * i), works.get(2 * i + 1));
+            entries.add(new Entry(tally, chosen, begin(heat, tally, chosen)));
+          }
         }
       }
-      for (Runs runs : all) {
-        score(runs, variants);
-      }
+      return report(entries, deadlineNs);
     }
-    System.out.print(board);
-    System.out.println(jvms.pages());
-    return status;
   }
 
   /** For each service the seeders' work, and then the timed work. */
@@ -137,45 +153,50 @@ public final class CompareCommand implements Callable<Integer> {
     return Background.awaitAll(works);
   }
 
-  private Runs begin(Heat heat, List<Variant> variants) {
-    List<List<Background<Heat.Brood>>> broods = new ArrayList<>();
-    variants.forEach(variant -> broods.add(new ArrayList<>()));
+  private Background<Boolean> begin(Heat heat, Tally tally, List<Variant> variants)
+      throws InterruptedException {
+    List<Background<Boolean>> all = new ArrayList<>();
     // Variants take turns, so that each meets the same moods of the machine.
     for (int i = 0; i < effort.seeders * variants.size(); i++) {
       Variant variant = variants.get(i % variants.size());
-      broods.get(i % variants.size()).add(new Background<>("brood", () -> heat.run(variant)));
+      all.add(
+          new Background<>("brood", () -> attempt(tally, variant.name(), () -> heat.run(variant))));
+      Thread.sleep(QUEUEING_MS);
     }
-    boolean hasRival = effort.timePlain && variants.stream().anyMatch(Variant::hasAot);
-    return new Runs(heat, broods, hasRival ? new Background<>("rival", heat::runRival) : null);
+    if (effort.timePlain && variants.stream().anyMatch(Variant::hasAot)) {
+      all.add(new Background<>("rival", () -> attempt(tally, Tally.TWINS, heat::runRival)));
+    }
+    return new Background<>(
+        "heat",
+        () -> {
+          Background.awaitAll(all);
+          return attempt(tally, Tally.TWINS, heat::endTwins);
+        });
   }
 
-  private void score(Runs runs, List<Variant> variants) throws IOException, InterruptedException {
-    String heat = runs.heat().name();
-    List<List<Heat.Brood>> broods = new ArrayList<>();
-    for (int i = 0; i < variants.size(); i++) {
-      try {
-        broods.add(Background.awaitAll(runs.broods().get(i)));
-      } catch (LabException e) {
-        // Its figures are void, but the other variants' still stand.
-        System.err.printf("fleetwarm: %s %s: %s%n", heat, variants.get(i).name(), e.getMessage());
-        broods.add(List.of());
-        status = 1;
-      }
+  /** A failure voids the figures of one variant in one heat, and the others' still stand. */
+  private static boolean attempt(Tally tally, String variant, Runs runs)
+      throws InterruptedException {
+    try {
+      runs.run();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      String cause = e instanceof LabException ? e.getMessage() : "" + e;
+      System.err.printf("fleetwarm: %s %s: %s%n", tally.heat(), variant, cause);
+      tally.failed().add(variant);
+      return false;
     }
-    List<Timed> rival = runs.rival() == null ? List.of() : runs.rival().await();
-    List<Timed> twins = runs.heat().endTwins();
-    if (effort.timePlain) {
-      board.addCold(heat, "plain", twins, twins);
+  }
+
+  private int report(List<Entry> entries, long deadlineNs) throws InterruptedException {
+    boolean isWhole = true;
+    for (Entry entry : entries) {
+      isWhole &= entry.work().endsBy(deadlineNs);
     }
-    if (!rival.isEmpty()) {
-      board.addCold(heat, "plain+aot", rival, twins);
-    }
-    for (int i = 0; i < variants.size(); i++) {
-      if (broods.get(i).isEmpty()) {
-        board.addFailure(heat, variants.get(i).name());
-      } else {
-        board.addWarm(heat, variants.get(i).name(), broods.get(i), twins);
-      }
-    }
+    var board = new Scoreboard();
+    entries.forEach(entry -> board.add(entry.tally(), entry.variants(), effort.timePlain));
+    System.out.print(board);
+    System.out.println(jvms.pages() + (isWhole ? "" : " Not all runs ended within the time."));
+    return isWhole && entries.stream().allMatch(entry -> entry.tally().failed().isEmpty()) ? 0 : 1;
   }
 }

@@ -39,9 +39,6 @@ final class Heat {
   /** What all heats share. */
   record Venue(CorePool pool, Function<Cores, Lane> lanes, Notebook notebook, Effort effort) {}
 
-  /** A seeder, and the starts that took its code. */
-  record Brood(Outcome seeder, List<Timed> starts) {}
-
   private final String name;
   private final Venue venue;
   private final Effort effort;
@@ -49,12 +46,14 @@ final class Heat {
   private final Jvm jvm;
   private final Checked training;
   private final Checked timed;
+  private final Tally tally;
   private final List<Background<Lane.Settled>> twins = new ArrayList<>();
   private final BlockingQueue<Background<Lane.Settled>> freeTwins = new LinkedBlockingQueue<>();
 
   /** Starts the twins. */
-  Heat(String name, Venue venue, Shape shape, Jvm jvm, Checked training, Checked timed) {
-    this.name = name;
+  Heat(Tally tally, Venue venue, Shape shape, Jvm jvm, Checked training, Checked timed) {
+    this.tally = tally;
+    name = tally.heat();
     this.venue = venue;
     this.effort = venue.effort();
     this.shape = shape;
@@ -67,12 +66,8 @@ final class Heat {
     freeTwins.addAll(twins);
   }
 
-  String name() {
-    return name;
-  }
-
   /** Seeds, and times the starts. */
-  Brood run(Variant variant) throws IOException, InterruptedException {
+  void run(Variant variant) throws IOException, InterruptedException {
     Checked seen = variant.hasAot() ? AotCache.extracted(jvm, training) : training;
     Checked work = variant.hasAot() ? AotCache.extracted(jvm, timed) : timed;
     List<String> forSeeder =
@@ -91,7 +86,9 @@ final class Heat {
                 jvm.on(cores.pinToAll()), seen, node.get(0).cache(), forSeeder, limit);
           };
       Outcome seeder = venue.pool().run(PREPARING, effort.coresPerSeeder, seeding);
-      System.err.printf("%s %s seeded: %s%n", name, variant.name(), seeder.statistics());
+      System.err.printf(
+          "%s %s seeded in %.0f s: %s%n",
+          name, variant.name(), seeder.curve().lengthSeconds(), seeder.statistics());
       CorePool.Task<List<String>> fetching =
           cores ->
               AotCache.fetch(
@@ -109,7 +106,7 @@ final class Heat {
               name + " " + variant.name(),
               Entrant.Kind.WARM,
               cores -> variant.start(jvm.on(cores.pinToAll()), work, node.get(0).cache(), aot));
-      return new Brood(seeder, time(entrant, STARTING, effort.starts));
+      time(entrant, STARTING, effort.starts, tally.addSeeder(variant.name(), seeder));
     } finally {
       for (Nodes started : node) {
         started.killAll();
@@ -118,7 +115,7 @@ final class Heat {
   }
 
   /** Plain java with the JDK's AOT cache. */
-  List<Timed> runRival() throws IOException, InterruptedException {
+  void runRival() throws IOException, InterruptedException {
     Checked seen = AotCache.extracted(jvm, training);
     Checked work = AotCache.extracted(jvm, timed);
     CorePool.Task<List<String>> train =
@@ -130,16 +127,14 @@ final class Heat {
             name + " plain+aot",
             Entrant.Kind.COLD,
             cores -> trained.on(cores.pinToAll()).plain(work));
-    return time(entrant, PREPARING, effort.twins);
+    time(entrant, PREPARING, effort.twins, tally.rivals());
   }
 
   /** Call it once all starts have ended. */
-  List<Timed> endTwins() throws IOException, InterruptedException {
-    List<Timed> runs = new ArrayList<>();
+  void endTwins() throws IOException, InterruptedException {
     for (Lane.Settled twin : Background.awaitAll(twins)) {
-      runs.add(end(twin, 1));
+      tally.plain().add(end(twin, 1));
     }
-    return runs;
   }
 
   private synchronized List<String> prepare(Variant variant, Checked seen)
@@ -156,27 +151,30 @@ final class Heat {
   private Lane.Settled warmUpTwin() throws IOException, InterruptedException {
     var plain =
         new Entrant(name + " plain", Entrant.Kind.COLD, own -> jvm.on(own.pinToAll()).plain(timed));
-    return venue
-        .pool()
-        .run(
-            PAIRING,
-            effort.timePlain ? shape.cores : shape.cores + 1,
-            cores -> {
-              Cores rest = cores.without(shape.cores);
-              return venue
-                  .lanes()
-                  .apply(cores.first(shape.cores))
-                  .start(plain, effort.patience(), rest.numbers().isEmpty() ? null : rest);
-            });
+    Lane.Settled twin =
+        venue
+            .pool()
+            .run(
+                PAIRING,
+                effort.timePlain ? shape.cores : shape.cores + 1,
+                cores -> {
+                  Cores rest = cores.without(shape.cores);
+                  return venue
+                      .lanes()
+                      .apply(cores.first(shape.cores))
+                      .start(plain, effort.patience(), rest.numbers().isEmpty() ? null : rest);
+                });
+    tally.twins().add(twin);
+    return twin;
   }
 
-  private List<Timed> time(Entrant entrant, int rank, int count)
+  private void time(Entrant entrant, int rank, int count, List<Timed> results)
       throws IOException, InterruptedException {
-    List<Background<Timed>> starts = new ArrayList<>();
+    List<Background<Boolean>> starts = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      starts.add(new Background<>("start", () -> time(entrant, rank)));
+      starts.add(new Background<>("start", () -> results.add(time(entrant, rank))));
     }
-    return Background.awaitAll(starts);
+    Background.awaitAll(starts);
   }
 
   private Timed time(Entrant entrant, int rank) throws IOException, InterruptedException {

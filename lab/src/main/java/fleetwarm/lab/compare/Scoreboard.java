@@ -19,13 +19,33 @@ final class Scoreboard {
     grid.cells("entries", "pack MB", "seed s");
   }
 
-  /** A row for starts without fleetwarm. */
-  void addCold(String heat, String name, List<Timed> starts, List<Timed> twins) {
-    grid.row(heat, name, format(100 * speed(starts), 1), "");
-    addStarts(starts, starts.stream().map(run -> new Judged(run, speed(starts))).toList(), twins);
+  void add(Tally tally, List<Variant> variants, boolean timesPlain) {
+    double plainMb = tally.twinsResidentMb();
+    if (timesPlain && !tally.plain().isEmpty()) {
+      addCold(tally.heat(), "plain", List.copyOf(tally.plain()), plainMb);
+    }
+    if (!tally.rivals().isEmpty()) {
+      addCold(tally.heat(), "plain+aot", List.copyOf(tally.rivals()), plainMb);
+    }
+    for (Variant variant : variants) {
+      List<Tally.Brood> broods = tally.broodsOf(variant.name());
+      if (tally.failed().contains(variant.name()) || tally.failed().contains(Tally.TWINS)) {
+        grid.row(tally.heat(), variant.name(), "FAILED");
+      } else if (broods.isEmpty()) {
+        grid.row(tally.heat(), variant.name(), "-");
+      } else {
+        addWarm(tally.heat(), variant.name(), broods, plainMb);
+      }
+    }
   }
 
-  void addWarm(String heat, String name, List<Heat.Brood> broods, List<Timed> twins) {
+  /** A row for starts without fleetwarm. */
+  private void addCold(String heat, String name, List<Timed> starts, double plainMb) {
+    grid.row(heat, name, format(100 * speed(starts), 1), "");
+    addStarts(starts, starts.stream().map(run -> new Judged(run, speed(starts))).toList(), plainMb);
+  }
+
+  private void addWarm(String heat, String name, List<Tally.Brood> broods, double plainMb) {
     List<Timed> starts = broods.stream().flatMap(brood -> brood.starts().stream()).toList();
     grid.row(heat, name, format(100 * speed(starts), 1));
     grid.cells(
@@ -37,18 +57,14 @@ final class Scoreboard {
             .flatMap(
                 brood -> brood.starts().stream().map(run -> new Judged(run, speed(brood.starts()))))
             .toList();
-    addStarts(starts, judged, twins);
+    addStarts(starts, judged, plainMb);
     grid.cells(
         format(median(starts, run -> run.outcome().statistic("entries_received")), 0),
         format(median(starts, run -> run.outcome().statistic("pack_bytes")) / 1e6, 1),
         format(median(broods, brood -> brood.seeder().curve().lengthSeconds()), 0));
   }
 
-  void addFailure(String heat, String name) {
-    grid.row(heat, name, "FAILED");
-  }
-
-  private void addStarts(List<Timed> starts, List<Judged> judged, List<Timed> twins) {
+  private void addStarts(List<Timed> starts, List<Judged> judged, double plainMb) {
     double lost = median(judged, run -> run.start().lostSeconds());
     grid.cells(
         starts.stream().filter(run -> run.pairedShare() < Curve.ENOUGH).count()
@@ -57,7 +73,7 @@ final class Scoreboard {
         Double.isInfinite(lost) ? "inf" : format(lost, 2),
         format(median(judged, run -> run.startByOwnSpeed().lostSeconds()), 2),
         format(median(starts, run -> run.timeline().curve().secondsToFirstAnswer()), 2),
-        format(100 * median(starts, Timed::residentMb) / median(twins, Timed::residentMb), 0));
+        format(100 * median(starts, Timed::residentMb) / plainMb, 0));
   }
 
   private static double speed(List<Timed> starts) {

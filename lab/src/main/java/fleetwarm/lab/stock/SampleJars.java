@@ -29,6 +29,7 @@ public enum SampleJars {
   SHOP("shop.jar", "BOOT-INF/classes/com/example/shop/Purchase.class", "4.90", "5.90"),
   PARCELS("parcels.war", "WEB-INF/classes/com/example/parcels/Tariff.class", "0.0125", "0.0175"),
   QUOTES("quotes.jar", "BOOT-INF/classes/com/example/quotes/Market.class", "1.0000", "1.0005"),
+  ROUTES("routes.jar", "com/example/routes/Planner.class", "%,.1f m", "%,.2f m"),
   KERNELS("kernels.jar", "com/example/kernels/NumberKernels$Decimal.class", "0.0775", "0.0825");
 
   private static final String OPENTELEMETRY =

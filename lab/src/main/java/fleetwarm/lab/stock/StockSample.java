@@ -13,6 +13,7 @@ import fleetwarm.lab.stock.traffic.DocumentRequests;
 import fleetwarm.lab.stock.traffic.ParcelRequests;
 import fleetwarm.lab.stock.traffic.PaymentRequests;
 import fleetwarm.lab.stock.traffic.QuoteRequests;
+import fleetwarm.lab.stock.traffic.RouteRequests;
 import fleetwarm.lab.stock.traffic.ShopRequests;
 import fleetwarm.lab.support.LabException;
 import java.io.File;
@@ -31,6 +32,7 @@ public enum StockSample {
   PARCELS,
   QUOTES,
   QUOTES_OTEL,
+  ROUTES,
   LANTERNPAY;
 
   private static final int CONNECTIONS = 8;
@@ -136,6 +138,14 @@ public enum StockSample {
             IntStream.range(0, CONNECTIONS)
                 .mapToObj(client -> QuoteRequests.cycle(mix, seed, client, length / CONNECTIONS))
                 .toList(),
+            jar);
+      }
+      case ROUTES -> {
+        Path jar = SampleJars.ROUTES.get(build, workspace);
+        yield new Job(
+            List.of(),
+            with(odd, "-Droutes.remembered=50", "-jar", "" + jar),
+            List.of(RouteRequests.cycle(mix, seed, length)),
             jar);
       }
       case LANTERNPAY -> {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 
 /** Work on a thread of its own, whose failure is thrown to whoever waits for it. */
 public final class Background<T> {
@@ -30,6 +31,12 @@ public final class Background<T> {
       results.add(one.await());
     }
     return results;
+  }
+
+  /** Waits until it ends or {@link System#nanoTime} is there, and tells whether it has ended. */
+  public boolean endsBy(long deadlineNs) throws InterruptedException {
+    TimeUnit.NANOSECONDS.timedJoin(thread, deadlineNs - System.nanoTime());
+    return task.isDone();
   }
 
   public T await() throws IOException, InterruptedException {

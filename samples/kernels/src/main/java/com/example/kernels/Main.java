@@ -19,7 +19,9 @@ public final class Main {
   private static final List<Class<?>> GROUPS =
       List.of(
           ArrayKernels.class,
+          CallKernels.class,
           FaultKernels.class,
+          LibraryKernels.class,
           NumberKernels.class,
           QueueKernels.class,
           TextKernels.class,

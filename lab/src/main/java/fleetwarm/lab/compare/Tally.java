@@ -1,0 +1,59 @@
+package fleetwarm.lab.compare;
+
+import fleetwarm.lab.bench.Lane;
+import fleetwarm.lab.bench.Timed;
+import fleetwarm.lab.measure.Figures;
+import fleetwarm.lab.measure.Outcome;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * What one heat has measured so far. Any thread may add to it.
+ *
+ * @param plain the twins, once they have ended
+ * @param failed the variants whose figures are void
+ */
+record Tally(
+    String heat,
+    List<Brood> broods,
+    List<Lane.Settled> twins,
+    List<Timed> plain,
+    List<Timed> rivals,
+    Set<String> failed) {
+  /** In place of a variant: a failure of plain java voids every figure. */
+  static final String TWINS = "plain java";
+
+  /** A seeder, and the starts that took its code. */
+  record Brood(String variant, Outcome seeder, List<Timed> starts) {}
+
+  Tally(String heat) {
+    this(
+        heat,
+        new CopyOnWriteArrayList<>(),
+        new CopyOnWriteArrayList<>(),
+        new CopyOnWriteArrayList<>(),
+        new CopyOnWriteArrayList<>(),
+        ConcurrentHashMap.newKeySet());
+  }
+
+  /** Returns the list for its starts. */
+  List<Timed> addSeeder(String variant, Outcome seeder) {
+    var brood = new Brood(variant, seeder, new CopyOnWriteArrayList<>());
+    broods.add(brood);
+    return brood.starts();
+  }
+
+  /** Those that have a start, as they are now. */
+  List<Brood> broodsOf(String variant) {
+    return broods.stream()
+        .filter(brood -> brood.variant.equals(variant) && !brood.starts.isEmpty())
+        .map(brood -> new Brood(variant, brood.seeder, List.copyOf(brood.starts)))
+        .toList();
+  }
+
+  double twinsResidentMb() {
+    return Figures.median(twins.stream().mapToDouble(Lane.Settled::residentMb));
+  }
+}
