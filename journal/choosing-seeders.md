@@ -62,6 +62,21 @@ A seeder that is done tells its own lack, which is what cannot be shared, and re
 
 If seeding crashed the JVM, replacing each seeder at once would kill the fleet one by one. With the pauses after the fourth loss, that costs at most 14 instances in half an hour in the simulation.
 
+## Dividing the work
+
+I took it that a few seeders too many do no harm. In [the first rollout of 800](rollout-that-seeds-itself.md) each of 25 published all its 6,600 entries, and the feed of those overloaded the nodes.
+
+| Option | Verdict |
+| --- | --- |
+| A seeder that was replaced stops when it is back | It is a minute ahead of its replacement, so this would delay the code. Not built. |
+| One seeder publishes, and the other stands by | The standby's code is needed just when nobody can tell it so. Not built. |
+| Each leaves out what it has seen in the feed | Chosen. Hot code is left out only for its own cohort's, and only for what came since the seeder's pack, so that a later round can improve it. |
+
+Three seeders of payments in two cohorts, started together on one core each, had compiled 13,226 entries after 270 s, and published 6,841 (one run). They still all compile everything.
+
+The extra seeders of that rollout had two causes. Ten had been running, and took the places of seeders that were cut off, or whose words lay in a busy node's queue. A seeder's word now passes no queue.
+Three came after the outage: one seeder of a cohort was done, its twin still said that it was seeding, and the restarted nodes took the round for open. Nodes now tell such a twin to say no more.
+
 ## Wrong guesses
 
 - I thought that a restarted node would learn of the seeders in time. In the simulation it gave both places away again before their next word. It now takes no question for 5 s after a start, an outage or a freeze, unless it has never had a build.

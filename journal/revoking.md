@@ -18,6 +18,14 @@ An instance takes the revocation for lifted only on an answer that is complete. 
 Notes go with their epoch, so a retire would have lifted a revocation unasked, and a running seeder would have published the same code. The first run of the case showed it.
 Now no retire takes a revoked build. To lift first and retire then would let the bad code in for a moment, so `--lift --purge` does both in one vote.
 
+## How long it takes
+
+Two instances of payments under full load with G1, three nodes and the command shared three cores. From the saved note until the command had counted both took 0.13 to 0.48 s in four runs,
+two of them a second after the instances' start. Their answers equalled plain `java`'s through the drop and the lift.
+
+A third revocation of the same build was not heard for over 10 s. I had counted on the note to end the held polls, but it has the text of the first, and the feed leaves out what it has sent.
+The case had passed with its long timeout. A held poll now looks at each heartbeat, twice a second.
+
 ## What it does not do
 
 - It is all or nothing for a build. One routine cannot be revoked.

@@ -42,6 +42,10 @@ public final class Bidder {
   private long spokeAtMs;
   private int patienceMs = SHORTEST_PATIENCE_MS;
   private boolean seesVacancy;
+
+  /** Whether it seeds on, but the nodes need to hear no more of that. */
+  private boolean isDismissed;
+
   private int lacking;
   private int bar = Casting.NO_REPORTS;
   private int lastWords;
@@ -59,7 +63,7 @@ public final class Bidder {
 
   /** When the next bid is to go, or {@link #NEVER}. */
   public synchronized long dueMs() {
-    return dueMs;
+    return isDismissed ? NEVER : dueMs;
   }
 
   /** Gives the bid that is due. Its answers must then be {@link #hear heard}, even if none came. */
@@ -95,7 +99,8 @@ public final class Bidder {
     if (bid.stance().isLastWord()) {
       speakAfter(areAll || ++lastWords == LAST_WORD_TRIES ? NEVER : HOLD_MS, nowMs);
     } else if (bid.stance().holdsAPlace()) {
-      speakAfter(verdict == Verdict.SEEDED ? NEVER : HOLD_MS, spokeAtMs);
+      isDismissed = verdict == Verdict.SEEDED;
+      speakAfter(HOLD_MS, spokeAtMs);
     } else if (verdict == null) {
       speakAfter(scattered(Math.max(patienceMs / 2, pauseMs(nowMs) - SHORTEST_PAUSE_MS)), nowMs);
       patienceMs = Math.min(2 * patienceMs, LONGEST_PATIENCE_MS);

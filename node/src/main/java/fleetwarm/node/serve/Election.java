@@ -47,6 +47,7 @@ final class Election {
   private final Set<Long> former = new LinkedHashSet<>();
 
   private boolean isOpen;
+  private boolean hadOneDone;
   private boolean hasCode;
   private boolean takesRunning;
   private int losses;
@@ -73,6 +74,10 @@ final class Election {
     }
     Verdict verdict;
     if (former.contains(bid.id())) {
+      verdict = Verdict.SEEDED;
+    } else if (bid.stance().holdsAPlace() && hadOneDone && !isOpen && !callsForARound(nowMs)) {
+      // Were it to go on telling, a node that has restarted would take the round for open.
+      dismiss(bid.id());
       verdict = Verdict.SEEDED;
     } else if (bid.stance().holdsAPlace()) {
       seat(bid, nowMs);
@@ -138,6 +143,7 @@ final class Election {
   private void leave(Bid bid, long nowMs) {
     if (bid.stance() == Stance.DONE) {
       isOpen = false;
+      hadOneDone = true;
       takesRunning = false;
       losses = 0;
       replacesAtMs = Long.MIN_VALUE;

@@ -7,6 +7,7 @@ import fleetwarm.node.serve.SimElection.Instance;
 import fleetwarm.protocol.Stance;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest {
@@ -176,6 +177,25 @@ class ElectionTest {
           sim.run(MINUTE_MS);
           assertThat(later(sim, 20)).isEmpty();
           assertThat(sim.seeders()).hasSize(2);
+        });
+  }
+
+  @Test
+  void seeders_oneIsDoneAndThenAllNodesRestart_noMoreSeed() {
+    forEachSeed(
+        sim -> {
+          sim.start(20, true);
+          sim.run(5_000);
+          Instance late = sim.seeders().get(1);
+          late.isCutOff = sim.random.nextBoolean();
+          tell(sim, sim.seeders().subList(0, 1), Stance.DONE, 0);
+          sim.run(MINUTE_MS);
+          late.isCutOff = false;
+          sim.run(5_000);
+          assertThat(later(sim, 20)).isEmpty();
+          IntStream.range(0, SimElection.NODES).forEach(sim::restart);
+          tell(sim, List.of(late), Stance.IDLE, 0);
+          assertThat(later(sim, 20)).isEmpty();
         });
   }
 
