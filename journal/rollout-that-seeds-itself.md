@@ -22,7 +22,7 @@ fleetwarm lab rollout java --instances 800 --running 200 --auto-seed --over 600 
 
 All 1,239 million answers matched plain `java`'s, no start failed, and all 165,907 saved publishes were fetched by name. But for two minutes the nodes answered late or not at all, which breaks the promise of 2 s. So these figures are void as a result.
 
-- **25 instances seeded, where 12 were meant to.** Four were chosen between 26 and 33 s, before any fault, six around the partition and three after the outage. None of those that had been replaced stopped.
+- **25 instances seeded, where 12 were meant to.** Ten replaced seeders that were cut off, or whose heartbeats lay in a busy node's queue, and those went on too. Three were chosen after the outage, because a finished seeder's twin reopened the round.
 - Each published all of its 6,600 entries, so a build had 80,000 for about 6,200 routines.
 - The feed brought every variant of every seeder and cohort to every follower. From 85 s until the outage, each node used 3.4 of its four cores, mostly to compress that again for followers that had given up on another node.
 
