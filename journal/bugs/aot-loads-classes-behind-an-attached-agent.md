@@ -6,7 +6,7 @@
 
 **Cause.** For a cached class, `findLoadedClass` does not only look: it loads. The JDK shows no transformer a class that is loaded within a transformer.
 
-**Fix.** While anybody transforms classes, the JVM takes none of the service's from the cache (`AttachedAgents`). Beside an agent that the cache was made for, it takes one only when its loader was asked for it (`ClassPermits`).
+**Fix.** While anybody transforms classes, the JVM takes none of the service's from the cache (`OtherAgents`).
 
 **Cost.** A service loses the rest of its cache once an agent attaches. Every start with a cache reads the JVM's symbol table before `main`.
 

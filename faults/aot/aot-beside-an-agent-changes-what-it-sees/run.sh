@@ -35,6 +35,10 @@ public class OpenTelemetryAgent implements ClassFileTransformer {
   }
 }
 END
+# Only the JDK's classes come from such a cache. The JDK's own archive lacks this one.
+used_cache() {
+  grep -q 'java.util.zip.Adler32 source: shared objects file' loads.log || broken "the cache was not used: $(cat prepare.log got.err)"
+}
 cat >Main.java <<'END'
 import java.nio.file.*;
 
@@ -43,6 +47,7 @@ public class Main {
     if (a.length > 0) Files.move(Path.of(a[0]), Path.of("fees.jar"), StandardCopyOption.REPLACE_EXISTING);
     Runnable print = () -> System.out.println("fee " + Fees.fee() + ", tax " + Tax.rate() + ", release " + Release.of());
     print.run();
+    new java.util.zip.Adler32();
   }
 }
 END
@@ -68,7 +73,6 @@ prepare -javaagent:otel.jar=boot.jar "$@"
 start 'the agent sees each class' -javaagent:otel.jar=boot.jar "$@"
 grep -q 'tax 7' expected || broken "the agent changed nothing: $(cat expected expected.err)"
 used_cache
-grep -q 'Fees source: shared objects file' loads.log || broken "the cache was given up: $(cat got.err)"
 # That agent changes lambdas in the JDK's code that makes them.
 if grep 'Main..Lambda.* source: shared objects file' loads.log; then wrong=1; fi
 start 'it puts a class of the service on the boot path' -javaagent:otel.jar=fees2.jar "$@"

@@ -106,7 +106,8 @@ void dump_classes(const Making *making, const char *classes) {
     if (!is_about_layout(recipe.options.items[i])) ADD(&command, recipe.options.items[i]);
   }
   const char *class_path = *recipe.jar ? recipe.jar : recipe.class_path;
-  if (*class_path) ADD(&command, "-cp", class_path);
+  // Another agent would get none of the service's classes from the cache: see OtherAgents.
+  if (*class_path && !*recipe.agents) ADD(&command, "-cp", class_path);
   if (*recipe.module_path) ADD(&command, "-p", recipe.module_path);
   if (*recipe.module) ADD(&command, "-m", recipe.module);
   Answer dump = ask(command.items, ERRORS_IN_OUTPUT);

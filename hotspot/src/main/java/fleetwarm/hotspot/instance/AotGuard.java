@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JVM takes a class from an AOT cache without opening its jar, though main may have replaced
  * that jar. Before each class this opens what plain java would. If a file has changed by then, it
- * turns the cache off. Once all jars are open it is done, since they are never opened anew; but
- * beside another agent it stays, for the {@link AgentsView}.
+ * turns the cache off. Once all jars are open it is done, since they are never opened anew.
  *
  * <p>It runs on the service's threads, within class loading, and so takes no lock of its own.
  */
@@ -43,7 +42,6 @@ final class AotGuard {
   private final CachedJars jars;
   private final Map<String, Object> locks;
   private final MadeClasses made;
-  private final @Nullable AgentsView agents;
   private final Collection<?> opened;
   private final Collection<?> unopened;
   private final Map<?, ?> packagesOfModules;
@@ -53,8 +51,6 @@ final class AotGuard {
 
   /** How far the class path had been opened at the last check. */
   private volatile long checked = -1;
-
-  private volatile boolean hasGivenUp;
 
   @SuppressWarnings("unchecked")
   private AotGuard(
@@ -68,7 +64,6 @@ final class AotGuard {
     this.jars = jars;
     locks = (Map<String, Object>) Raw.UNSAFE.getReference(loader, LOCKS);
     made = new MadeClasses(loader, locks);
-    agents = jars.hasAgent() ? new AgentsView(jars) : null;
     opened = field(path, "loaders");
     unopened = field(path, "unopenedUrls");
     packagesOfModules =
@@ -89,13 +84,8 @@ final class AotGuard {
     try {
       CachedJars jars = new CachedJars(key);
       AotGuard guard = new AotGuard(loader, path, instrumentation, jars);
-      if (!jars.hasAgent()) {
-        AttachedAgents.keepFromTheCache();
-      }
-      if (jars.count() == 1
-          && path.getURLs().length == 1
-          && guard.waiting.isEmpty()
-          && !jars.hasAgent()) {
+      OtherAgents.keepFromTheCache();
+      if (jars.count() == 1 && path.getURLs().length == 1 && guard.waiting.isEmpty()) {
         // It has the main class, so plain java opens it now.
         var unused = path.getResource(JarFile.MANIFEST_NAME);
         guard.check(0, null);
@@ -121,14 +111,6 @@ final class AotGuard {
       Resource found = path.getResource(entry);
       inFolder =
           jars.hasFolders() && found != null && found.getCodeSourceURL().getPath().endsWith("/");
-      // A name has its lock once it has been checked.
-      if (agents != null && found != null && !hasGivenUp && !locks.containsKey(name)) {
-        String obstacle = agents.check(name, found);
-        if (obstacle != null) {
-          giveUp(obstacle);
-          return;
-        }
-      }
     }
     long progress;
     synchronized (path) {
@@ -151,8 +133,7 @@ final class AotGuard {
   private void check(long progress, @Nullable ResolvedModule module) {
     File changed = jars.changed();
     if (changed != null) {
-      giveUp(changed + " has changed");
-      return;
+      turnCacheOff(instrumentation, changed + " has changed");
     }
     checked = progress;
     if (module != null) {
@@ -160,15 +141,9 @@ final class AotGuard {
         waiting.remove(name);
       }
     }
-    if ((int) progress == 0 && waiting.isEmpty() && !jars.hasFolders() && agents == null) {
+    if (changed != null || ((int) progress == 0 && waiting.isEmpty() && !jars.hasFolders())) {
       Raw.UNSAFE.putReferenceVolatile(loader, LOCKS, locks);
     }
-  }
-
-  private void giveUp(String why) {
-    hasGivenUp = true;
-    turnCacheOff(instrumentation, why);
-    Raw.UNSAFE.putReferenceVolatile(loader, LOCKS, locks);
   }
 
   /** With any jar added to the boot path, the JVM takes only the JDK's classes from its cache. */

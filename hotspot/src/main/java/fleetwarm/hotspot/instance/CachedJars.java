@@ -18,7 +18,6 @@ final class CachedJars {
 
   private final Map<File, @Nullable Inode> files = new HashMap<>();
   private boolean hasFolders;
-  private boolean hasAgent;
 
   /** Throws if they are not those that the launcher has checked. */
   CachedJars(File key) throws IOException {
@@ -30,7 +29,6 @@ final class CachedJars {
       text = new String(in.readAllBytes(), Charset.forName(System.getProperty("sun.jnu.encoding")));
     }
     for (String line : text.split("\n", 0)) {
-      hasAgent |= line.startsWith("agent ");
       boolean isFolder = line.startsWith("folder ");
       boolean isAbsent = line.startsWith("absent ");
       if (isFolder || isAbsent || line.startsWith("jar ")) {
@@ -66,27 +64,14 @@ final class CachedJars {
 
   /** One that may have been written, replaced, made or deleted since, or null. */
   @Nullable File changed() {
-    for (File file : files.keySet()) {
-      if (hasChanged(file)) {
-        return file;
+    for (Map.Entry<File, @Nullable Inode> file : files.entrySet()) {
+      Inode then = file.getValue();
+      Inode now = Inode.of(file.getKey());
+      if (!Objects.equals(then, now)
+          || (then != null && now != null && now.changedNs != then.changedNs)) {
+        return file.getKey();
       }
     }
     return null;
-  }
-
-  boolean has(File file) {
-    return files.containsKey(file);
-  }
-
-  boolean hasChanged(File file) {
-    Inode then = files.get(file);
-    Inode now = Inode.of(file);
-    return !Objects.equals(then, now)
-        || (then != null && now != null && now.changedNs != then.changedNs);
-  }
-
-  /** Whether the cache was made for a service with another agent. */
-  boolean hasAgent() {
-    return hasAgent;
   }
 }

@@ -7,23 +7,26 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 
 /**
- * No option announces an agent that attaches later, and nothing is known of it. So the JVM takes
- * none of the service's classes from its AOT cache while anybody transforms classes, and no
- * lambda's class once anybody has redefined one, which may have been the JDK's maker of lambdas.
+ * Has the JVM take none of the service's classes from its AOT cache while anybody transforms classes,
+ * since {@code findLoadedClass} would load one where no transformer sees it. Nor does it take a
+ * lambda's class once anybody has redefined a class, which may have been the JDK's maker of lambdas.
+ * No option announces an agent that attaches later, so the JVM is asked each time.
  */
-final class AttachedAgents {
+final class OtherAgents {
   private static final String TRANSFORMS = "_ZN11JvmtiExport33_should_post_class_file_load_hookE";
   private static final String REDEFINITIONS = "_ZN11JvmtiExport19_redefinition_countE";
+  private static final String LOAD_CLASS =
+      "_ZN22SystemDictionaryShared25find_or_load_shared_classEP6Symbol6HandleP10JavaThread";
   private static final String LOAD_LAMBDA =
       "_ZN26LambdaProxyClassDictionary30load_shared_lambda_proxy_class"
           + "EP13InstanceKlassP6SymbolS3_S3_P6MethodS3_P10JavaThread";
 
-  private AttachedAgents() {}
+  private OtherAgents() {}
 
   /** Call it before main. */
   static void keepFromTheCache() {
     Detours detours = new Detours();
-    long loadClass = Libjvm.symbol(ClassPermits.LOAD_SHARED);
+    long loadClass = Libjvm.symbol(LOAD_CLASS);
     detours.redirectIn(loadClass, unlessSet(TRANSFORMS, 1, loadClass), "JVM_FindLoadedClass");
     long loadLambda = Libjvm.symbol(LOAD_LAMBDA);
     long guarded = unlessSet(TRANSFORMS, 1, unlessSet(REDEFINITIONS, Long.BYTES, loadLambda));
