@@ -33,9 +33,9 @@ import java.util.jar.Manifest;
  */
 public final class AotSources {
   /**
-   * Beside an agent, a cache holds only the JDK's classes. The agent is shown the same bytes of each,
-   * but a supertype comes before its subtype, and not within the subtype's loading. These agents are
-   * known not to depend on that order: journal/aot-cache-from-a-list.md.
+   * Beside an agent, a cache holds only the JDK's classes. The agent is shown the same bytes of
+   * each, but a supertype comes before its subtype, and not within the subtype's loading. These
+   * agents are known not to depend on that order: journal/aot-cache-from-a-list.md.
    */
   private static final Set<String> KNOWN_AGENTS =
       Set.of("io.opentelemetry.javaagent.OpenTelemetryAgent");

@@ -7,10 +7,10 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 
 /**
- * Has the JVM take none of the service's classes from its AOT cache while anybody transforms classes,
- * since {@code findLoadedClass} would load one where no transformer sees it. Nor does it take a
- * lambda's class once anybody has redefined a class, which may have been the JDK's maker of lambdas.
- * No option announces an agent that attaches later, so the JVM is asked each time.
+ * Has the JVM take none of the service's classes from its AOT cache while anybody transforms
+ * classes, since {@code findLoadedClass} would load one where no transformer sees it. Nor does it
+ * take a lambda's class once anybody has redefined a class, which may have been the JDK's maker of
+ * lambdas. No option announces an agent that attaches later, so the JVM is asked each time.
  */
 final class OtherAgents {
   private static final String TRANSFORMS = "_ZN11JvmtiExport33_should_post_class_file_load_hookE";
