@@ -2,7 +2,7 @@
 
 **Problem.** Seeders differ by several points of steady speed, and `bench java` had one seeder, one version and one shape to a command. Its lanes idled while the seeder worked.
 
-**Decision.** `lab compare` gives every seeder, twin and start a thread, and they borrow cores from one pool. Pairing goes first, since it ends a process; then seeding; then starts. A twin is paused between its pairs and
+**Decision.** `lab compare` gives every seeder, twin and start a thread, and they borrow cores from one pool. Pairing goes first, then starts, and then twins and seeders, so that a deadline finds whole rows. A twin is paused between its pairs and
 goes to whichever core is free, so a few serve all variants. Its compilers get a core of their own, as its start is seldom wanted.
 
 `lab kernels java` does not use pairs that run at once. It sends a plain and a warm JVM the same request of about 15 ms in turn, and takes the median ratio. At 521975d5 that reproduced the earlier experiments:

@@ -30,11 +30,11 @@ import java.util.function.Function;
  * paused. Each start of each variant runs alone, and then shares a core with the next free twin.
  */
 final class Heat {
-  /** Work that ends a process goes first, and then the longest. */
+  /** What is nearest to a figure goes first, so that a deadline finds whole rows. */
   private static final int PAIRING = 0;
 
-  private static final int PREPARING = 1;
-  private static final int STARTING = 2;
+  private static final int STARTING = 1;
+  private static final int PREPARING = 2;
 
   /** What all heats share. */
   record Venue(CorePool pool, Function<Cores, Lane> lanes, Notebook notebook, Effort effort) {}
@@ -155,7 +155,7 @@ final class Heat {
         venue
             .pool()
             .run(
-                PAIRING,
+                PREPARING,
                 effort.timePlain ? shape.cores : shape.cores + 1,
                 cores -> {
                   Cores rest = cores.without(shape.cores);
