@@ -63,11 +63,11 @@ final class Layouts {
   /**
    * Tells whether a static's handle reaches the very member or array that its initializer names.
    */
-  boolean reachesWhatIsNamed(Object handle, Class<?> holder, Making making) {
+  boolean reachesWhatIsNamed(Object handle, Making making) {
     if (handle instanceof VarHandle variable && reachedBy(handle) == null) {
       return reachesNamedArray(variable, making);
     }
-    if (!(reachedBy(handle) instanceof Class<?> type && (type == holder || making.names(type)))) {
+    if (!(reachedBy(handle) instanceof Class<?> type && making.names(type))) {
       return false;
     }
     if (partOf(handle, "fieldOffset", "staticOffset", "offset") instanceof VmField.Bits offset) {
@@ -79,6 +79,9 @@ final class Layouts {
 
   /** A view of bytes as numbers also has an order. */
   private boolean reachesNamedArray(VarHandle handle, Making making) {
+    if (making.classes().size() != 1) {
+      return false;
+    }
     if (partOf(handle, "be") instanceof VmField.Bits isBig) {
       return making.names(arrayReachedBy(handle))
           && making.names().contains(isBig.value() == 0 ? "LITTLE_ENDIAN" : "BIG_ENDIAN");

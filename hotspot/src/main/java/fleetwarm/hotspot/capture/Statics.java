@@ -89,7 +89,7 @@ final class Statics {
       return field.descriptor().endsWith("/misc/Unsafe;");
     }
     if (!Origins.isOfTheJdk(holder)) {
-      return isAccessor(value) && layouts.reachesWhatIsNamed(value, holder, makingOf(field));
+      return isAccessor(value) && layouts.reachesWhatIsNamed(value, makingOf(field));
     }
     return isAccessor(value)
         || value instanceof MethodType

@@ -34,8 +34,11 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  * Where one of several can, a setting may choose, and so nothing is known.
  */
 final class Initializer extends SourceInterpreter {
-  private static final String BYTE_ORDER = "java/nio/ByteOrder";
-  private static final int MOST_OPERANDS = 64;
+  private static final String BYTE_ORDER = "Ljava/nio/ByteOrder;";
+  private static final int MOST_NESTED_CALLS = 4;
+
+  /** The analysis takes about a hundred bytes of the service's heap for each. */
+  private static final int MOST_BYTES = 8 << 10;
 
   private final Class<?> holder;
   private final Provenance provenance;
@@ -58,7 +61,10 @@ final class Initializer extends SourceInterpreter {
     }
     Member method = provenance.loaded(holder).method("<clinit>", "()V");
     try {
-      MethodNode code = method == null ? null : withJumpsForHandlers(method.decode());
+      MethodNode code =
+          method == null || method.codeLength() > MOST_BYTES
+              ? null
+              : withJumpsForHandlers(method.decode());
       return code == null ? Map.of() : new Initializer(holder, code, provenance).makings();
     } catch (AnalyzerException e) {
       return Map.of();
@@ -145,43 +151,71 @@ final class Initializer extends SourceInterpreter {
   }
 
   private Making describe(AbstractInsnNode maker, boolean isCertain) {
-    Set<String> classes = new HashSet<>();
-    Set<String> names = new HashSet<>();
-    List<AbstractInsnNode> parts = new ArrayList<>(List.of(maker));
-    for (int i = 0; i < parts.size() && i < MOST_OPERANDS; i++) {
-      AbstractInsnNode part = parts.get(i);
-      if (part instanceof LdcInsnNode load && load.cst instanceof Type type) {
-        classes.add(type.getInternalName());
-      } else if (part instanceof LdcInsnNode load && load.cst instanceof String text) {
-        names.add(text);
-      } else if (part instanceof FieldInsnNode load && load.owner.equals(BYTE_ORDER)) {
-        names.add(load.name);
-      } else if (isNativeOrder(part)) {
-        names.add("LITTLE_ENDIAN");
+    String call = maker instanceof MethodInsnNode method ? method.name : "";
+    String shape = isCertain ? shapeOf(maker) : "";
+    Making making = new Making(shape, call, new HashSet<>(), new HashSet<>());
+    return addOperands(maker, making, MOST_NESTED_CALLS) && making.names().size() <= 1
+        ? new Making(shape, call, Set.copyOf(making.classes()), Set.copyOf(making.names()))
+        : new Making(shape, call, Set.of(), Set.of());
+  }
+
+  /** Adds the literals that say which member is meant. Fails if anything else may have a say. */
+  private boolean addOperands(AbstractInsnNode user, Making making, int levels) {
+    List<String> types = new ArrayList<>();
+    if (user instanceof MethodInsnNode call) {
+      if (call.getOpcode() != INVOKESTATIC) {
+        // A handle that is only made exact is followed, as a number is.
+        types.add(call.name.startsWith("withInvoke") ? "I" : "L" + call.owner + ";");
       }
-      for (int depth = 0; depth < operandsOf(part); depth++) {
-        AbstractInsnNode operand = soleSourceOf(part, depth);
-        if (operand != null) {
-          parts.add(operand);
-        }
+      for (Type argument : Type.getArgumentTypes(call.desc)) {
+        types.add(argument.getDescriptor());
+      }
+    } else if (user.getOpcode() == ISUB) {
+      types.addAll(List.of("I", "I"));
+    }
+    for (int i = 0; i < types.size(); i++) {
+      AbstractInsnNode source = soleSourceOf(user, types.size() - 1 - i);
+      boolean isFixed =
+          switch (types.get(i)) {
+            case "Ljava/lang/String;", "Ljava/lang/Class;", BYTE_ORDER ->
+                addLiteral(source, making);
+            case "I",
+                "J",
+                "Ljava/lang/reflect/Field;",
+                "Ljava/lang/reflect/Method;",
+                "Ljava/lang/invoke/MethodType;" ->
+                source != null && levels > 0 && addOperands(source, making, levels - 1);
+            default -> true;
+          };
+      if (!isFixed) {
+        return false;
       }
     }
-    String call = maker instanceof MethodInsnNode method ? method.name : "";
-    return new Making(isCertain ? shapeOf(maker) : "", call, classes, names);
+    return true;
+  }
+
+  private static boolean addLiteral(@Nullable AbstractInsnNode source, Making making) {
+    if (source instanceof LdcInsnNode load && load.cst instanceof Type type) {
+      making.classes().add(type.getInternalName());
+    } else if (source instanceof LdcInsnNode load && load.cst instanceof String text) {
+      making.names().add(text);
+    } else if (isNativeOrder(source)) {
+      making.names().add("LITTLE_ENDIAN");
+    } else if (source instanceof FieldInsnNode load && load.owner.equals("java/nio/ByteOrder")) {
+      making.names().add(load.name);
+    } else {
+      return source instanceof FieldInsnNode load
+          && load.owner.startsWith("java/lang/")
+          && load.name.equals("TYPE");
+    }
+    return true;
   }
 
   /** Some libraries keep that in a static, so that their tests can change it. */
-  private static boolean isNativeOrder(AbstractInsnNode source) {
+  private static boolean isNativeOrder(@Nullable AbstractInsnNode source) {
     return source instanceof FieldInsnNode load
-        ? load.desc.equals("L" + BYTE_ORDER + ";") && load.name.startsWith("NATIVE")
-        : source instanceof MethodInsnNode call && call.owner.equals(BYTE_ORDER);
-  }
-
-  private static int operandsOf(AbstractInsnNode instruction) {
-    if (instruction instanceof MethodInsnNode call) {
-      return Type.getArgumentCount(call.desc) + (call.getOpcode() == INVOKESTATIC ? 0 : 1);
-    }
-    return instruction.getOpcode() == ISUB ? 2 : 0;
+        ? load.desc.equals(BYTE_ORDER) && load.name.startsWith("NATIVE")
+        : source instanceof MethodInsnNode call && call.owner.equals("java/nio/ByteOrder");
   }
 
   private String shapeOf(AbstractInsnNode maker) {

@@ -10,7 +10,7 @@ import java.util.Set;
  *     empty if the instructions leave that open.
  * @param call the name of the method that gives the value, or empty
  * @param classes the internal names of the class literals that go into the value
- * @param names the texts that go into it, and the names of the byte orders
+ * @param names the one text that goes into it, or the name of the one byte order
  */
 public record Making(String shape, String call, Set<String> classes, Set<String> names) {
   static final Making UNKNOWN = new Making("", "", Set.of(), Set.of());

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells which values of any class are public: by the operator's word, or by its class file. */
 public final class Publicity {
+  private static final int MOST_INITIALIZERS = 128;
+
   private final Patterns patterns;
   private final Provenance provenance;
   private final Map<Class<?>, Map<String, Making>> makings = new WeakHashMap<>();
@@ -59,6 +61,9 @@ public final class Publicity {
     Map<String, Making> known = makings.get(holder);
     if (known == null) {
       known = Initializer.read(holder, provenance);
+      if (makings.size() == MOST_INITIALIZERS) {
+        makings.clear();
+      }
       makings.put(holder, known);
     }
     return known.getOrDefault(field + descriptor, Making.UNKNOWN);

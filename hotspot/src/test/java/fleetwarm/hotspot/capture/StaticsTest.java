@@ -51,6 +51,15 @@ class StaticsTest {
     static final VarHandle CHOSEN_VIEW =
         MethodHandles.byteArrayViewVarHandle(
             int[].class, SETTING ? ByteOrder.BIG_ENDIAN : ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle PICKED_FIELD = find(Library.class, pick("first", "second"));
+    static final VarHandle BY_DEFAULT = find(Library.class, System.getProperty("absent", "first"));
+    static final VarHandle PICKED_INSIDE = findOne(Library.class, "first", "second");
+    static final VarHandle PICKED_HANDLE =
+        pick(find(Library.class, "first"), find(Library.class, "second"));
+    static final VarHandle PICKED_ORDER =
+        MethodHandles.byteArrayViewVarHandle(
+            int[].class, pick(ByteOrder.BIG_ENDIAN, ByteOrder.LITTLE_ENDIAN));
+    static final VarHandle EXACT = find(Library.class, "first").withInvokeExactBehavior();
     static final Object UPDATER =
         AtomicReferenceFieldUpdater.newUpdater(Library.class, Object.class, "first");
     static final MethodHandle METHOD = findMethod(Math.class, "abs");
@@ -92,6 +101,14 @@ class StaticsTest {
     volatile Object first;
     volatile Object second;
 
+    static <T> T pick(T one, T other) {
+      return SETTING ? one : other;
+    }
+
+    static VarHandle findOne(Class<?> type, String one, String other) {
+      return find(type, pick(one, other));
+    }
+
     static long read(Class<?> owner, String name) {
       return Raw.UNSAFE.objectFieldOffset(owner, name);
     }
@@ -123,6 +140,7 @@ class StaticsTest {
   @CsvSource({
     "FIELD, VALUE, OTHER_FIELD",
     "IF_OFFERED, VALUE, OTHER_FIELD",
+    "EXACT, VALUE, OTHER_FIELD",
     "ELEMENT, VALUE, OTHER_ELEMENT",
     "OTHER_ELEMENT, VALUE, VIEW",
     "VIEW, VALUE, OTHER_VIEW",
@@ -150,6 +168,11 @@ class StaticsTest {
         "SETTING",
         "CHOSEN_FIELD",
         "CHOSEN_VIEW",
+        "PICKED_FIELD",
+        "BY_DEFAULT",
+        "PICKED_INSIDE",
+        "PICKED_HANDLE",
+        "PICKED_ORDER",
         "BOUND",
         "LIKE_AN_OFFSET",
         "SIZED",
