@@ -19,7 +19,7 @@ typedef struct {
   List agents, layout_options;
 
   bool runs_nothing, is_modular, limit_bars_agent, has_agents_module, has_agent, has_archive;
-  bool has_loader, code_cache_is_small, may_vectorize, sets_avx;
+  bool has_loader, code_cache_is_small, may_vectorize, sets_avx, uses_aot, limits_metaspace;
   Obstacle obstacle;
 
   // The sizes of stacks in bytes, and the very arguments that are -Xss.

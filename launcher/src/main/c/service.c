@@ -30,7 +30,7 @@ static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const 
     }
     return;
   }
-  jvm->has_archive = true;
+  jvm->has_archive = jvm->uses_aot = true;
   ADD(command, format("-XX:AOTCache=%s", aot_cache_in(folder)),
       format("-Dfleetwarm.jars=%llu", fit.stamp));
   // If the JVM finds that the cache is not for it, it says so and does without.
@@ -51,6 +51,12 @@ static void add_agent(List *command, const char *agent, const JvmOptions *jvm,
   ADD(command, format("-agentlib:instrument=%s=%s", agent, agent_words(own)));
 }
 
+// An AOT cache fits only JVMs whose profiles are as wide as its maker's. And only a JVM that does
+// seed gets room for wider ones on top of a limit.
+static bool may_widen_profiles(const JvmOptions *jvm, const OwnOptions *own) {
+  return !jvm->uses_aot && (own->seeds || (own->may_seed && !jvm->limits_metaspace));
+}
+
 // From the first to the agent, AddedOptions hides these from a child JVM that copies the options.
 static void add_our_options(List *command, const char *home, const Jdk *jdk, JvmOptions *jvm,
                             const OwnOptions *own, bool doubles_stacks) {
@@ -58,8 +64,8 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (lacks_agents_module(jvm)) ADD(command, ADD_AGENTS_MODULE);
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
-  if (own->may_seed) ADD(command, format("@%s/conf/profile.options", home));
   if (*own->aot) add_aot_cache(command, jdk, jvm, own);
+  if (may_widen_profiles(jvm, own)) ADD(command, format("@%s/conf/profile.options", home));
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.
   ADD(command, format("-agentpath:%s/heap.so%s", folder_of(agent_in(home)),

@@ -26,7 +26,7 @@ final class Replacements {
     add(method, compileId, Header.TOP_LEVEL);
   }
 
-  /** Puts code that profiles in the place of C2's. */
+  /** Puts code that profiles in the place of C2's. Its frames are as large as in a young JVM. */
   void profileAgain(VmMethod method) {
     if (!method.hasFlags(Unpublished.METHOD_NOT_FOR_C1)) {
       add(method, Integer.MAX_VALUE, WITH_PROFILE);

@@ -275,6 +275,7 @@ public final class Seeder implements Role {
     while (thread.isAlive()
         && msSince(startNs) < (ending.isSignalled() ? afterSignalMs : LAST_COMPILES_MS)) {
       thread.join(SIGNAL_CHECK_MS);
+      work(System.nanoTime()); // Entries wait on the service's heap until they are published.
     }
     reader.finish(0);
     thread.join(LAST_RECORD_MS);
