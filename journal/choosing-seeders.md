@@ -72,7 +72,7 @@ I took it that a few seeders too many do no harm. In [the first rollout of 800](
 | One seeder publishes, and the other stands by | The standby's code is needed just when nobody can tell it so. Not built. |
 | Each leaves out what it has seen in the feed | Chosen. Hot code is left out only for its own cohort's, and only for what came since the seeder's pack, so that a later round can improve it. |
 
-Three seeders of payments in two cohorts, started together on one core each, had compiled 13,226 entries after 270 s, and published 6,841 (one run). They still all compile everything.
+Three seeders of payments in two cohorts, started together on one core each, had compiled 13,226 entries after 270 s, and published 6,841 (one run). They then still all compiled everything. Now a sweep for lukewarm code also passes over what others have published.
 
 The extra seeders of that rollout had two causes. Ten had been running, and took the places of seeders that were cut off, or whose words lay in a busy node's queue. A seeder's word now passes no queue.
 Three came after the outage: one seeder of a cohort was done, its twin still said that it was seeding, and the restarted nodes took the round for open. Nodes now tell such a twin to say no more.

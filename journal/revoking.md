@@ -30,8 +30,9 @@ The case had passed with its long timeout. A held poll now looks at each heartbe
 
 - It is all or nothing for a build. One routine cannot be revoked.
 - A cut-off or frozen instance runs the code until it is back. The command cannot know how many are cut off.
+- The small runtime's optimized code has no safepoints, so a guest that stays in one long call keeps its code. The command lists it as unconfirmed.
 - The whole fleet goes back to the interpreter at the same moment. Spreading that out would break the 2 s.
-- The command first asks every node for its status, so a node that hangs delays the note by the tool's timeout.
+- The command first asks the nodes for their status, to find the build. It gives a node that hangs a quarter of a second past the majority, and does not count that node's followers until they have moved.
 
 ## Tests
 

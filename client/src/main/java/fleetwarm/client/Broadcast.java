@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Broadcast {
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
-  private final long deadlineNs;
+  private long deadlineNs;
   private int unfinished;
 
   Broadcast(List<Link> links, Request request, long deadlineNs) {
@@ -27,6 +27,11 @@ final class Broadcast {
     calls.add(call);
     unfinished++;
     link.submit(call);
+  }
+
+  /** Brings the deadline forward for {@link #next}. */
+  void endWithin(long ms) {
+    deadlineNs = Clock.earlier(deadlineNs, Clock.after(ms));
   }
 
   /** The next call that was answered or failed; null once none is left or the time is up. */

@@ -28,6 +28,8 @@ public final class CacheAdmin implements AutoCloseable {
   /** If a name leads to a host that hangs, its next one gets a timeout of its own. */
   private static final int MOST_HUNG_HOSTS = 4;
 
+  private static final int STRAGGLER_MS = 250;
+
   private final List<Address> addresses;
   private final FleetKey key;
   private final Network network;
@@ -72,10 +74,21 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Asks every address, and returns the answers in their order. */
   public List<NodeAnswer> status() throws InterruptedException {
+    return status(/* hurries= */ false);
+  }
+
+  /** The same, but once a confirmed majority has answered, the others get only a moment more. */
+  public List<NodeAnswer> statusInAHurry() throws InterruptedException {
+    return status(/* hurries= */ true);
+  }
+
+  private List<NodeAnswer> status(boolean hurries) throws InterruptedException {
     NodeAnswer[] answers = new NodeAnswer[links.size()];
     List<Link> left = links;
     for (int round = 0; round < MOST_HUNG_HOSTS && !left.isEmpty(); round++) {
-      askForStatus(left, answers);
+      if (askForStatus(left, answers, hurries)) {
+        break;
+      }
       left =
           left.stream()
               .filter(link -> answers[link.index].status() == null)
@@ -85,12 +98,21 @@ public final class CacheAdmin implements AutoCloseable {
     return List.of(answers);
   }
 
-  private void askForStatus(List<Link> asked, NodeAnswer[] answers) throws InterruptedException {
+  /** Returns whether it has hurried, and so heard enough. */
+  private boolean askForStatus(List<Link> asked, NodeAnswer[] answers, boolean hurries)
+      throws InterruptedException {
+    List<NodeStatus> heard = new ArrayList<>();
+    boolean isEnough = false;
     Broadcast broadcast = new Broadcast(asked, new Request.Status(), Clock.after(timeoutMs));
     @Nullable NodeStatus[] statuses = new NodeStatus[links.size()];
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof NodeStatus told) {
         statuses[event.call().link.index] = told;
+        heard.add(told);
+        if (hurries && !isEnough && hasConfirmedMajority(heard)) {
+          isEnough = true;
+          broadcast.endWithin(STRAGGLER_MS);
+        }
       }
     }
     for (Call call : broadcast.calls()) {
@@ -98,6 +120,15 @@ public final class CacheAdmin implements AutoCloseable {
       answers[call.link.index] =
           new NodeAnswer(call.link.address, status, status == null ? call.problem() : "");
     }
+    return isEnough;
+  }
+
+  /** A stray node of a smaller cluster is a majority of its own, but not of the addresses. */
+  private boolean hasConfirmedMajority(List<NodeStatus> statuses) {
+    List<NodeStatus> cluster = NodeStatus.ofOneCluster(statuses);
+    return !cluster.isEmpty()
+        && NodeStatus.members(cluster, NodeStatus::confirmed)
+            >= Math.max(cluster.get(0).member().majority(), links.size() / 2 + 1);
   }
 
   /** Asks these addresses who follows there. Those that do not answer are left out. */

@@ -5,10 +5,12 @@ import static fleetwarm.node.TestInstance.BUILD;
 import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.NodeStatus.Build;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -91,6 +93,19 @@ class RevokingTest {
         new TestInstance(List.of(cluster.address(0)), cluster.key, BUILD, "")) {
       await("the revocation", () -> fresh.isRevoked);
       assertThat(fresh.received).isEmpty();
+    }
+  }
+
+  @Test
+  void statusInAHurry_aNodeHangs_doesWithoutIt() throws Exception {
+    cluster.stop(0);
+    // It takes connections, and never reads them. The tool's own timeout would outlast the test.
+    try (ServerSocket hung = new ServerSocket(cluster.address(0).port());
+        CacheAdmin patient = new CacheAdmin(cluster.addresses(), cluster.key, Duration.ofDays(1))) {
+      assertThat(hung.isBound()).isTrue();
+      assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), patient::statusInAHurry))
+          .map(answer -> answer.status() != null)
+          .containsExactly(false, true, true);
     }
   }
 

@@ -84,7 +84,9 @@ public final class Explanation<W> {
    * for the hottest of those that have no code.
    */
   public static <W> String of(Sharing<W> sharing, W world, Heat<W> heat, String filter) {
-    return new Explanation<>(sharing, world, heat).write(filter);
+    return sharing.transport.isRevoked()
+        ? "The build's shared code is revoked, so none runs here.\n"
+        : new Explanation<>(sharing, world, heat).write(filter);
   }
 
   /** It holds only the names that it lists, since all of them together may not fit the heap. */

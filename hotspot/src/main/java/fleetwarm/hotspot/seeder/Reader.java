@@ -144,7 +144,7 @@ final class Reader implements Runnable {
       }
       session = session.renewedIfStale();
       ClassWatch classes = new ClassWatch(setup);
-      Schedule schedule = new Schedule(profiling);
+      Schedule schedule = new Schedule(profiling, setup.division());
       long trips = Tripwires.trips();
       boolean wasFinishing = false;
       boolean wasDraining = false;

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.wire.Linux;
+import fleetwarm.sharing.Division;
 import java.util.Objects;
 
 /**
@@ -34,6 +35,7 @@ final class Schedule {
   private static final long FIRST_SWEEP_NS = 120_000_000_000L;
 
   private final Profiling profiling;
+  private final Division division;
   private final Replacements replacements = new Replacements();
   private final long startNs = System.nanoTime();
   private final Pace pace =
@@ -49,13 +51,14 @@ final class Schedule {
   private long nextSweepNs = startNs + FIRST_SWEEP_NS;
 
   /** All code that C2 has been asked for so far will be made again. */
-  Schedule(Profiling profiling) {
+  Schedule(Profiling profiling, Division division) {
     this.profiling = profiling;
+    this.division = division;
   }
 
   /** One that has all code made again, and goes on with a sweep that was under way. */
   Schedule anew() {
-    Schedule next = new Schedule(profiling);
+    Schedule next = new Schedule(profiling, division);
     next.wasHeld = wasHeld;
     next.stage = stage == Stage.DONE ? Stage.DONE : Stage.HOT;
     return next;
@@ -144,7 +147,7 @@ final class Schedule {
     }
     if (stage == Stage.LUKEWARM && sweep.hasLukewarm()) {
       if (hurries || pace.allows(System.nanoTime(), Linux.cpuNs())) {
-        sweep.compileSomeLukewarm(vm);
+        sweep.compileSomeLukewarm(vm, division);
         busyNs = System.nanoTime();
       }
     } else if (System.nanoTime() - busyNs < QUIET_NS || (!hurries && Marking.isUnderWay())) {

@@ -5,6 +5,7 @@ import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.LoadedClasses;
@@ -14,6 +15,7 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.sharing.Division;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,12 +132,19 @@ final class Sweep {
     return !lukewarm.isEmpty();
   }
 
-  /** Asks for a few at a time, so that a method which turns hot need not wait behind them all. */
-  void compileSomeLukewarm(Vm vm) {
-    for (int i = 0; i < BATCH && !lukewarm.isEmpty(); i++) {
+  /**
+   * Asks for a few at a time, so that a method which turns hot need not wait behind them all. It
+   * passes over those that other seeders have published meanwhile.
+   */
+  void compileSomeLukewarm(Vm vm, Division division) {
+    for (int taken = 0; taken < BATCH && !lukewarm.isEmpty(); ) {
       VmMethod method = vm.methodWith(lukewarm.removeLast());
-      if (method != null && lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
-        ask(method);
+      if (method != null
+          && division.isWanted(Routine.of(method).toString(), /* isLukewarm= */ true)) {
+        taken++;
+        if (lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
+          ask(method);
+        }
       }
     }
   }

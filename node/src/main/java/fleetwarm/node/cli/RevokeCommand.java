@@ -68,7 +68,7 @@ final class RevokeCommand implements Callable<Integer> {
     }
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = purge ? Survey.ofAll(admin) : Survey.ofMajority(admin);
+      Survey survey = purge ? Survey.ofAll(admin) : Survey.ofMajority(admin.statusInAHurry());
       Build build = survey.find(wanted);
       if (lift) {
         Survey.checkMeansAll(wanted, build, "lift");
@@ -77,6 +77,14 @@ final class RevokeCommand implements Callable<Integer> {
         long before = count(admin, survey, build).instances();
         admin.revoke(build);
         out.println("revoked " + Survey.title(build));
+        survey.answers().stream()
+            .filter(node -> node.status() == null)
+            .forEach(
+                node ->
+                    out.println(
+                        "instances that follow at "
+                            + node.address()
+                            + " are not counted, as it has not answered"));
         out.flush();
         report(awaitDrops(admin, survey, build, before), before, out);
       }

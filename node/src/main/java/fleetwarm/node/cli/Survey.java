@@ -32,7 +32,11 @@ record Survey(List<NodeAnswer> answers) {
 
   /** A survey that has seen everything that is saved, pins among it. */
   static Survey ofMajority(CacheAdmin admin) throws IOException, InterruptedException {
-    Survey survey = toChange(admin);
+    return ofMajority(admin.status());
+  }
+
+  static Survey ofMajority(List<NodeAnswer> answers) throws IOException {
+    Survey survey = toChange(answers);
     if (!survey.has(Member::majority, NodeStatus::ready)) {
       throw new IOException(
           "no majority of the cluster answered as ready; name all nodes, and see 'fleetwarm status'");
@@ -46,7 +50,7 @@ record Survey(List<NodeAnswer> answers) {
 
   /** A survey that has seen every pin and every use that any member knows of, ready or not. */
   static Survey ofAll(CacheAdmin admin) throws IOException, InterruptedException {
-    Survey survey = toChange(admin);
+    Survey survey = toChange(admin.status());
     if (!survey.has(Member::clusterSize, any -> true)) {
       throw new IOException(
           "retiring needs every member; name all nodes, and start or replace"
@@ -121,8 +125,8 @@ record Survey(List<NodeAnswer> answers) {
   }
 
   /** A change must not go to one cluster because of what another has. */
-  private static Survey toChange(CacheAdmin admin) throws IOException, InterruptedException {
-    Survey survey = new Survey(admin.status());
+  private static Survey toChange(List<NodeAnswer> answers) throws IOException {
+    Survey survey = new Survey(answers);
     if (survey.foreign().stream().anyMatch(NodeStatus::ready)) {
       throw new IOException("--cache names ready nodes of several clusters; name only one's");
     }
