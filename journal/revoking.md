@@ -18,6 +18,9 @@ An instance takes the revocation for lifted only on an answer that is complete. 
 Notes go with their epoch, so a retire would have lifted a revocation unasked, and a running seeder would have published the same code. The first run of the case showed it.
 Now no retire takes a revoked build. To lift first and retire then would let the bad code in for a moment, so `--lift --purge` does both in one vote.
 
+A model that reviewed this found that a chosen seeder then published its code again, and an operator cannot tell which pods those are. Such a seeder now ends its seeding at a revocation.
+It also found that a name with two builds, as for two collectors, was refused. Now all are revoked, unless they are of different services or main classes.
+
 ## How long it takes
 
 Two instances of payments under full load with G1, three nodes and the command shared three cores. From the saved note until the command had counted both took 0.13 to 0.48 s in four runs,

@@ -69,6 +69,17 @@ before = f.installs("fresh", "")
 says("and purged", 0, "retired the code", "revoke", "--lift", "--purge", "mart")
 f.expect("instances hear of that", until(lambda: f.rig.log("fresh").count("no longer revoked") == 2, 60))
 f.expect("and the old code stays out", not until(lambda: f.installs("fresh", "") > before, 3))
-f.start("next", "--auto-seed")
+f.start("next", "--auto-seed", "--name", "mart")
 f.expect("the next start seeds", until(lambda: f.seeders("next"), 60))
+
+# One name for two builds, each with a seeder that no operator knows of.
+f.start("other-heap", "--auto-seed", "--name", "mart", jvm=("-XX:-UseCompressedOops",))
+f.send("buy")
+if not (f.is_done("next") and f.is_done("other-heap")):
+    broken("nothing was seeded")
+said = f.rig.run("revoke", "--timeout", "60s", "mart")[1]
+f.expect("both are revoked", said.count("(mart)") == 2 and "4 of 4 instances" in said, said)
+says("and purged", 0, "retired the code", "revoke", "--lift", "--purge", "mart")
+f.expect("their seeders have stopped", all("seeds no more" in f.rig.log(name) for name in ("next", "other-heap")))
+f.expect("and publish nothing again", not until(lambda: any(b["entries"] for b in f.rig.status()["builds"]), 12, 1))
 f.finish()

@@ -20,6 +20,7 @@ public final class ClientTransport implements Transport {
   private final PrintStream log;
   private volatile boolean closed;
   private volatile boolean revoked;
+  private volatile boolean isHushed;
   private volatile boolean expectsEntries = true;
   private volatile @Nullable Division division;
   private @Nullable CacheClient client;
@@ -103,6 +104,11 @@ public final class ClientTransport implements Transport {
   /** For a seeder, which is expected to find its build empty. */
   public void expectNoEntries() {
     expectsEntries = false;
+  }
+
+  /** For one that closes while its process goes on: what it has left undone is no news. */
+  public void hush() {
+    isHushed = true;
   }
 
   /** Has a seeder's division hear of all entries. Call it before {@link #start}. */
@@ -267,12 +273,15 @@ public final class ClientTransport implements Transport {
 
     @Override
     public void revoked(boolean isRevoked) {
-      revoked = isRevoked;
+      // The log may block, and a lift ends this transport, so the line goes between the two.
+      revoked |= isRevoked;
       inbox.tick();
       warn(
           isRevoked
               ? "the build's shared code is revoked, so all code is compiled here"
               : "the build's shared code is no longer revoked");
+      revoked = isRevoked;
+      inbox.tick();
     }
 
     @Override
@@ -283,7 +292,9 @@ public final class ClientTransport implements Transport {
 
     @Override
     public void warn(String message) {
-      log.println("fleetwarm: " + message);
+      if (!isHushed) {
+        log.println("fleetwarm: " + message);
+      }
     }
   }
 }

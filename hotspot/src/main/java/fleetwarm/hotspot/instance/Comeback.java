@@ -91,7 +91,10 @@ final class Comeback {
       Work work = new Work(instance, options, build, transport, memory, volunteer);
       started = transport;
       work.run(monitor, limit);
-    } while (!instance.exiting && (volunteer == null || !volunteer.isChosen()) && clearAway());
+    } while (!instance.exiting
+        && !options.seed
+        && (volunteer == null || !volunteer.isChosen())
+        && clearAway());
   }
 
   private boolean clearAway() {

@@ -31,6 +31,7 @@ final class Work implements Monitor.Source {
   private final Runnable wake;
   private final boolean seeds;
   private final @Nullable Volunteer volunteer;
+  private boolean hasSatOut;
 
   Work(
       Instance instance,
@@ -68,7 +69,7 @@ final class Work implements Monitor.Source {
   void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     try {
-      while (goesOn() && (seeds || !transport.isRevoked())) {
+      while (goesOn() && !isEndedByRevocation()) {
         long pauseNs = role.work(System.nanoTime());
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
@@ -81,7 +82,10 @@ final class Work implements Monitor.Source {
       }
       if (goesOn()) {
         sitOutRevocation(monitor, explainer);
-      } else if (instance.exiting) {
+      }
+      if (!instance.exiting) {
+        transport.hush();
+      } else if (!hasSatOut) {
         role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
         if (volunteer != null && seeds) {
           volunteer.finish(role);
@@ -96,7 +100,11 @@ final class Work implements Monitor.Source {
         explainer.close();
       } finally {
         // Also with a full heap, where each try of the client's costs the service two collections.
-        role.sharing().close();
+        if (hasSatOut) {
+          transport.close(); // What a seeder has not sent yet must not follow a purge.
+        } else {
+          role.sharing().close();
+        }
       }
       monitor.sample(this);
     }
@@ -106,10 +114,20 @@ final class Work implements Monitor.Source {
     return !instance.exiting && (seeds || volunteer == null || !volunteer.isChosen());
   }
 
-  /** The receiver gets no more turns, so nothing that it remembers can bring code back. */
+  /** No operator knows which instances were chosen, so those must stop by themselves. */
+  private boolean isEndedByRevocation() {
+    return transport.isRevoked() && (!seeds || volunteer != null);
+  }
+
+  /** The role gets no more turns, so nothing that it remembers can bring code back. */
   private void sitOutRevocation(Monitor monitor, Explainer explainer) {
+    hasSatOut = true;
     role.close();
     SharedCode.dropAll();
+    if (seeds && volunteer != null) {
+      volunteer.quit();
+      instance.log.println("fleetwarm: this instance seeds no more, and runs on as plain java");
+    }
     while (goesOn() && transport.isRevoked()) {
       transport.reportRevoked();
       explainer.work(System.nanoTime());

@@ -3,10 +3,14 @@ package fleetwarm.node.cli;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.RetireException;
 import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Note;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -39,7 +43,9 @@ final class RevokeCommand implements Callable<Integer> {
 
   @Mixin CacheOptions cache = new CacheOptions();
 
-  @Parameters(paramLabel = "BUILD", description = Survey.BUILD_HELP)
+  @Parameters(
+      paramLabel = "BUILD",
+      description = Survey.BUILD_HELP + " A name means all of one program's builds that have it.")
   String wanted = "";
 
   @Option(names = "--lift", description = "Let instances take the build's code again.")
@@ -69,33 +75,52 @@ final class RevokeCommand implements Callable<Integer> {
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = purge ? Survey.ofAll(admin) : Survey.ofMajority(admin.statusInAHurry());
-      Build build = survey.find(wanted);
+      List<Build> builds = buildsIn(survey);
       if (lift) {
-        Survey.checkMeansAll(wanted, build, "lift");
-        out.println(lift(admin, survey, build));
+        builds.forEach(build -> Survey.checkMeansAll(wanted, build, "lift"));
+        for (Build build : builds) {
+          out.println(lift(admin, survey, build));
+        }
       } else {
-        long before = count(admin, survey, build).instances();
-        admin.revoke(build);
-        out.println("revoked " + Survey.title(build));
-        survey.answers().stream()
-            .filter(node -> node.status() == null)
-            .forEach(
-                node ->
-                    out.println(
-                        "instances that follow at "
-                            + node.address()
-                            + " are not counted, as it has not answered"));
-        out.flush();
-        report(awaitDrops(admin, survey, build, before), before, out);
+        revoke(admin, survey, builds, out);
       }
     }
     return 0;
   }
 
+  /** One release is a build for each collector and kind of heap that it runs with. */
+  private List<Build> buildsIn(Survey survey) throws IOException {
+    List<Build> named = survey.named(wanted);
+    NodeStatus.checkOneService(named, wanted);
+    long programs =
+        named.stream()
+            .map(build -> build.notes().textOf(Note.Kind.PROGRAM))
+            .filter(main -> !main.isEmpty())
+            .distinct()
+            .count();
+    return named.size() > 1 && programs <= 1 ? named : List.of(survey.find(wanted));
+  }
+
+  private void revoke(CacheAdmin admin, Survey survey, List<Build> builds, PrintWriter out)
+      throws IOException, InterruptedException {
+    long before = instances(count(admin, survey, builds));
+    for (Build build : builds) {
+      admin.revoke(build);
+      out.println("revoked " + Survey.title(build));
+    }
+    for (CacheAdmin.NodeAnswer node : survey.answers()) {
+      if (node.status() == null) {
+        out.println(node.address() + " has not answered, so its followers count only if they move");
+      }
+    }
+    out.flush();
+    report(awaitDrops(admin, survey, builds, before), before, out);
+  }
+
   private String lift(CacheAdmin admin, Survey survey, Build build)
       throws IOException, InterruptedException {
     String title = Survey.title(build);
-    if (!purge) {
+    if (!purge || !build.notes().revoked()) {
       admin.lift(build, survey.cluster());
       return build.notes().revoked()
           ? "lifted the revocation of " + title
@@ -111,28 +136,31 @@ final class RevokeCommand implements Callable<Integer> {
   }
 
   /** An instance that is moving to another node is in no census for a moment. */
-  private Fleet awaitDrops(CacheAdmin admin, Survey survey, Build build, long before)
+  private Map<String, Long> awaitDrops(
+      CacheAdmin admin, Survey survey, List<Build> builds, long before)
       throws InterruptedException {
     for (long startNs = System.nanoTime(); ; Thread.sleep(POLL_MS)) {
-      Fleet fleet = count(admin, survey, build);
-      if (dropped(fleet) >= Math.max(before, fleet.instances())
+      Map<String, Long> byState = count(admin, survey, builds);
+      if (dropped(byState) >= Math.max(before, instances(byState))
           || Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) >= 0) {
-        return fleet;
+        return byState;
       }
     }
   }
 
-  private static void report(Fleet fleet, long before, PrintWriter out) throws IOException {
+  private static void report(Map<String, Long> byState, long before, PrintWriter out)
+      throws IOException {
+    long instances = instances(byState);
     out.printf(
         "%d of %d instances in touch with the cache have dropped its shared code%n",
-        dropped(fleet), fleet.instances());
-    if (before > fleet.instances()) {
-      out.printf("%d more have ended or lost touch meanwhile%n", before - fleet.instances());
+        dropped(byState), instances);
+    if (before > instances) {
+      out.printf("%d more have ended or lost touch meanwhile%n", before - instances);
     }
     out.flush();
-    if (dropped(fleet) < fleet.instances()) {
+    if (dropped(byState) < instances) {
       throw new IOException(
-          fleet.byState().entrySet().stream()
+          byState.entrySet().stream()
               .filter(state -> !state.getKey().equals(Census.REVOKED))
               .map(state -> state.getValue() + " '" + state.getKey() + "'")
               .collect(
@@ -143,15 +171,21 @@ final class RevokeCommand implements Callable<Integer> {
     }
   }
 
-  private static long dropped(Fleet fleet) {
-    return fleet.byState().getOrDefault(Census.REVOKED, 0L);
+  private static long dropped(Map<String, Long> byState) {
+    return byState.getOrDefault(Census.REVOKED, 0L);
   }
 
-  private static Fleet count(CacheAdmin admin, Survey survey, Build build)
+  private static long instances(Map<String, Long> byState) {
+    return byState.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The builds' instances, by their state. */
+  private static Map<String, Long> count(CacheAdmin admin, Survey survey, List<Build> builds)
       throws InterruptedException {
+    List<Hash> fingerprints = builds.stream().map(Build::fingerprint).toList();
     return Fleet.of(admin.census(survey.answering())).stream()
-        .filter(fleet -> fleet.fingerprint().equals(build.fingerprint()))
-        .findAny()
-        .orElse(new Fleet(build.fingerprint(), Map.of()));
+        .filter(fleet -> fingerprints.contains(fleet.fingerprint()))
+        .flatMap(fleet -> fleet.byState().entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
   }
 }
