@@ -48,6 +48,16 @@ if grep -aEo 'canary[0-9]+' aot/fleetwarm.aot aot/fleetwarm.key; then wrong=1; f
 [ "$(echo aot/* seeded/*)" = 'aot/fleetwarm.aot aot/fleetwarm.key seeded/fleetwarm.aot seeded/fleetwarm.key' ] ||
   { wrong=1 && ls aot seeded; }
 
+fetchers=''
+for i in 1 2 3; do
+  "$launcher" prepare --aot shared --fetch -- $jvm "$@" >"shared$i" 2>>prepare.log &
+  fetchers="$fetchers $!"
+done
+wait $fetchers
+printf 'shared\nshared\nshared\n' >expected
+cat shared1 shared2 shared3 >got
+compare 'three at once, into one folder'
+
 "$launcher" keygen --reader reader.key >/dev/null 2>&1
 FLEETWARM_KEY_FILE=reader.key fetches "with a reader's key and other settings" yes -Djava.security.pin=1 -cp main.jar:fees.jar Main
 "$launcher" keygen other.key >/dev/null 2>&1

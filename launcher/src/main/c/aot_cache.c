@@ -6,13 +6,14 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include "aot_key.h"
 #include "files.h"
 #include "messages.h"
 #include "processes.h"
 
-enum { LAST_BYTES_SHOWN = 1000 };
+enum { LAST_BYTES_SHOWN = 1000, LONGEST_FETCH_MS = 18000, POLL_MS = 20 };
 
 static const char *list_sources(const char *home, Recipe recipe) {
   Answer sources =
@@ -54,13 +55,25 @@ Making begin_making(const char *home, const char *folder, Recipe recipe) {
   return (Making){home, folder, draft, recipe, listed, sum, find_layout(recipe)};
 }
 
-void lock_folder(const char *folder, bool waits) {
+static int open_folder(const char *folder) {
+  make_folder(folder);
   int descriptor = open(folder, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) fail(format("cannot use %s: %s", folder, strerror(errno)));
-  // Without locks, the worst that two at once can leave is a cache that its key calls damaged.
-  if (flock(descriptor, LOCK_EX | (waits ? 0 : LOCK_NB)) != 0 && errno == EWOULDBLOCK) {
-    fail(format("another process is filling %s.", folder));
+  return descriptor;
+}
+
+// Without locks, the worst that two at once can leave is a cache that its key calls damaged.
+bool lock_folder(const char *folder, bool waits) {
+  return flock(open_folder(folder), LOCK_EX | (waits ? 0 : LOCK_NB)) == 0 || errno != EWOULDBLOCK;
+}
+
+void await_folder(const char *folder) {
+  int descriptor = open_folder(folder);
+  for (int ms = 0; ms < LONGEST_FETCH_MS && flock(descriptor, LOCK_SH | LOCK_NB) != 0;
+       ms += POLL_MS) {
+    usleep(POLL_MS * 1000);
   }
+  close(descriptor);
 }
 
 // The last line of a list that is still being written may be a part of one. Of the lines that

@@ -19,8 +19,12 @@ typedef struct {
 // It fails at once if no cache can be made for this service.
 Making begin_making(const char *home, const char *folder, Recipe recipe);
 
-// Keeps every other process from changing the folder until this one ends.
-void lock_folder(const char *folder, bool waits);
+// Keeps every other process from changing the folder until this one ends. Unless it "waits", it
+// returns false if another is at work there.
+bool lock_folder(const char *folder, bool waits);
+
+// Returns once no other process is at work there, or after as long as a fetch may take.
+void await_folder(const char *folder);
 
 // Takes the text that -XX:DumpLoadedClassList has written so far.
 void dump_classes(const Making *making, const char *classes);

@@ -3,7 +3,6 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "aot_key.h"
@@ -36,12 +35,6 @@ Recipe recipe_for(const Jdk *jdk, const JvmOptions *jvm, const char *words) {
   if (lacks_agents_module(jvm) || jvm->agents.count > 0) ADD(&recipe.options, ADD_AGENTS_MODULE);
   add_all(&recipe.options, jvm->layout_options.items);
   return recipe;
-}
-
-static void make_folder(const char *path) {
-  if (!*path || exists(path)) return;
-  if (strchr(path, '/')) make_folder(folder_of(path));
-  mkdir(path, 0777);
 }
 
 const char *drafts_in(const char *folder) {

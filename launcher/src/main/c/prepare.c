@@ -113,6 +113,12 @@ static void make_from_a_seeder(const char *home, const char *class_list) {
   if (!is_fetched && !publish_cache(&making)) exit(1);
 }
 
+static bool has_fitting_cache(const char *home, const char *folder, const Jdk *jdk,
+                              List arguments) {
+  JvmOptions jvm = read_jvm_options(arguments.items);
+  return !obstacle_to_agent(home, jdk, &jvm).why && !check_aot_key(folder, jdk, &jvm).misfit;
+}
+
 // This comes before a start, which must go on whatever happens here.
 static void fetch(const char *home, const char *java, const char *folder, List arguments,
                   const char *words) {
@@ -122,13 +128,15 @@ static void fetch(const char *home, const char *java, const char *folder, List a
     if (status_of(child) == 0) puts(folder);
     return;
   }
-  JvmOptions jvm = read_jvm_options(arguments.items);
   Jdk jdk = jdk_of(java);
-  if (!obstacle_to_agent(home, &jdk, &jvm).why && !check_aot_key(folder, &jdk, &jvm).misfit)
-    exit(0);
-  jvm = read_jvm_options(arguments.items);
+  if (has_fitting_cache(home, folder, &jdk, arguments)) exit(0);
+  // Of those that share a folder one fetches, and its failure is theirs too.
+  bool is_first = lock_folder(folder, false);
+  if (!is_first) await_folder(folder);
+  if (has_fitting_cache(home, folder, &jdk, arguments)) exit(0);
+  if (!is_first) fail(format("another process was to fill %s, and has not.", folder));
+  JvmOptions jvm = read_jvm_options(arguments.items);
   Making making = begin(home, folder, &jdk, &jvm, words);
-  lock_folder(folder, false);
   if (!fetch_draft(&making)) {
     remove(making.draft);
     exit(1);

@@ -54,7 +54,8 @@ final class OwnServiceTest {
             scratch,
             new Jdk(Path.of(System.getProperty("java.home"))),
             List.of(),
-            List.of("-Dsun.net.httpserver.nodelay=true"));
+            List.of("-Dsun.net.httpserver.nodelay=true"),
+            /* launcher= */ "");
   }
 
   @AfterEach
