@@ -33,8 +33,19 @@ keep it for good. A seeder that was slow to grow can still publish a few such en
 
 ## What each change gains
 
-Steady speed in percent of plain `java`: answers per CPU-second, one core, the serial collector, huge pages for all, and the first 3 MB of answers compared. One seeder differs from the next by about three points, so **only the first row's gain is beyond doubt**.
-The machine was busy, and its plain JVM of documents may still have been compiling. Other changes landed between the columns, so compare only within one.
+Steady speed in percent of plain `java`: answers per CPU-second, one core, the serial collector, huge pages for all, and the first 3 MB of answers compared. One seeder differs from the next by three points or more.
+
+The best run was of payments on a machine of 32 cores that ran nothing else, all seeders at once with traffic until `await` passed, beside four plain JVMs (97 to 105):
+
+| | Each seeder | Mean | The wait, s | CPU until seeded, s |
+| --- | --- | --- | --- | --- |
+| No wait | 94, 98, 93, 95, 96 | 94.8 | 0 | 159 |
+| Until the second half brings 5% | 101, 94, 98, 88, 101 | 96.3 | 11 | 170 |
+| **Until it brings 1%** | 104, 106, 109, 93, 99, 107, 105 | **103.2** | 24 | 181 |
+| That, and up to three tests at a call | 102, 103, 102, 98, 104, 102, 104 | 102.1 | 24 | 198 |
+
+The runs before it were smaller, and show only large effects.
+The machine was busy in all but the second column, and its plain JVM of documents may still have been compiling. Other changes landed between the columns, so compare only within one.
 
 | | Payments, first build (1 seeder) | Payments (4 each) | Payments, later (1) | Documents (1) |
 | --- | --- | --- | --- | --- |
@@ -72,6 +83,19 @@ It hides our own classes too, which the agent's threads leave in the JDK's profi
 
 [An earlier entry](cost-of-the-redesigns.md) suspected them of costing three points. They gain: without an entry, a method of middling heat is left to the instance's C2, which has no profile of its callees and may not inline them.
 They are compiled last, so their size keeps no hot caller from inlining them. The limit for that (`InlineSmallCode`) made no difference either way. Payments' pack has 6,200 entries in 7.8 MB with them.
+
+## What it costs the seeder
+
+In the best run, two more seeders served payments for 220 s with no evidence. By second 180 each had lost 107 s, and plain `java` 69: 155%, against a gate of 200%. One pair on a faster, busy core lost 70 s against 32, or 80 against 43, depending on
+whose speed is taken for full. C1's code with full profiles serves at 4% of full speed, and C2 then needs half as long again as in plain `java`.
+
+The sweep would add as much again, so it is paced. Its first rule took any quarter of an idle core for spare. In [a rollout](rollout-that-seeds-itself.md) the load's tunnels shared the seeders' cores, and those lost 270%.
+The pause now grows from 30% of the cores on. That rollout was not run again for this entry. A seeder's p99 at a fixed rate was not measured.
+
+## What the wider rows broke
+
+A model's review and the checks found that an AOT cache fits only JVMs with its maker's `TypeProfileWidth`, even if it holds no profile. Such a seeder now keeps two rows, at a cost that was not measured.
+With all compiles put off to a batch job's exit, their entries filled its heap, as nothing published them until the last had ended.
 
 ## Two causes of "the seeder has no code for a hot method"
 
