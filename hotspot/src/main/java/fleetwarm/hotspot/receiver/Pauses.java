@@ -10,8 +10,11 @@ final class Pauses {
   private static final long LONGEST_PAUSE_NS = 2_000_000_000;
   private static final long SHORTEST_PAUSE_NS = 10_000_000;
 
-  /** An event cuts a pause down to this. It grows while events bring nothing for us. */
+  /** An event cuts a pause down to this. It grows while frequent events bring nothing for us. */
   private static final long FIRST_STIRRED_NS = 30_000_000;
+
+  /** Events that are so many such pauses apart are not frequent. */
+  private static final int RARE = 20;
 
   /** A look that finds so many changes came late. */
   private static final int BUSY = 24;
@@ -22,6 +25,7 @@ final class Pauses {
   private long stirredNs = FIRST_STIRRED_NS;
   private long lastNs = System.nanoTime();
   private long nextNs = lastNs;
+  private long rungNs = lastNs;
   private boolean hasAlarm;
 
   long nextNs() {
@@ -31,9 +35,11 @@ final class Pauses {
   boolean isDue(long nowNs) {
     if (hasAlarm && VmEvents.hasRung()) {
       hasAlarm = false;
-      pauseNs = stirredNs;
-      stirredNs += stirredNs / 4;
-      nextNs = lastNs + pauseNs;
+      boolean isRare = nowNs - rungNs > RARE * stirredNs;
+      rungNs = nowNs;
+      stirredNs = isRare ? Math.max(FIRST_STIRRED_NS, stirredNs / 2) : stirredNs * 5 / 4;
+      pauseNs = Math.min(pauseNs, stirredNs);
+      nextNs = Math.min(nextNs, lastNs + pauseNs);
     }
     return nowNs - nextNs >= 0;
   }
@@ -65,9 +71,7 @@ final class Pauses {
   }
 
   void close() {
-    if (hasAlarm) {
-      hasAlarm = false;
-      VmEvents.clearAlarm();
-    }
+    hasAlarm = false;
+    VmEvents.clearAlarm(); // Also one that has rung, as its hook may not be through.
   }
 }

@@ -45,6 +45,11 @@ public final class Receiver implements Role, Observer<World> {
   /** New loaders are rare, and the search for them passes one for each form of a method handle. */
   private static final long SURVEY_NS = 30_000_000;
 
+  /** What is kept of a loader stays until it is unloaded, so a flood of them slows the search. */
+  private static final long SURVEY_NS_PER_BYTE = 2_500;
+
+  private static final int LOADER_BYTES = 200;
+
   /** So long after the last install, names are dropped if there are many; and later, entries. */
   private static final long SHED_NS = 3_000_000_000L;
 
@@ -204,6 +209,7 @@ public final class Receiver implements Role, Observer<World> {
   private void followLoaders() {
     Set<String> replaced = new HashSet<>();
     for (VmLoader loader : loaders.discover()) {
+      nextSurveyNs += SURVEY_NS_PER_BYTE * (LOADER_BYTES + loader.label.length());
       VmLoader before = loaders.prefer(loader);
       if (before != null && before != loader) {
         replaced.add(loader.label);

@@ -39,7 +39,7 @@ final class Shapes {
     for (int i = 0; i < inherited.length; i++) {
       inherited[i] = supertypes.get(i).shape(); // First, as it uses the transcript too.
     }
-    Transcript out = type.vm.transcript.begin().bytes(type.loader().labelBytes);
+    Transcript out = type.vm.transcript.begin().bytes(type.loader().labelBytes());
     if (VmClass.hasStableName(mirror)) {
       String module = mirror.getModule().getName();
       out.symbol(Raw.word(klass + VmClass.NAME));

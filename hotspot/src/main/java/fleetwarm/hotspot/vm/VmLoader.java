@@ -38,7 +38,7 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   /** What it is called in every process. */
   public final String label;
 
-  final byte[] labelBytes;
+  private byte @Nullable [] labelBytes;
 
   /** Those of its first so many classes that are proxies. */
   private final List<WeakReference<Class<?>>> proxies = new ArrayList<>(0);
@@ -62,7 +62,13 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
     super(loader, unloaded);
     this.label = label;
     this.data = data;
-    labelBytes = new ByteWriter().string(label).toByteArray();
+  }
+
+  /** Made when first needed, as most of a script engine's loaders are never named. */
+  byte[] labelBytes() {
+    byte[] bytes = labelBytes != null ? labelBytes : new ByteWriter().string(label).toByteArray();
+    labelBytes = bytes;
+    return bytes;
   }
 
   /**
