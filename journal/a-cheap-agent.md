@@ -51,7 +51,7 @@ A class that was first used after 12 s of idling got its code in 21 to 82 ms.
 
 - We expected quicker installs to pay. They do not: nothing between 4 and 30 ms shows in the service's time, so larger batches win.
 - We expected the sum to show in a whole start. With the first two rows and the longer pauses, payments' gate went from 751 to 579 ms and shop's from 2,438 to 2,150. But C2 took 65 and 260 ms more in those runs,
-  whose later version also had other changes, and the whole starts differed by 1% or less. WHOLE
+  whose later version also had other changes, and the whole starts differed by 1% or less.
 - More frequent searches for loaders kept more labels of dead ones, and `faults/agent/labels-of-dead-loaders-pile-up` failed. The search now slows down by the bytes that it keeps.
 
 ## Not built
