@@ -104,11 +104,13 @@ public final class Handover {
   private boolean judge(Window closed, long budgetNs, Vm vm) {
     List<Integer> before = suspects;
     suspects = closed.suspects(shared);
-    if (suspects.isEmpty()) {
-      return false;
-    }
     Transfer mover = transfer != null ? transfer : new Transfer(shared);
     transfer = mover;
+    for (int code : closed.noticed()) {
+      if (!suspects.contains(code) && mover.isHandicapped(code, vm)) {
+        suspects.add(code);
+      }
+    }
     long spentNs = mover.spentNs();
     List<List<Integer>> groups = new ArrayList<>();
     boolean hasNews = false;

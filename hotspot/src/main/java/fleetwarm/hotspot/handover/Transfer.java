@@ -27,6 +27,8 @@ final class Transfer {
   /** Code that was in a group, by its number; true until it is deoptimized. */
   private final LongMap<Boolean> outdated = new LongMap<>();
 
+  private final LongMap<Boolean> handicapped = new LongMap<>();
+
   private long spentNs;
   private int methods;
 
@@ -54,6 +56,21 @@ final class Transfer {
       optimized.deoptimize(compileId);
     }
     return isToEnd != null;
+  }
+
+  /** Tells whether code is shared, and slower for that than C2's would be here. */
+  boolean isHandicapped(int compileId, Vm vm) {
+    Boolean verdict = handicapped.get(compileId);
+    if (verdict == null) {
+      List<VmMethod> members = membersOf(List.of(compileId), vm);
+      boolean isShared = false;
+      for (VmMethod method : members) {
+        isShared |= shared.serves(method.id());
+      }
+      verdict = isShared && Handicaps.dominate(members, vm);
+      handicapped.put(compileId, verdict);
+    }
+    return verdict;
   }
 
   /** Does nothing if the group has no shared code, or would take all spending past the budget. */

@@ -14,6 +14,9 @@ final class Window {
   /** Code with this share stands out if it had several times less in the seeder. */
   private static final int NOTABLE = HeatMap.WHOLE / 25;
 
+  /** Code with this share stands out if it is known to be slow. */
+  private static final int NOTICED = HeatMap.WHOLE / 50;
+
   private static final int TIMES_THE_SEEDERS = 4;
 
   /** Fewer may be chance. */
@@ -46,14 +49,29 @@ final class Window {
   List<Integer> suspects(SharedCode shared) {
     List<Integer> suspects = new ArrayList<>();
     for (int code : charged) {
-      int[] count = charges.get(code);
-      int share = count == null || count[0] < LEAST_CHARGES ? 0 : HeatMap.WHOLE * count[0] / size();
+      int share = shareOf(code);
       if (share >= DOMINANT
           || (share >= NOTABLE && share >= TIMES_THE_SEEDERS * shared.seedersShareOf(code))) {
         suspects.add(code);
       }
     }
     return suspects;
+  }
+
+  /** The code whose {@link Handicaps} are worth a look. */
+  List<Integer> noticed() {
+    List<Integer> noticed = new ArrayList<>();
+    for (int code : charged) {
+      if (shareOf(code) >= NOTICED) {
+        noticed.add(code);
+      }
+    }
+    return noticed;
+  }
+
+  private int shareOf(int code) {
+    int[] count = charges.get(code);
+    return count == null || count[0] < LEAST_CHARGES ? 0 : HeatMap.WHOLE * count[0] / size();
   }
 
   /** The code itself, and what it was seen to call that C2 could inline. */

@@ -25,6 +25,8 @@ public final class Bytecode {
   public static final int NEW = 187;
   static final int INVOKEHANDLE = 233;
   private static final int LDC_W = 19;
+  private static final int IDIV = 108;
+  private static final int IREM = 112;
   private static final int IINC = 132;
   private static final int TABLESWITCH = 170;
   private static final int LOOKUPSWITCH = 171;
@@ -94,6 +96,13 @@ public final class Bytecode {
       }
     }
     return sites;
+  }
+
+  /** Tells whether the next instruction divides whole numbers, or takes their remainder. */
+  public boolean dividesAfter(VmSite site) {
+    int at = next(site.bci);
+    int opcode = at < bytes.length ? opcode(at) : 0;
+    return opcode == IDIV || opcode == IDIV + 1 || opcode == IREM || opcode == IREM + 1;
   }
 
   /** Adds the instructions that push a literal to a list. */
