@@ -20,17 +20,24 @@ final class Handicaps {
   /** Only it may divide by a private constant without a division. */
   private static final int DIVISION_BYTES = 400;
 
+  /** Only it may see through a private {@code Method} or {@code Field} to the member. */
+  private static final int REFLECTION_BYTES = 1000;
+
+  /** Only it may inline a proxy's method, and so do without the array of arguments. */
+  private static final int PROXY_BYTES = 200;
+
   /** Only it may leave out the load of a private constant, and the test. */
   private static final int LOAD_BYTES = 150;
 
   private Handicaps() {}
 
-  /** Takes the compiled method and those that are inlined in it. */
+  /** Takes the methods in some code, which are compiled or inlined. */
   static boolean dominate(List<VmMethod> methods, Vm vm) {
     long balance = 0;
     for (VmMethod method : methods) {
       balance -= method.codeSize();
       Class<?> holder = method.holder.mirror();
+      balance += VmClass.isProxy(holder) ? PROXY_BYTES : 0;
       if (method.codeSize() > 0 && holder.getClassLoader() != null && VmClass.isLinked(holder)) {
         Bytecode code = method.bytecode();
         for (VmSite site : code.sites()) {
@@ -48,6 +55,9 @@ final class Handicaps {
               || call.equals("valueOf(J)Ljava/lang/Long;")
           ? BOXING_BYTES
           : 0;
+    }
+    if (site.opcode == Bytecode.GETSTATIC && site.descriptor().startsWith("Ljava/lang/reflect/")) {
+      return VmClass.isProxy(user.holder.mirror()) ? 0 : REFLECTION_BYTES;
     }
     if (site.opcode != Bytecode.GETSTATIC || !isComputedConstant(site, user, vm)) {
       return 0;

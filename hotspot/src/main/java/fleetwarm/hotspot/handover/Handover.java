@@ -107,7 +107,7 @@ public final class Handover {
     Transfer mover = transfer != null ? transfer : new Transfer(shared);
     transfer = mover;
     for (int code : closed.noticed()) {
-      if (!suspects.contains(code) && mover.isHandicapped(code, vm)) {
+      if (!suspects.contains(code) && mover.isHandicapped(closed.withCallees(code), vm)) {
         suspects.add(code);
       }
     }

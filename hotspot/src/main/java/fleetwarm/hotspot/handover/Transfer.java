@@ -58,17 +58,18 @@ final class Transfer {
     return isToEnd != null;
   }
 
-  /** Tells whether code is shared, and slower for that than C2's would be here. */
-  boolean isHandicapped(int compileId, Vm vm) {
-    Boolean verdict = handicapped.get(compileId);
+  /** Tells whether a group's first code is shared, and slower for that than C2's would be here. */
+  boolean isHandicapped(List<Integer> group, Vm vm) {
+    Boolean verdict = handicapped.get(group.getFirst());
     if (verdict == null) {
-      List<VmMethod> members = membersOf(List.of(compileId), vm);
+      List<VmMethod> own = membersOf(List.of(group.getFirst()), vm);
       boolean isShared = false;
-      for (VmMethod method : members) {
+      for (VmMethod method : own) {
         isShared |= shared.serves(method.id());
       }
-      verdict = isShared && Handicaps.dominate(members, vm);
-      handicapped.put(compileId, verdict);
+      verdict =
+          isShared && (Handicaps.dominate(own, vm) || Handicaps.dominate(membersOf(group, vm), vm));
+      handicapped.put(group.getFirst(), verdict);
     }
     return verdict;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmMethod;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,12 @@ class HandicapsTest {
 
   static final class Sample {
     static final int SHARDS = Integer.getInteger("absent", 16);
+    static final Method FIRST = Object.class.getMethods()[0];
     static int variable = 16;
+
+    static int reflects(int x) {
+      return FIRST.getParameterCount();
+    }
 
     static int divides(int x) {
       return x % SHARDS;
@@ -54,6 +60,8 @@ class HandicapsTest {
     "adds, 50, false",
     "boxes, 100, true",
     "boxes, 200, false",
+    "reflects, 100, true",
+    "reflects, 200, false",
     "dividesByAVariable, 0, false",
     "neverDivides, 0, false"
   })
