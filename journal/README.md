@@ -28,6 +28,15 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [The classes and names that the agent brings](agents-classes-and-names.md)
 - [A compiled launcher](compiled-launcher.md)
 - [What the redesigns after ad5bf258 cost](cost-of-the-redesigns.md)
+- [The seeder profiles before it compiles](profile-first.md)
+- [Folding statics again](folding-statics.md)
+- [Exceptions with their frames, at C2's speed](faults-and-intrinsics.md)
+- [Code for what each JVM still compiles itself](generated-code.md)
+- [Why a warm instance took more memory with G1](resident-memory.md)
+- [What the agent costs a start](a-cheap-agent.md)
+- [An AOT cache from a list of classes](aot-cache-from-a-list.md)
+- [Choosing seeders](choosing-seeders.md)
+- [Revoking a build's code](revoking.md)
 
 ## Claims and sharing
 
@@ -90,6 +99,9 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Timing starts on the stock JVM](timing-the-stock-jvm.md)
 - [The shape of Lanternpay](sample-services.md)
 - [A thousand instances on separate machines](rollouts.md)
+- [A herd of 800 stock JVMs](herd-of-stock-jvms.md)
+- [A rollout of 800 stock JVMs that seeds itself](rollout-that-seeds-itself.md)
+- [Judging a change](judging-a-change.md)
 - [Differential fuzzing](differential-fuzzing.md)
 - [Testing the promises under faults](fault-testing.md)
 - [The independent check](independent-check.md)
@@ -107,3 +119,5 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 [`bugs/`](bugs) has a file for each bug that was fixed or looked into. [Stricter claims](stricter-claims.md) and [stricter secrets](stricter-secrets.md) have what those fixes cost, and [one page](cost-of-the-fixes.md) has the cost of all.
 
 [`reviews/`](reviews) has what a model that did not write a redesign tried against it, and its verdict on each changed fault test.
+
+[`patches/`](patches) has the code of designs that lost.
