@@ -28,7 +28,7 @@ that they hold a place, each 3 s, for a lease of 15 s. Nodes store nothing and n
 | Only its peers reach the first node | 2 |
 | The nodes restart in turn | 2 |
 
-Sixty real JVMs that started at once on three cores, beside five nodes of which one was always frozen for 1.5 s in turn, gave three seeders (one run).
+800 real candidacies in one process, started at once against five real nodes, gave two seeders. Sixty real JVMs that started at once on three cores, beside five nodes of which one was always frozen for 1.5 s in turn, gave three seeders (one run).
 
 ## Turning into a seeder
 

@@ -26,6 +26,8 @@ It also found that a name with two builds, as for two collectors, was refused. N
 Two instances of payments under full load with G1, three nodes and the command shared three cores. From the saved note until the command had counted both took 0.13 to 0.48 s in four runs,
 two of them a second after the instances' start. Their answers equalled plain `java`'s through the drop and the lift.
 
+With 800 idle clients in one process and five real nodes, on three cores, the last heard after 171, 465 and 482 ms in three revocations, counted from before the note was sent. Those clients had no code to drop.
+
 A third revocation of the same build was not heard for over 10 s. I had counted on the note to end the held polls, but it has the text of the first, and the feed leaves out what it has sent.
 The case had passed with its long timeout. A held poll now looks at each heartbeat, twice a second.
 
