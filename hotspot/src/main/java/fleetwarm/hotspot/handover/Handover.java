@@ -38,10 +38,13 @@ public final class Handover {
   private static final long CLOCK_PAUSE_NS = 1_000_000_000;
   private static final int C1 = 3;
 
-  private final SharedCode shared;
+  private final Holdings shared;
 
-  /** Without both compilers, a method would get no profile or no code of C2's. */
-  private final boolean isAble = VmCompilers.hasCompilerFor(C1) && VmFlags.isOn("UseInterpreter");
+  /**
+   * Not without C1, which collects profiles. Nor in a service that goes deep into a stack, where
+   * C1's larger frames may not fit.
+   */
+  private boolean isAble = VmCompilers.hasCompilerFor(C1) && VmFlags.isOn("UseInterpreter");
 
   private @Nullable Sampler sampler;
   private @Nullable Transfer transfer;
@@ -53,7 +56,7 @@ public final class Handover {
   private long windowNs;
   private long samplingNs;
 
-  public Handover(SharedCode shared) {
+  public Handover(Holdings shared) {
     this.shared = shared;
   }
 
@@ -63,7 +66,7 @@ public final class Handover {
    */
   public long work(Vm vm, long nowNs) {
     if (isAble && nowNs - nextNs >= 0) {
-      if (window == null && CpuTime.ofProcessNs() >= nextWindowCpuNs) {
+      if (window == null && shared.hasServedAny() && CpuTime.ofProcessNs() >= nextWindowCpuNs) {
         window = new Window();
       }
       if (window != null) {
@@ -85,14 +88,19 @@ public final class Handover {
       open.add(sample);
     }
     windowNs += Math.min(System.nanoTime() - nowNs, TICK_NS / 10) + TICK_OVERHEAD_NS;
-    if (open.size() >= WINDOW_SAMPLES || ++ticks >= MOST_TICKS) {
+    if (sampler.hasSeenDeepStack()) {
+      isAble = false;
       window = null;
-      samplingNs += windowNs;
+    } else if (open.size() >= WINDOW_SAMPLES || ++ticks >= MOST_TICKS) {
+      window = null;
       long cpuNs = CpuTime.ofProcessNs();
+      long budgetNs = cpuNs / BUDGET_DIVISOR;
+      long startNs = System.nanoTime();
+      boolean hasNews = judge(open, budgetNs - samplingNs - windowNs, vm);
+      windowNs += Math.min(System.nanoTime() - startNs, windowNs);
+      samplingNs += windowNs;
       // A suspect is looked at again at once, but only while that keeps within the budget.
-      boolean goesOn =
-          judge(open, cpuNs / BUDGET_DIVISOR - samplingNs, vm)
-              && samplingNs < cpuNs / BUDGET_DIVISOR / 2;
+      boolean goesOn = hasNews && samplingNs < budgetNs / 2;
       nextWindowCpuNs =
           cpuNs + (goesOn ? 0 : Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * windowNs));
       ticks = 0;
@@ -127,7 +135,9 @@ public final class Handover {
       hasNews |= !before.contains(code);
     }
     for (List<Integer> group : groups) {
-      mover.move(group, budgetNs, vm);
+      if (!closed.showsRecursionIn(group)) {
+        mover.move(group, budgetNs, vm);
+      }
     }
     return hasNews || mover.spentNs() > spentNs;
   }

@@ -21,7 +21,7 @@ final class Transfer {
 
   private static final long BYTE_NS = 60_000;
 
-  private final SharedCode shared;
+  private final Holdings shared;
   private final OptimizedCode optimized = new OptimizedCode();
 
   /** Code that was in a group, by its number; true until it is deoptimized. */
@@ -32,7 +32,7 @@ final class Transfer {
   private long spentNs;
   private int methods;
 
-  Transfer(SharedCode shared) {
+  Transfer(Holdings shared) {
     this.shared = shared;
   }
 
@@ -74,7 +74,10 @@ final class Transfer {
     return verdict;
   }
 
-  /** Does nothing if the group has no shared code, or would take all spending past the budget. */
+  /**
+   * Does nothing if the group has no shared code, may be a recursion, or would take all spending
+   * past the budget.
+   */
   void move(List<Integer> group, long budgetNs, Vm vm) {
     List<VmMethod> members = membersOf(group, vm);
     List<VmMethod> served = new ArrayList<>();
@@ -85,7 +88,7 @@ final class Transfer {
         served.add(method);
       }
     }
-    if (served.isEmpty() || spentNs + costNs > budgetNs) {
+    if (served.isEmpty() || spentNs + costNs > budgetNs || Recursions.mayBeAmong(members)) {
       return;
     }
     spentNs += costNs;

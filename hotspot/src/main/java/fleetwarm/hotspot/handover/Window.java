@@ -11,13 +11,11 @@ final class Window {
   /** However slow code is that has less of the time, it alone leaves a service at 80%. */
   private static final int DOMINANT = HeatMap.WHOLE / 5;
 
-  /** Code with this share stands out if it had several times less in the seeder. */
+  /** Code stands out with so much more than one and a half times its share in the seeder. */
   private static final int NOTABLE = HeatMap.WHOLE / 25;
 
   /** Code with this share stands out if it is known to be slow. */
   private static final int NOTICED = HeatMap.WHOLE / 50;
-
-  private static final int TIMES_THE_SEEDERS = 4;
 
   /** Fewer may be chance. */
   private static final int LEAST_CHARGES = 8;
@@ -46,12 +44,12 @@ final class Window {
     return samples.size();
   }
 
-  List<Integer> suspects(SharedCode shared) {
+  List<Integer> suspects(Holdings shared) {
     List<Integer> suspects = new ArrayList<>();
     for (int code : charged) {
       int share = shareOf(code);
       if (share >= DOMINANT
-          || (share >= NOTABLE && share >= TIMES_THE_SEEDERS * shared.seedersShareOf(code))) {
+          || (share >= NOTABLE && share >= NOTABLE + shared.seedersShareOf(code) * 3 / 2)) {
         suspects.add(code);
       }
     }
@@ -72,6 +70,21 @@ final class Window {
   private int shareOf(int code) {
     int[] count = charges.get(code);
     return count == null || count[0] < LEAST_CHARGES ? 0 : HeatMap.WHOLE * count[0] / size();
+  }
+
+  /** Tells whether any of this code was seen in two frames at once. */
+  boolean showsRecursionIn(List<Integer> group) {
+    for (Sample sample : samples) {
+      int[] frames = sample.compileIds();
+      for (int outer = 1; outer < frames.length; outer++) {
+        for (int inner = 0; inner < outer; inner++) {
+          if (frames[inner] == frames[outer] && group.contains(frames[inner])) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** The code itself, and what it was seen to call that C2 could inline. */

@@ -42,6 +42,12 @@ public final class Sampler {
   /** In place of the frames of a thread that has left Java's code before its next poll. */
   private static final int NO_ANSWER = -1;
 
+  /** A thread is deep in its stack if it uses more than one part in 2 to this power. */
+  private static final int DEEP_SHIFT = 5;
+
+  /** Not zero once a thread has answered from there. */
+  private final long deep = Raw.allocate(Long.BYTES);
+
   /** Never freed, as the VM may hold one for as long as a thread sleeps. */
   private final long questions = Raw.allocate((long) QUESTIONS * QUESTION_BYTES);
 
@@ -86,6 +92,11 @@ public final class Sampler {
     }
     turn = Native.run(ask, null, null, questions, turn);
     return samples;
+  }
+
+  /** Tells whether any answer so far has come from C2's code deep in a thread's stack. */
+  public boolean hasSeenDeepStack() {
+    return Raw.UNSAFE.getLongVolatile(null, deep) != 0;
   }
 
   private long question(int index) {
@@ -150,7 +161,7 @@ public final class Sampler {
   }
 
   /** Runs on the thread that was asked. Compiled frames have fixed sizes, so it needs no maps. */
-  private static long answering() {
+  private long answering() {
     Procedure p = new Procedure();
     Label done = p.label();
     Label inLoop = p.label();
@@ -181,8 +192,22 @@ public final class Sampler {
     p.jump(inLoop);
 
     p.mark(done);
+    noteDepth(p, question, thread, stack);
     p.give(Word.ZERO);
     return p.finish();
+  }
+
+  /**
+   * A boot's deep stacks mostly have frames of the interpreter's and the VM's, and do not count.
+   */
+  private void noteDepth(Procedure p, Word question, Word thread, Word stack) {
+    Label shallow = p.label();
+    p.jumpIf(p.load(question, FRAMES), Test.UNEQUAL, Word.of(MOST_FRAMES), shallow);
+    Word used = p.subtract(p.load(thread, VmTables.offset("JavaThread::_stack_base")), stack);
+    Word size = p.load(thread, VmTables.offset("JavaThread::_stack_size"));
+    p.jumpIf(used, Test.BELOW, p.shift(size, -DEEP_SHIFT), shallow);
+    p.store(Word.of(deep), 0, Word.ONE);
+    p.mark(shallow);
   }
 
   /**

@@ -103,6 +103,10 @@ final class Losses {
     }
   }
 
+  boolean hasWatchedAny() {
+    return compileIds.length > 0;
+  }
+
   boolean hasLost(int number) {
     return number < states.length && (states[number] & HAS_LOST) != 0;
   }

@@ -1,13 +1,13 @@
 package fleetwarm.hotspot.receiver;
 
-import fleetwarm.hotspot.handover.SharedCode;
+import fleetwarm.hotspot.handover.Holdings;
 import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.sharing.Sharing;
 
 /** Gives up the methods that are handed to the JVM's own compilers. */
-final class Releases implements SharedCode {
+final class Releases implements Holdings {
   private final Sharing<World> sharing;
   private final Losses losses;
 
@@ -20,6 +20,11 @@ final class Releases implements SharedCode {
   public int seedersShareOf(int compileId) {
     long name = losses.nameOfCode(compileId);
     return name == 0 ? HeatMap.WHOLE : losses.heat.map().shareOf(name);
+  }
+
+  @Override
+  public boolean hasServedAny() {
+    return losses.hasWatchedAny();
   }
 
   @Override

@@ -6,10 +6,11 @@ import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Sample;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class WindowTest implements SharedCode {
+class WindowTest implements Holdings {
   private final Window window = new Window();
   private final Map<Integer, Integer> seedersShares = new HashMap<>();
 
@@ -24,11 +25,11 @@ class WindowTest implements SharedCode {
 
   @Test
   void notableCode_isSuspect_onlyIfItsSeederSpentFarLessThere() {
-    seedersShares.putAll(Map.of(1, 10, 2, 30, 3, 0));
-    add(50, 1, 1);
-    add(50, 1, 2);
+    seedersShares.putAll(Map.of(1, 30, 2, 50, 3, 0));
+    add(100, 1, 1);
+    add(100, 1, 2);
     add(30, 1, 3);
-    add(870, 1);
+    add(770, 1);
 
     assertThat(window.suspects(this)).containsExactly(1);
   }
@@ -49,6 +50,14 @@ class WindowTest implements SharedCode {
     assertThat(window.withCallees(3)).containsExactly(3, 2, 1);
   }
 
+  @Test
+  void codeInTwoFrames_isARecursion() {
+    add(1, 1, 1, 2, 3, 2);
+
+    assertThat(window.showsRecursionIn(List.of(1, 2))).isTrue();
+    assertThat(window.showsRecursionIn(List.of(1, 3))).isFalse();
+  }
+
   private void add(int times, int charged, int... compileIds) {
     for (int i = 0; i < times; i++) {
       window.add(new Sample(compileIds, charged));
@@ -58,6 +67,11 @@ class WindowTest implements SharedCode {
   @Override
   public int seedersShareOf(int compileId) {
     return seedersShares.getOrDefault(compileId, HeatMap.WHOLE);
+  }
+
+  @Override
+  public boolean hasServedAny() {
+    return true;
   }
 
   @Override

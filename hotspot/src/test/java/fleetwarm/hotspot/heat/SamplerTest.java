@@ -84,6 +84,24 @@ class SamplerTest {
   }
 
   @Test
+  void deepRecursion_isNoticed() throws InterruptedException {
+    assertThat(sampler.hasSeenDeepStack()).isFalse();
+    Runnable work =
+        () -> {
+          while (!ends) {
+            sink = descend(20_000);
+          }
+        };
+    threads.add(new Thread(null, work, "deep", 4 << 20));
+    threads.get(0).start();
+
+    while (!sampler.hasSeenDeepStack()) {
+      var unused = sampler.take();
+      Thread.sleep(1);
+    }
+  }
+
+  @Test
   void recursion_isChargedOnce() {
     Sample sample = new Sample(new int[] {5, 5, 6, 7}, 3);
 
@@ -103,6 +121,10 @@ class SamplerTest {
 
   private VmMethod method(String name) {
     return requireNonNull(vm.classOf(SamplerTest.class).method(name, "(J)J"));
+  }
+
+  private static long descend(long depth) {
+    return depth == 0 ? 0 : 1 + descend(depth - 1);
   }
 
   private static long outer(long value) {

@@ -4,9 +4,11 @@ import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.vm.VmMethod;
 
 /** What a {@link Handover} needs of the receiver. */
-public interface SharedCode {
+public interface Holdings {
   /** Of the code with this number. {@link HeatMap#WHOLE} if it is not shared, or not known. */
   int seedersShareOf(int compileId);
+
+  boolean hasServedAny();
 
   /** Tells whether the method with this {@link VmMethod#id} runs shared code. */
   boolean serves(long method);
