@@ -5,7 +5,7 @@ import fleetwarm.hotspot.vm.VmMethod;
 
 /** What a {@link Handover} needs of the receiver. */
 public interface Holdings {
-  /** Of the code with this number. {@link HeatMap#WHOLE} if it is not shared, or not known. */
+  /** Of the code with this number. {@link HeatMap#WHOLE} if it is not shared. */
   int seedersShareOf(int compileId);
 
   boolean hasServedAny();

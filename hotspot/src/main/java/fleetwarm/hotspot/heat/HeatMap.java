@@ -41,10 +41,10 @@ public final class HeatMap implements Compiled<World> {
     return size() > 0 && shares.get(method) == null;
   }
 
-  /** Of the time that the method {@link Sample#charges bore}. An empty map allows for all. */
+  /** Of the time that the method {@link Sample#charges bore}. An empty map vouches for none. */
   public int shareOf(long method) {
     Integer share = shares.get(method);
-    return share != null ? share : size() > 0 ? 0 : WHOLE;
+    return share != null ? share : 0;
   }
 
   @Override

@@ -25,9 +25,9 @@ class HeatMapTest {
   }
 
   @Test
-  void emptyMap_callsNothingColdOrUnexpected() {
+  void emptyMap_callsNothingCold_andExpectsNoShare() {
     assertThat(new HeatMap().isCold(7)).isFalse();
-    assertThat(new HeatMap().shareOf(7)).isEqualTo(HeatMap.WHOLE);
+    assertThat(new HeatMap().shareOf(7)).isZero();
   }
 
   @Test
