@@ -16,6 +16,9 @@ The analysis proves nothing, so a service that overwrites the static, or a mista
 | Refuse all code that a private object's handle is reached from | Kept only for the static's own handle, and for a `VarHandle` or updater inside it. Jdbi keeps a method handle in a supplier, which cost payments seven hot methods. |
 | Refuse code with private `Unsafe` offsets | Not needed. The offsets that JCTools names are folded now, and a refusal costs more than a load. |
 
+A model reviewer found that my first reader took the literals of all operands, through any call. So `newUpdater(A.class, pick("first", "second"))` showed which was picked. Now a name, a class or a byte
+order counts only if it is the literal itself, and a second text makes all unknown. An entry still shows that a static which may be null or -1 had its handle or offset.
+
 A getter that was compiled first used to hide a private handle, so that its users were shared with a handle that is no constant. Now such a static is never hidden, and the getter is refused too.
 
 Netty 4.2's allocator was refused for another reason. The VM adds a field and empty methods to each class of JFR's events, and the field's type is seldom loaded, so the class counted as generated.
@@ -51,6 +54,18 @@ So their contents are still loaded, and `record/Joining` wins back most of the s
 Boxed arithmetic and `%` by a configured static have no sound form in shared code. A hole that each instance fills with its own value would save the load and keep the division. We did not leave
 such methods out of the pack either: an instance hands over the few that take much of its time, and the rest gain from the warm start.
 
+## Handing over what stays slow
+
+Such code is as slow in the seeder, so the heat map cannot give it away.
+
+| Code is handed over | Result |
+| --- | --- |
+| From a fifth of the time | Among 25 kernels in one JVM none has that much. |
+| From 5% of it | The kernels were mended, but for a map of boxes, and the remainder in 5 of 15 runs. Payments lost three points, since its seeder compiles better than an instance. |
+| **From 2%, if its bytecode is dense in handicaps** | Chosen. `handover/Handicaps` weighs boxing, private numbers, reflection and proxies against the size of all that the code has inlined. |
+
+The weights are guesses that fit the kernels. Reflection and proxies were added after two new kernels had run at 26 and 23%, so those are no longer untuned.
+
 ## Numbers
 
 Percent of plain `java`, from one pair each that shared a core of a busy machine, with the serial collector. Two seeders of one build differ by up to 20 points. No method was handed over.
@@ -68,9 +83,30 @@ Percent of plain `java`, from one pair each that shared a core of a busy machine
 | Boxed arithmetic | 37 | 33 | |
 | `%` by a configured static | 49 | 52 | |
 
+On an idle machine of 32 cores, `fleetwarm lab kernels java --seeders 5 --warm-up-seconds 30` ran three times with 521975d5 and 62e38b12 side by side. The later commit has other changes too, and handed code over from 5% of the time.
+
+| Mean of 15 seeders | 521975d5 | 62e38b12 | The worst seeder then |
+| --- | --- | --- | --- |
+| `Arrays.sort(int[])` | 22 | 100 | 99 |
+| A queue on field updaters | 63 | 99 | 87 |
+| A JCTools queue | 57 | 83 | 76 |
+| A `StringBuilder` chain | 45 | 88 | 78 |
+| String `+` | 51 | 90 | 87 |
+| A static table | 87 | 100 | 99 |
+| Streams | 81 | 95 | 88 |
+| Boxed arithmetic | 36 | 100 | 100 |
+| Netty's pooled buffer | 32 | 116 | 68 |
+| `%` by a configured static | 54 | 90 | 53 |
+| A switch on enums | 97 | **90** | 81 |
+| A map of boxes | 70 | **74** | 64 |
+| Characters appended one by one | 69 | **76** | 38 |
+
+The last runs at 38 or at 94%, by its seeder, and did so before. Neither that nor the loss of the switch is explained.
+
 The seeder of the kernels refused 37 compiles as `private` before, and none after. That of the WebFlux sample refused no method for a handle of Netty's or Reactor's.
 
 **Wrong guesses.** I listed the size of the cache of boxes as clean, but an instance may be started with a larger one, as `SafeguardsIT` showed. And I expected `String.COMPACT_STRINGS` and `byte.class` to mend `+`. They gained four points.
+Profiles of arguments' types (`TypeProfileLevel=222`) keep C2 from joining any chain, also under plain `java`.
 
 ## What is left
 
