@@ -44,7 +44,10 @@ The best run was of payments on a machine of 32 cores that ran nothing else, all
 | **Until it brings 1%** | 104, 106, 109, 93, 99, 107, 105 | **103.2** | 24 | 181 |
 | That, and up to three tests at a call | 102, 103, 102, 98, 104, 102, 104 | 102.1 | 24 | 198 |
 
-The runs before it were smaller, and show only large effects.
+`lab compare` on a busy machine, with two seeders each, gave these without the wait and with it. Payments on two cores with G1: 96 and 98; 103 and 101, and a start lost 1.8 s either way.
+Routes on one core, to which nothing was tuned: 98 and 101; 102 and 99.
+
+The runs before these were smaller, and show only large effects.
 The machine was busy in all but the second column, and its plain JVM of documents may still have been compiling. Other changes landed between the columns, so compare only within one.
 
 | | Payments, first build (1 seeder) | Payments (4 each) | Payments, later (1) | Documents (1) |
@@ -90,7 +93,16 @@ In the best run, two more seeders served payments for 220 s with no evidence. By
 whose speed is taken for full. C1's code with full profiles serves at 4% of full speed, and C2 then needs half as long again as in plain `java`.
 
 The sweep would add as much again, so it is paced. Its first rule took any quarter of an idle core for spare. In [a rollout](rollout-that-seeds-itself.md) the load's tunnels shared the seeders' cores, and those lost 270%.
-The pause now grows from 30% of the cores on. That rollout was not run again for this entry. A seeder's p99 at a fixed rate was not measured.
+The pause now grows from 30% of the cores on. That rollout was not run again for this entry.
+
+**Its latency is not bounded.** Payments on one core, at a fixed rate from its first answer on, counted from when each request was due. One run each, and the answers were only counted:
+
+| Requests a second | p99 of the first minute: plain; seeder | Of the second |
+| --- | --- | --- |
+| 200 | 2.4 s; 1.7 s | 6 ms; 8 ms |
+| 1,000, a twelfth of full speed | 8.7 s; 22.8 s | 7 ms; 1.3 s |
+
+Above what C1's code can serve, requests queue for the whole wait. The next thing to try is C1's code without profiles for the few methods that have had a million calls.
 
 ## What the wider rows broke
 
