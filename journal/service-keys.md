@@ -51,6 +51,9 @@ Builds with no main class agreed with each other, and the list of containers was
 
 What is left cannot be told apart: two services with one main class and names such as `v1` and `v2` leave exactly the records of two releases of one service, of which the older must go.
 
+So the command now asks. Builds that have neither a service's key nor a name with a stem are kept, with a warning, unless `--one-service` says that they are releases of one. The list of containers went with the guess.
+The price is that such users must add a word before the command frees room again. Five cases and two tests that relied on the guess now give that word.
+
 ## What stays open
 
 `branch-shows-a-private-value` still holds for the service's own readers; [its file](bugs/branch-shows-a-private-value.md) has the proof. Other services and readers of no service now learn nothing, which `key-reaches-another-service` checks.

@@ -19,6 +19,7 @@ final class Help {
       The cache
         node      Run one cache node.
         cluster   Run a whole cache on this machine.
+        relay     Download each pack once for a host or a zone.
         status    Show the nodes and the builds that they hold.
         await     Wait until a named build is seeded.
         vouch     Say that a running seeder has had its traffic.
@@ -125,6 +126,7 @@ final class Help {
                                fleet key, real traffic, and the same JVM options as the instances.
         --name LABEL           A name for this build in status, await and retire.
         --cohort NAME          The traffic mix that this instance expects. Only a hint.
+        --relay HOST:PORT      Read packs through a relay. Default: FLEETWARM_RELAY.
         --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or
                                CLASS.FIELD ('*' is a wildcard), and share CLASS even if it is
                                generated or woven. May be repeated.

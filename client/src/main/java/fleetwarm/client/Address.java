@@ -25,6 +25,14 @@ public record Address(String host, int port) {
     return addresses;
   }
 
+  /** Reads one {@code HOST:PORT}, and fails as {@link #parseList} does. */
+  public static Address parseOne(String text) {
+    if (text.isBlank() || text.contains(",")) {
+      throw new IllegalArgumentException("'" + text + "' is not one HOST:PORT");
+    }
+    return parse(text.strip());
+  }
+
   private static Address parse(String text) {
     int colon = text.lastIndexOf(':');
     String host = text.substring(0, Math.max(colon, 0));

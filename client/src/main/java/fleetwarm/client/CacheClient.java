@@ -73,6 +73,11 @@ public final class CacheClient implements AutoCloseable {
       this(addresses, key, fingerprint, cohort, name, traits, Run.ofInstance(name));
     }
 
+    /** The same, by another way. */
+    public Config through(Approach other) {
+      return new Config(addresses, key, fingerprint, cohort, name, traits, run, other);
+    }
+
     /** For a build with no traits. */
     public Config(
         List<Address> addresses, FleetKey key, Hash fingerprint, String cohort, String name) {

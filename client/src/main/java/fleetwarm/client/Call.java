@@ -159,10 +159,8 @@ final class Call implements Runnable {
     }
   }
 
-  /** Takes a later frame. The segment is valid until the next is read. */
-  Segment openSegment(byte[] nonce) {
-    int length = frames().length();
-    return Objects.requireNonNull(outgoing).openSegmentInPlace(nonce, frames().take(), length);
+  /** Takes a later frame, or one from a relay. The segment is valid until the next is read. */
+  Segment openSegment(byte[] nonce, Frames from) { int length = from.length(); return Objects.requireNonNull(outgoing).openSegmentInPlace(nonce, from.take(), length);
   }
 
   /** Hands the connection back to the link, once the whole response was read. */
@@ -392,7 +390,7 @@ final class Call implements Runnable {
     }
     link.network.markAsked();
     sentNs = link.network.meters.nowNs();
-    chosen.post(link.address, outgoing.body());
+    chosen.post(link.address, link.query, outgoing.body());
     for (long sinceNs = System.nanoTime();
         chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));
         sinceNs = System.nanoTime()) {

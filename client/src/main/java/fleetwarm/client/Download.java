@@ -65,7 +65,7 @@ final class Download {
   /** The next frame after an {@link Answer.Segments}. It is valid until the next is read. */
   Segment segment(byte[] nonce) throws IOException {
     readFrame();
-    return call.openSegment(nonce);
+    return call.openSegment(nonce, call.frames());
   }
 
   private void readFrame() throws IOException {

@@ -1,4 +1,5 @@
 package fleetwarm.client;
+import fleetwarm.protocol.Relaying;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
@@ -55,7 +56,8 @@ final class Follower implements Runnable {
   private final Backoff backoff = new Backoff();
   private final Patience patience = new Patience(ANSWER_MS);
   private final Pace pace;
-  private final long sinceNs = System.nanoTime();
+  private final @Nullable RelayLink relay;
+private final long sinceNs = System.nanoTime();
   private @Nullable SideFeed sideFeed;
   private byte[] position = Cursor.START.position();
   private String toldState = "";
@@ -77,15 +79,16 @@ final class Follower implements Runnable {
     this.lends = desk.lends;
     this.links = network.newShuffledLinks();
     this.pace = new Pace(links.size());
+Address relayAt = config.approach().relay();
+this.relay = relayAt == null ? null : new RelayLink(relayAt, network.resolver);
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
   }
 
   void close() {
     closed = true;
     for (Link link : links) {
-      link.close();
-    }
-  }
+      link.close(); }
+if (relay != null) { relay.close(); } }
 
   @Override
   public void run() {
@@ -115,8 +118,8 @@ final class Follower implements Runnable {
 
   /** Makes one request, and returns how long to pause before the next. */
   private int step() throws InterruptedException {
-    long startNs = System.nanoTime();
-    Call call;
+    chooseWay();
+long startNs = System.nanoTime(); Call call;
     try {
       call = ask();
     } catch (IOException nobodyAnswered) {
@@ -191,6 +194,13 @@ final class Follower implements Runnable {
     return toldState.equals(desk.warmth.state()) && desk.warmth.isRevoked() ? REVOKED_POLL_MS : 0;
   }
 
+  private void chooseWay() {
+    String query = relay != null && relay.isUsable() ? Relaying.QUERY : "";
+    for (Link link : links) {
+      link.query = query;
+    }
+  }
+
   private void boot() {
     inbox.booted();
     if (desk.warmth.isUnseeded() && config.traits().hasParts()) {
@@ -236,8 +246,12 @@ final class Follower implements Runnable {
     if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
       pace.expectBusyNodes(answerNs);
     }
-    for (byte[] nonce : answer.nonces()) {
-      if (closed) {
+    if (relay != null && call.link.query.equals(Relaying.QUERY) && call.frames().bodyLeft() == 0 && !answer.nonces().isEmpty()) {
+      call.release();
+      takeFrom(relay, call, answer.nonces());
+      return answer;
+    }
+    for (byte[] nonce : answer.nonces()) { if (closed) {
         throw new IOException("the client is closed");
       }
       Segment segment = download.segment(nonce);
@@ -249,6 +263,31 @@ final class Follower implements Runnable {
     call.release();
     pace.end();
     return answer;
+  }
+
+  /** If the relay fails, the same node is asked for the rest. */
+  private void takeFrom(RelayLink from, Call call, List<byte[]> nonces) throws IOException {
+    from.begin();
+    try {
+      for (int i = 0; i < nonces.size() && !closed; i++) {
+        Segment segment;
+        try {
+          segment = call.openSegment(nonces.get(i), from.fetch(call.link.address, nonces, i));
+        } catch (IOException | MalformedException | SealException e) {
+          String words = from.shun(e);
+          if (!closed) {
+            inbox.warn(words);
+          }
+          throw new Download.Outpaced(call.link, call.link.index);
+        }
+        take(segment);
+      }
+    } finally {
+      from.end();
+    }
+    if (closed) {
+      throw new IOException("the client is closed");
+    }
   }
 
   private void take(Segment segment) {

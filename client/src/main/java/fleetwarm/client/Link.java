@@ -21,7 +21,10 @@ final class Link implements Runnable {
   /** Where the last connection was made to, and so the kept one. */
   volatile String target = "";
 
-  /** The newest call, which may be read on its owner's thread. */
+  /** What its requests add to their path. */
+volatile String query = "";
+
+/** The newest call, which may be read on its owner's thread. */
   volatile @Nullable Call latest;
 
   private int promptAnswers;

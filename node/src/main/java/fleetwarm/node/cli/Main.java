@@ -16,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     name = "fleetwarm",
     subcommands = {
       NodeCommand.class,
-      ClusterCommand.class,
+      ClusterCommand.class, RelayCommand.class,
       StatusCommand.class,
       AwaitCommand.class,
       VouchCommand.class,

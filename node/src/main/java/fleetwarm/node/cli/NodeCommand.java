@@ -103,9 +103,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // A replaced member may have a new address under its old name.
-    Security.setProperty("networkaddress.cache.ttl", "1");
-    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+forgetNamesSoon();
     Settings settings = settings();
     Logger log = LoggerFactory.getLogger("fleetwarm node " + settings.members().selfName());
     Node node = Node.start(settings, log, failure -> fail(failure, log));
@@ -131,11 +129,11 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private Settings settings() throws IOException {
-    Address local = one(listen);
+    Address local = Address.parseOne(listen);
     List<String> names = Address.parseList(peers).stream().map(Address::toString).toList();
     return new Settings(
         new InetSocketAddress(local.host(), local.port()),
-        Members.of(names, (advertise == null ? local : one(advertise)).toString()),
+        Members.of(names, (advertise == null ? local : Address.parseOne(advertise)).toString()),
         data,
         key.read(),
         acceptLoss,
@@ -144,11 +142,10 @@ final class NodeCommand implements Callable<Integer> {
             : new Quotas(buildQuota, serviceQuota, diskQuota));
   }
 
-  private static Address one(String text) {
-    if (text.isBlank() || text.contains(",")) {
-      throw new IllegalArgumentException("'" + text + "' is not one HOST:PORT");
-    }
-    return Address.parseList(text).get(0);
+  /** A replaced member may have a new address under its old name. */
+  static void forgetNamesSoon() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /**

@@ -17,12 +17,17 @@ final class ClientReply implements Reply {
   /** A list of so many nonces disappears in the socket's buffer. */
   private static final int FEW_SEGMENTS = 1_024;
 
-  private final Incoming incoming;
+  /** Less is not worth the way through a relay. */
+private static final long RELAYED_BYTES = 128 << 10;
+
+private final Incoming incoming;
+private final boolean isRelayed;
   private final Responder responder;
   private final Metrics metrics;
   private final Metrics.Timer timer;
 
-  ClientReply(Incoming incoming, Responder responder, Metrics metrics) {
+  ClientReply(Incoming incoming, boolean isRelayed, Responder responder, Metrics metrics) {
+this.isRelayed = isRelayed;
     this.incoming = incoming;
     this.responder = responder;
     this.metrics = metrics;
@@ -81,6 +86,11 @@ final class ClientReply implements Reply {
       return;
     }
     timer.stop(null);
+    if (isRelayed && stretch.length() >= RELAYED_BYTES) {
+      stretch.release().run();
+      responder.frames(() -> incoming.answer(head), null);
+      return;
+    }
     metrics.followBytes.inc(stretch.length());
     responder.frames(() -> incoming.answer(head), stretch);
   }

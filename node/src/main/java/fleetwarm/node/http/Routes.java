@@ -1,4 +1,5 @@
 package fleetwarm.node.http;
+import fleetwarm.protocol.Relaying;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -45,10 +46,13 @@ final class Routes {
     String method = head.method().name();
     int query = head.uri().indexOf('?');
     String path = query < 0 ? head.uri() : head.uri().substring(0, query);
-    try {
-      switch ((method.equals("HEAD") ? "GET" : method) + " " + path) {
-        case "POST " + Request.PATH -> serveClient(new Incoming(shop.sealer(), body), responder);
-        case "POST " + PeerFrames.PATH -> servePeer(body, responder);
+    if (method.equals("GET") && path.startsWith(Relaying.PATH)) {
+      serveRelay(path.substring(Relaying.PATH.length()), responder);
+      return;
+    }
+    boolean isRelayed = head.uri().endsWith(Relaying.QUERY);
+    try { switch ((method.equals("HEAD") ? "GET" : method) + " " + path) {
+        case "POST " + Request.PATH -> serveClient(new Incoming(shop.sealer(), body), isRelayed, responder); case "POST " + PeerFrames.PATH -> servePeer(body, responder);
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" -> service.status(Scope.ALL, status -> tellMetrics(status, responder));
@@ -102,9 +106,31 @@ final class Routes {
             });
   }
 
-  private void serveClient(Incoming incoming, Responder responder) {
+  /** It needs no key: the frame is sealed, and only an answer under a key names it. */
+  private void serveRelay(String hex, Responder responder) {
+    byte[] nonce;
+    try {
+      nonce = Relaying.nonce(hex);
+    } catch (MalformedException e) {
+      countRefusal();
+      responder.text(BAD_REQUEST, e.getMessage() + "\n");
+      return;
+    }
+    service.findSegment(
+        nonce,
+        found -> {
+          if (found == null) {
+            responder.text(NOT_FOUND, "this node has no such segment\n");
+          } else {
+            metrics.followBytes.inc(found.length());
+            responder.frames(() -> new byte[0], found);
+          }
+        });
+  }
+
+  private void serveClient(Incoming incoming, boolean isRelayed, Responder responder) {
     responder.noteKey();
-    ClientReply reply = new ClientReply(incoming, responder, metrics);
+    ClientReply reply = new ClientReply(incoming, isRelayed, responder, metrics);
     if (incoming.isInScope()) {
       service.handle(incoming.request(), reply);
     } else {

@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import java.util.Arrays;
 import fleetwarm.protocol.Sealer;
 import java.io.EOFException;
 import java.io.IOException;
@@ -41,7 +42,8 @@ final class SegmentFile {
     }
     spool.charge(frame.length);
     synchronized (this) {
-      bytes += frame.length;
+      spool.list(this);
+bytes += frame.length;
       nonces.add(Sealer.nonce(frame));
       starts.add(bytes);
     }
@@ -87,9 +89,20 @@ final class SegmentFile {
         this::release);
   }
 
+  /** The segment with this nonce; null if it has none. */
+  synchronized @Nullable Stretch hold(byte[] nonce) {
+    for (int i = 0; i < nonces.size(); i++) {
+      if (Arrays.equals(nonces.get(i), nonce)) {
+        return hold(i, i + 1);
+      }
+    }
+    return null;
+  }
+
   synchronized void release() {
     if (--holders == 0) {
-      spool.discard(file, bytes);
+      spool.unlist(this);
+spool.discard(file, bytes);
     }
   }
 }

@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import org.jspecify.annotations.Nullable;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Bookmark;
@@ -251,6 +252,11 @@ public final class Service {
               List<SeededBuild> builds = shop.shelf().builds().stream().map(notes::seeded).toList();
               reply.answer(SeededBuild.nearest(request, builds));
             });
+  }
+
+  /** Gives null if no pack or feed has a segment under that nonce. */
+  public void findSegment(byte[] nonce, Consumer<@Nullable Stretch> then) {
+    shop.bulk().execute(() -> then.accept(shop.room().spool.find(nonce)));
   }
 
   /** Whoever reads a {@link Stretch} waits for the disk. */

@@ -1,5 +1,7 @@
 package fleetwarm.node.serve;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -44,7 +46,8 @@ public final class Spool implements AutoCloseable {
   private final LongSupplier freeBytes;
   private final LongSupplier clockMs;
   private final Set<FileChannel> files = ConcurrentHashMap.newKeySet();
-  private long bytes;
+  private final Set<SegmentFile> listed = ConcurrentHashMap.newKeySet();
+private long bytes;
   private long pausedUntilMs;
   private long starvedUntilMs;
   private long turnedAwayUntilMs;
@@ -145,6 +148,19 @@ public final class Spool implements AutoCloseable {
         waits.end();
       }
     }
+  }
+
+  void list(SegmentFile file) {
+    listed.add(file);
+  }
+
+  void unlist(SegmentFile file) {
+    listed.remove(file);
+  }
+
+  /** One segment of any file that is listed, or null. */
+  @Nullable Stretch find(byte[] nonce) {
+    return listed.stream().map(file -> file.hold(nonce)).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
   synchronized void charge(long moreBytes) {

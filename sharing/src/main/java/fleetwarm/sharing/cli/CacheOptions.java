@@ -28,6 +28,8 @@ public final class CacheOptions {
 
   private final UnaryOperator<String> environment;
   private String cache;
+private String relayText;
+private @Nullable Address relay;
   private @Nullable String keyFile;
   private List<Address> addresses = List.of();
   private String cohort = "";
@@ -44,13 +46,15 @@ public final class CacheOptions {
   public CacheOptions(UnaryOperator<String> environment) {
     this.environment = environment;
     cache = environment.apply("FLEETWARM_CACHE");
+relayText = environment.apply("FLEETWARM_RELAY");
   }
 
   /** Takes {@code option} and its value, or returns false if it is none of these. */
   public boolean read(String option, Arguments arguments) throws UsageException {
     switch (option) {
       case "--cache" -> cache = arguments.value();
-      case "--key-file" -> keyFile = arguments.value();
+      case "--relay" -> relayText = arguments.value();
+case "--key-file" -> keyFile = arguments.value();
       case "--cohort" -> cohort = arguments.value();
       default -> {
         return false;
@@ -65,6 +69,7 @@ public final class CacheOptions {
       Note.checkName(name);
       if (!cache.isBlank()) {
         addresses = Address.parseList(cache);
+relay = relayText.isBlank() ? null : Address.parseOne(relayText);
         Label.checkCohort(cohort);
       }
     } catch (IllegalArgumentException | MalformedException e) {
@@ -81,7 +86,9 @@ public final class CacheOptions {
     nearest = node;
   }
 
-  public boolean namesACache() {
+  public Approach approach() { return new Approach(nearest, relay); }
+
+public boolean namesACache() {
     return !addresses.isEmpty();
   }
 
@@ -152,8 +159,7 @@ public final class CacheOptions {
             fingerprint.get(),
             cohort,
             name,
-            Traits.of(Map.of(Traits.MAIN_CLASS, mainClass)),
-            run());
+            Traits.of(Map.of(Traits.MAIN_CLASS, mainClass)), run(), approach());
       }
     };
   }
@@ -161,7 +167,7 @@ public final class CacheOptions {
   /** For an instance that names a cache. It reads the key. */
   public CacheClient.Config config(Hash fingerprint, Traits traits) throws IOException {
     return new CacheClient.Config(
-        addresses, key(), fingerprint, cohort, name, traits, run(), new Approach(nearest));
+        addresses, key(), fingerprint, cohort, name, traits, run(), approach());
   }
 
   /** For a tool that fetches a pack, and must not count as one of the build's instances. */

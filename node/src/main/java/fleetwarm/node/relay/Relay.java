@@ -1,0 +1,125 @@
+package fleetwarm.node.relay;
+import fleetwarm.protocol.Relaying;
+
+import fleetwarm.client.Address;
+import java.io.ByteArrayOutputStream;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.util.concurrent.CompletableFuture;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import fleetwarm.protocol.Sealer;
+import io.netty.bootstrap.ServerBootstrap;
+import java.util.concurrent.TimeUnit;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.prometheus.metrics.core.metrics.Counter;
+
+/** One running relay. */
+public final class Relay implements AutoCloseable {
+  private static final int IDLE_SECONDS = 60;
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          2, new DefaultThreadFactory("relay", true), NioIoHandler.newFactory());
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Counter downloaded = counter("downloaded_bytes_total", "From the nodes.");
+  private final Counter served = counter("served_bytes_total", "To instances.");
+  private final Counter failures = counter("failures_total", "Segments that it could not get.");
+  private final Pantry pantry;
+  private final Upstream upstream;
+
+  /** Returns once it listens. */
+  public Relay(InetSocketAddress address, List<Address> nodes, long memoryBytes)
+      throws IOException {
+    pantry = new Pantry(memoryBytes);
+    upstream = new Upstream(nodes);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(new Pipeline())
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      String why = address.isUnresolved() ? "unknown host" : bound.cause().getMessage();
+      throw new IOException(
+          "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + why);
+    }
+    warmUp((InetSocketAddress) bound.channel().localAddress());
+  }
+
+  /** Loading its classes would take the first instance's whole patience. */
+  private static void warmUp(InetSocketAddress own) {
+    String host = own.getAddress().isAnyLocalAddress() ? "localhost" : own.getHostString();
+    new Upstream(List.of(new Address(host, own.getPort())))
+        .download(new byte[Sealer.NONCE_BYTES], "")
+        .handle((frame, failure) -> failure)
+        .join();
+  }
+
+  private Counter counter(String name, String help) {
+    return Counter.builder().name("fleetwarm_relay_" + name).help(help).withoutExemplars().register(registry);
+  }
+
+  /** Throws {@link MalformedException} if that is no nonce. */
+  CompletableFuture<byte[]> segment(String hex, String node) {
+    byte[] nonce = Relaying.nonce(hex);
+    return pantry.get(
+        Relaying.hex(nonce),
+        () ->
+            upstream
+                .download(nonce, node)
+                .whenComplete(
+                    (frame, failure) -> {
+                      if (failure == null) {
+                        downloaded.inc(frame.length);
+                      } else if (!node.isEmpty()) {
+                        failures.inc();
+                      }
+                    }));
+  }
+
+  void countServed(int bytes) {
+    served.inc(bytes);
+  }
+
+  String metrics() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(out, registry.scrape());
+    return out.toString(UTF_8);
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private final class Pipeline extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel socket) {
+      socket
+          .pipeline()
+          .addLast(
+              new ReadTimeoutHandler(IDLE_SECONDS),
+              new HttpServerCodec(),
+              new HttpObjectAggregator(0),
+              new Visit(Relay.this));
+    }
+  }
+}
