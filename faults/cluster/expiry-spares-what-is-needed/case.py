@@ -31,4 +31,7 @@ expect("a node is down", [], 1, "needs every member", everything)
 r.start(2)
 r.ready() or broken("the node did not come back")
 expect("all are up", [], 0, "(shop-2)", ["pay-4", "pay-5", "shop-0", "shop-1", "shop-3"])
+with open(r.work + "/policy", "w") as policy:
+    policy.write("pay: never\n* unused-for 0s\n")
+expect("a misspelt line", [], 1, "was not applied", ["pay-4", "pay-5", "shop-0", "shop-1", "shop-3"])
 sys.exit(int(wrong))

@@ -57,16 +57,16 @@ final class ExpireCommand implements Callable<Integer> {
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = Survey.ofAll(admin);
       List<Build> builds = survey.builds();
-      List<Build> chosen =
-          new Expiry(policy, running(admin, survey), System.currentTimeMillis()).choose(builds);
-      for (String service : policy.unknownAmong(builds)) {
-        command
-            .getErr()
-            .println("Warning: the policy names '" + service + "', which has no build.");
-      }
+      // The service that a misspelt line is meant for would fall under the line for all others.
+      List<String> unknown = policy.unknownAmong(builds);
+      Policy applied = unknown.isEmpty() ? policy : policy.withoutLineForOthers();
+      List<Build> chosen = new Expiry(applied, running(admin, survey), System.currentTimeMillis()).choose(builds);
+      unknown.forEach(service -> command.getErr().println("Warning: the policy names '" + service + "', which has no build."));
       Lineages.warnOfUnknown(builds, "", command.getErr());
       retire(admin, chosen, command.getOut());
-      if (!dryRun) {
+      if (!unknown.isEmpty() && policy.hasLineForOthers()) {
+        throw new IOException("the line for * was not applied; mend or remove the lines of " + unknown);
+      } else if (!dryRun) {
         checkRoom(new Survey(admin.status()));
       }
     }

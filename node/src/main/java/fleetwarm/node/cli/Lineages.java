@@ -70,7 +70,8 @@ final class Lineages {
     List<String> names = build.notes().names();
     if (!owner.isEmpty() || names.isEmpty()) {
       boolean isUnknown = owner.isEmpty() && !isOneService;
-      return isUnknown ? places > 0 : take(new Lineage(owner, program, ""), build, "", places);
+      String release = names.isEmpty() ? "" : releaseOf(names.get(0));
+return isUnknown ? places > 0 : take(new Lineage(owner, program, ""), build, release, places);
     }
     // Services that run the same code with the fleet key share a build.
     boolean hasPlace = false;
@@ -85,7 +86,11 @@ final class Lineages {
     if (stem.isEmpty() && !isOneService) {
       return places > 0;
     }
-    return take(new Lineage("", program, stem), build, stem.equals(name) ? "" : name, places);
+    return take(new Lineage("", program, stem), build, releaseOf(name), places); }
+
+  /** A name with no version, such as a branch's, is given to one release after another. */
+  private static String releaseOf(String name) {
+    return stemOf(name).equals(name) ? "" : name;
   }
 
   /** Builds that have one versioned name are no successors of each other, and share a place. */

@@ -37,7 +37,10 @@ record Policy(Map<String, Rule> rules) {
 
   static Policy read(Path file) throws IOException {
     Map<String, Rule> rules = new LinkedHashMap<>();
-    List<String> lines = new String(Files.readAllBytes(file), UTF_8).lines().toList();
+    if (!Files.isReadable(file) || Files.isDirectory(file)) {
+      throw new IOException("cannot read the policy " + file + ": it is no readable file");
+    }
+    List<String> lines = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "").lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).replaceFirst("(^|\\s)#.*", "").strip();
       try {
@@ -74,6 +77,16 @@ record Policy(Map<String, Rule> rules) {
         .map(service -> rules.getOrDefault(service, rules.getOrDefault(OTHERS, Rule.NEVER)))
         .reduce(Rule::and)
         .orElse(Rule.NEVER);
+  }
+
+  boolean hasLineForOthers() {
+    return rules.containsKey(OTHERS);
+  }
+
+  Policy withoutLineForOthers() {
+    Map<String, Rule> named = new LinkedHashMap<>(rules);
+    named.remove(OTHERS);
+    return new Policy(named);
   }
 
   /** The services with a line of their own of which there is no build, as after a misspelling. */

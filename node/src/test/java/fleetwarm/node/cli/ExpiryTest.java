@@ -62,6 +62,14 @@ class ExpiryTest {
     assertThat(expired("* unused-for 0s")).containsExactly("pay-2");
   }
 
+  @Test
+  void choose_releaseThatWasSeededOnTwoJdks_keepsBothBuilds() throws IOException {
+    add("pay", 1, 1, "pay-7");
+    add("pay", 2, 2, "pay-7");
+    add("pay", 3, 3, "pay-6");
+    assertThat(expired("\uFEFFpay unused-for 0s")).containsExactly("pay-6");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"pay", "pay 7d", "pay unused-for 7", "pay unused-for 7d keep-last 0", "a never"})
