@@ -7,12 +7,22 @@ import time
 import urllib.request
 from collections.abc import Callable
 
+import rig
 from rig import Rig, broken, until
 
+# Enough of the JDK for a pack that is worth relaying.
+rig.SERVICE = rig.SERVICE.replace(
+    "if (busy) for",
+    """s &= 0xffffffffL;
+      if (busy) s += String.format("%%,.2f %%s", new java.math.BigDecimal(s).sqrt(new java.math.MathContext(40)),
+          java.time.Instant.ofEpochSecond(s & 0xffffff)).replaceAll("[0-4]+", "x").length();
+      if (busy && s %% 16 == 0) for""",
+)
 r = Rig(sys.argv[1])
 r.up()
-if r.seed(1, "shop-1")[0]:
-    broken("the seeder failed")
+seeder = r.seed(1, "shop-1")
+if seeder[0]:
+    broken("the seeder failed: " + seeder[1])
 first_port = int(r.addresses[-1].split(":")[1]) + 1
 RELAY = f"127.0.0.1:{first_port}"
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -59,7 +69,7 @@ def start(relay: str) -> dict:
 
 
 control = start("")
-if control["pack_bytes"] < 150_000 or not control["installed_from_cache"]:
+if control["pack_bytes"] < 33_000 or not control["installed_from_cache"]:
     broken(f"the pack is too small for a relay: {control}")
 r.spawn("relay", "relay", "--listen", RELAY, FLEETWARM_KEY_FILE="/nonexistent")
 until(lambda: "ready" in r.log("relay"), 60) or broken(r.log("relay"))

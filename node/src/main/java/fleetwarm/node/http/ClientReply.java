@@ -18,7 +18,7 @@ final class ClientReply implements Reply {
   private static final int FEW_SEGMENTS = 1_024;
 
   /** Less is not worth the way through a relay. */
-private static final long RELAYED_BYTES = 128 << 10;
+private static final long RELAYED_BYTES = 32 << 10;
 
 private final Incoming incoming;
 private final boolean isRelayed;
