@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * few classes as it can: each one takes a cold JVM about a millisecond. Any thread may call it.
  */
 public final class SignOfLife implements Runnable {
-  /** One more node is asked after each of these, and at once when a node fails. */
-  private static final int STAGGER_MS = 30;
+  /** A second node is asked after this, and at once when a node fails. */
+private static final int STAGGER_MS = 30;
+
+/** The others follow sooner, so that a near one answers before a far one that was asked first. */
+private static final int LATER_STAGGER_MS = 8;
 
   private static final int ANSWER_MS = 3_000;
   private static final int FULL_HEAP_MS = 500;
@@ -84,7 +87,7 @@ public final class SignOfLife implements Runnable {
   private synchronized boolean awaitAnswerOrFailures() {
     for (int i = 0; i < addresses.size() && !over; i++) {
       startProbe();
-      Threads.await(this, STAGGER_MS);
+      Threads.await(this, i == 0 ? STAGGER_MS : LATER_STAGGER_MS);
     }
     // A lookup can hang for longer.
     long endNs = Clock.after(2 * ANSWER_MS);
