@@ -159,7 +159,7 @@ static Request read_words(List words) {
       request.fetches = true;
       continue;
     }
-    if (!MATCHES(option, "--aot", "--while", "--aot-from", "--cache", "--key-file")) {
+    if (!MATCHES(option, "--aot", "--while", "--aot-from", "--cache", "--key-file", "--relay")) {
       fail(format("prepare --aot has no option %s; the JVM's own arguments go after --.", word));
     }
     if (equal(option, word) && i + 1 < words.count) value = words.items[++i];
@@ -167,7 +167,9 @@ static Request read_words(List words) {
     if (equal(option, "--aot")) request.folder = value;
     if (equal(option, "--while")) request.sender = value;
     if (equal(option, "--aot-from")) request.class_list = value;
-    if (MATCHES(option, "--cache", "--key-file")) ADD(&request.for_cluster, option, value);
+    if (MATCHES(option, "--cache", "--key-file", "--relay")) {
+      ADD(&request.for_cluster, option, value);
+    }
   }
   return request;
 }
