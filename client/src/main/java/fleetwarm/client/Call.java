@@ -160,7 +160,9 @@ final class Call implements Runnable {
   }
 
   /** Takes a later frame, or one from a relay. The segment is valid until the next is read. */
-  Segment openSegment(byte[] nonce, Frames from) { int length = from.length(); return Objects.requireNonNull(outgoing).openSegmentInPlace(nonce, from.take(), length);
+  Segment openSegment(byte[] nonce, Frames from) {
+    int length = from.length();
+    return Objects.requireNonNull(outgoing).openSegmentInPlace(nonce, from.take(), length);
   }
 
   /** Hands the connection back to the link, once the whole response was read. */

@@ -43,10 +43,13 @@ final class Connection {
   }
 
   /** Blocks only if the body outgrows the socket's buffer; closing the socket ends that. */
-  void post(Address address, String query, byte[] body) throws IOException { String head = ("POST " + Request.PATH + query + " HTTP/1.1\r\nHost: " + address)
+  void post(Address address, String query, byte[] body) throws IOException {
+    String head =
+        ("POST " + Request.PATH + query + " HTTP/1.1\r\nHost: " + address)
             + ("\r\nContent-Length: " + body.length + "\r\n\r\n");
     byte[] message = new ByteWriter().raw(head.getBytes(ISO_8859_1)).raw(body).toByteArray();
-    socket.write(message); }
+    socket.write(message);
+  }
 
   /** The last of the headers has no line break. */
   void get(Address address, String path, String headers) throws IOException {

@@ -1,11 +1,11 @@
 package fleetwarm.client;
-import fleetwarm.protocol.Relaying;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Relaying;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
@@ -57,7 +57,7 @@ final class Follower implements Runnable {
   private final Patience patience = new Patience(ANSWER_MS);
   private final Pace pace;
   private final @Nullable RelayLink relay;
-private final long sinceNs = System.nanoTime();
+  private final long sinceNs = System.nanoTime();
   private @Nullable SideFeed sideFeed;
   private byte[] position = Cursor.START.position();
   private String toldState = "";
@@ -79,16 +79,20 @@ private final long sinceNs = System.nanoTime();
     this.lends = desk.lends;
     this.links = network.newShuffledLinks();
     this.pace = new Pace(links.size());
-Address relayAt = config.approach().relay();
-this.relay = relayAt == null ? null : new RelayLink(relayAt, network.resolver);
+    Address relayAt = config.approach().relay();
+    this.relay = relayAt == null ? null : new RelayLink(relayAt, network.resolver);
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
   }
 
   void close() {
     closed = true;
     for (Link link : links) {
-      link.close(); }
-if (relay != null) { relay.close(); } }
+      link.close();
+    }
+    if (relay != null) {
+      relay.close();
+    }
+  }
 
   @Override
   public void run() {
@@ -119,7 +123,8 @@ if (relay != null) { relay.close(); } }
   /** Makes one request, and returns how long to pause before the next. */
   private int step() throws InterruptedException {
     chooseWay();
-long startNs = System.nanoTime(); Call call;
+    long startNs = System.nanoTime();
+    Call call;
     try {
       call = ask();
     } catch (IOException nobodyAnswered) {
@@ -246,12 +251,16 @@ long startNs = System.nanoTime(); Call call;
     if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
       pace.expectBusyNodes(answerNs);
     }
-    if (relay != null && call.link.query.equals(Relaying.QUERY) && call.frames().bodyLeft() == 0 && !answer.nonces().isEmpty()) {
+    if (relay != null
+        && call.link.query.equals(Relaying.QUERY)
+        && call.frames().bodyLeft() == 0
+        && !answer.nonces().isEmpty()) {
       call.release();
       takeFrom(relay, call, answer.nonces());
       return answer;
     }
-    for (byte[] nonce : answer.nonces()) { if (closed) {
+    for (byte[] nonce : answer.nonces()) {
+      if (closed) {
         throw new IOException("the client is closed");
       }
       Segment segment = download.segment(nonce);

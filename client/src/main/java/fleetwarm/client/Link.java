@@ -22,9 +22,9 @@ final class Link implements Runnable {
   volatile String target = "";
 
   /** What its requests add to their path. */
-volatile String query = "";
+  volatile String query = "";
 
-/** The newest call, which may be read on its owner's thread. */
+  /** The newest call, which may be read on its owner's thread. */
   volatile @Nullable Call latest;
 
   private int promptAnswers;

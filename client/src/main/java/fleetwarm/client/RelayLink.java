@@ -1,10 +1,11 @@
 package fleetwarm.client;
-import fleetwarm.protocol.Relaying;
 
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Relaying;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Reads the segments that a node has named from a relay, for as long as that is no loss. It times
  * only the waiting for bytes. It belongs to the follower's thread, but any may close it.

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SignOfLife implements Runnable {
   /** A second node is asked after this, and at once when a node fails. */
-private static final int STAGGER_MS = 30;
+  private static final int STAGGER_MS = 30;
 
-/** The others follow sooner, so that a near one answers before a far one that was asked first. */
-private static final int LATER_STAGGER_MS = 8;
+  /** The others follow sooner, so that a near one answers before a far one that was asked first. */
+  private static final int LATER_STAGGER_MS = 8;
 
   private static final int ANSWER_MS = 3_000;
   private static final int FULL_HEAP_MS = 500;

@@ -59,7 +59,8 @@ public final class AotCarrier {
       throw new UsageException("name the cache, with --cache or FLEETWARM_CACHE");
     }
     return new CacheClient.Config(
-        cache.addresses(), cache.key(), Hash.of(("AOT " + name).getBytes(UTF_8)), "").through(cache.approach());
+            cache.addresses(), cache.key(), Hash.of(("AOT " + name).getBytes(UTF_8)), "")
+        .through(cache.approach());
   }
 
   /** The contents come last, so whoever gets them can get every piece. */

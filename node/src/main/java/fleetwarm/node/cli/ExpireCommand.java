@@ -60,12 +60,18 @@ final class ExpireCommand implements Callable<Integer> {
       // The service that a misspelt line is meant for would fall under the line for all others.
       List<String> unknown = policy.unknownAmong(builds);
       Policy applied = unknown.isEmpty() ? policy : policy.withoutLineForOthers();
-      List<Build> chosen = new Expiry(applied, running(admin, survey), System.currentTimeMillis()).choose(builds);
-      unknown.forEach(service -> command.getErr().println("Warning: the policy names '" + service + "', which has no build."));
+      List<Build> chosen =
+          new Expiry(applied, running(admin, survey), System.currentTimeMillis()).choose(builds);
+      unknown.forEach(
+          service ->
+              command
+                  .getErr()
+                  .println("Warning: the policy names '" + service + "', which has no build."));
       Lineages.warnOfUnknown(builds, "", command.getErr());
       retire(admin, chosen, command.getOut());
       if (!unknown.isEmpty() && policy.hasLineForOthers()) {
-        throw new IOException("the line for * was not applied; mend or remove the lines of " + unknown);
+        throw new IOException(
+            "the line for * was not applied; mend or remove the lines of " + unknown);
       } else if (!dryRun) {
         checkRoom(new Survey(admin.status()));
       }

@@ -71,7 +71,7 @@ final class Lineages {
     if (!owner.isEmpty() || names.isEmpty()) {
       boolean isUnknown = owner.isEmpty() && !isOneService;
       String release = names.isEmpty() ? "" : releaseOf(names.get(0));
-return isUnknown ? places > 0 : take(new Lineage(owner, program, ""), build, release, places);
+      return isUnknown ? places > 0 : take(new Lineage(owner, program, ""), build, release, places);
     }
     // Services that run the same code with the fleet key share a build.
     boolean hasPlace = false;
@@ -86,7 +86,8 @@ return isUnknown ? places > 0 : take(new Lineage(owner, program, ""), build, rel
     if (stem.isEmpty() && !isOneService) {
       return places > 0;
     }
-    return take(new Lineage("", program, stem), build, releaseOf(name), places); }
+    return take(new Lineage("", program, stem), build, releaseOf(name), places);
+  }
 
   /** A name with no version, such as a branch's, is given to one release after another. */
   private static String releaseOf(String name) {

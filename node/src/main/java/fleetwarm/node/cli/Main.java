@@ -16,7 +16,8 @@ import picocli.CommandLine.ScopeType;
     name = "fleetwarm",
     subcommands = {
       NodeCommand.class,
-      ClusterCommand.class, RelayCommand.class,
+      ClusterCommand.class,
+      RelayCommand.class,
       StatusCommand.class,
       AwaitCommand.class,
       VouchCommand.class,

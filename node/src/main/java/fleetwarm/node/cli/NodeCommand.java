@@ -103,7 +103,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-forgetNamesSoon();
+    forgetNamesSoon();
     Settings settings = settings();
     Logger log = LoggerFactory.getLogger("fleetwarm node " + settings.members().selfName());
     Node node = Node.start(settings, log, failure -> fail(failure, log));

@@ -40,7 +40,8 @@ record Policy(Map<String, Rule> rules) {
     if (!Files.isReadable(file) || Files.isDirectory(file)) {
       throw new IOException("cannot read the policy " + file + ": it is no readable file");
     }
-    List<String> lines = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "").lines().toList();
+    List<String> lines =
+        new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "").lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).replaceFirst("(^|\\s)#.*", "").strip();
       try {

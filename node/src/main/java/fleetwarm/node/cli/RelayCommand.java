@@ -1,12 +1,12 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
+import fleetwarm.node.relay.Relay;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import fleetwarm.node.relay.Relay;
 
 @Command(
     name = "relay",
@@ -43,7 +43,7 @@ final class RelayCommand implements Callable<Integer> {
     InetSocketAddress address = new InetSocketAddress(local.host(), local.port());
     long memoryBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;
     Relay relay = new Relay(address, Address.parseList(cache), memoryBytes);
-try (relay) {
+    try (relay) {
       // Being told to stop is no failure, and it has nothing to save.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(0)));
       System.out.println("ready on " + local);

@@ -83,7 +83,9 @@ final class CommitMark implements AutoCloseable {
 
   private static long noted(Path store) throws RocksDBException, IOException {
     OptionalLong noted = MarkFile.read(store.resolve(FILE));
-    if (noted.orElse(0) > 0 || Files.notExists(store.resolve(TWIN))) { return noted.orElse(0); }
+    if (noted.orElse(0) > 0 || Files.notExists(store.resolve(TWIN))) {
+      return noted.orElse(0);
+    }
     return MarkFile.read(store.resolve(TWIN))
         .orElseThrow(
             () ->

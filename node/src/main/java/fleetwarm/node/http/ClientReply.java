@@ -18,16 +18,16 @@ final class ClientReply implements Reply {
   private static final int FEW_SEGMENTS = 1_024;
 
   /** Less is not worth the way through a relay. */
-private static final long RELAYED_BYTES = 32 << 10;
+  private static final long RELAYED_BYTES = 32 << 10;
 
-private final Incoming incoming;
-private final boolean isRelayed;
+  private final Incoming incoming;
+  private final boolean isRelayed;
   private final Responder responder;
   private final Metrics metrics;
   private final Metrics.Timer timer;
 
   ClientReply(Incoming incoming, boolean isRelayed, Responder responder, Metrics metrics) {
-this.isRelayed = isRelayed;
+    this.isRelayed = isRelayed;
     this.incoming = incoming;
     this.responder = responder;
     this.metrics = metrics;

@@ -1,5 +1,4 @@
 package fleetwarm.node.http;
-import fleetwarm.protocol.Relaying;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -16,6 +15,7 @@ import fleetwarm.node.serve.Workshop;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Relaying;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.SealException;
@@ -51,8 +51,11 @@ final class Routes {
       return;
     }
     boolean isRelayed = head.uri().endsWith(Relaying.QUERY);
-    try { switch ((method.equals("HEAD") ? "GET" : method) + " " + path) {
-        case "POST " + Request.PATH -> serveClient(new Incoming(shop.sealer(), body), isRelayed, responder); case "POST " + PeerFrames.PATH -> servePeer(body, responder);
+    try {
+      switch ((method.equals("HEAD") ? "GET" : method) + " " + path) {
+        case "POST " + Request.PATH ->
+            serveClient(new Incoming(shop.sealer(), body), isRelayed, responder);
+        case "POST " + PeerFrames.PATH -> servePeer(body, responder);
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" -> service.status(Scope.ALL, status -> tellMetrics(status, responder));

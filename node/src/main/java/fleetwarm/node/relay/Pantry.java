@@ -1,13 +1,14 @@
 package fleetwarm.node.relay;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps the segments that were asked for last. All who ask for one share its download. */
 final class Pantry {
   /** Further segments are refused, and their instances go to the nodes. */

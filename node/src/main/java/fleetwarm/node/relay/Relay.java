@@ -1,32 +1,32 @@
 package fleetwarm.node.relay;
-import fleetwarm.protocol.Relaying;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.Address;
-import java.io.ByteArrayOutputStream;
+import fleetwarm.protocol.Relaying;
+import fleetwarm.protocol.Sealer;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import java.util.concurrent.CompletableFuture;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpServerCodec;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import fleetwarm.protocol.Sealer;
-import io.netty.bootstrap.ServerBootstrap;
-import java.util.concurrent.TimeUnit;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One running relay. */
 public final class Relay implements AutoCloseable {
@@ -74,7 +74,11 @@ public final class Relay implements AutoCloseable {
   }
 
   private Counter counter(String name, String help) {
-    return Counter.builder().name("fleetwarm_relay_" + name).help(help).withoutExemplars().register(registry);
+    return Counter.builder()
+        .name("fleetwarm_relay_" + name)
+        .help(help)
+        .withoutExemplars()
+        .register(registry);
   }
 
   /** Throws {@link MalformedException} if that is no nonce. */

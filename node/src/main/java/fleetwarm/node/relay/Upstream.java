@@ -1,18 +1,18 @@
 package fleetwarm.node.relay;
-import fleetwarm.protocol.Relaying;
 
 import fleetwarm.client.Address;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
+import fleetwarm.protocol.Relaying;
 import fleetwarm.protocol.Sealer;
-import java.util.concurrent.TimeUnit;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Downloads segments, from no other addresses than the relay was given. */
 final class Upstream {
@@ -54,7 +54,8 @@ final class Upstream {
             response ->
                 response.statusCode() == 200 && isFrame(response.body(), nonce)
                     ? CompletableFuture.completedFuture(response.body())
-                    : CompletableFuture.failedFuture(new IOException(node + " has no such segment")));
+                    : CompletableFuture.failedFuture(
+                        new IOException(node + " has no such segment")));
   }
 
   private static boolean isFrame(byte[] body, byte[] nonce) {

@@ -1,19 +1,5 @@
 package fleetwarm.node.relay;
-import fleetwarm.protocol.Relaying;
 
-import io.netty.channel.ChannelHandlerContext;
-import java.util.concurrent.CompletableFuture;
-import io.netty.handler.codec.http.FullHttpRequest;
-import fleetwarm.protocol.Heartbeat;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import java.io.IOException;
-import fleetwarm.codec.MalformedException;
-import io.netty.channel.SimpleChannelInboundHandler;
-import java.util.stream.Stream;
-import io.netty.buffer.Unpooled;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_GATEWAY;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -21,10 +7,24 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.HttpResponse;
-import java.util.concurrent.Future;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Relaying;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** Answers the requests of one connection, one at a time. */
 final class Visit extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -71,7 +71,10 @@ final class Visit extends SimpleChannelInboundHandler<FullHttpRequest> {
               var unused = relay.segment(next, node);
             });
     Future<?> heartbeats =
-        context.executor().scheduleAtFixedRate(() -> beat(context), Relaying.HEARTBEAT_MS, Relaying.HEARTBEAT_MS, MILLISECONDS);
+        context
+            .executor()
+            .scheduleAtFixedRate(
+                () -> beat(context), Relaying.HEARTBEAT_MS, Relaying.HEARTBEAT_MS, MILLISECONDS);
     boolean hasWaited = !frame.isDone();
     var unused =
         frame.whenCompleteAsync(
@@ -94,7 +97,10 @@ final class Visit extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static void beat(ChannelHandlerContext context) {
     if (context.channel().isActive()) {
       var unused =
-          context.pipeline().firstContext().writeAndFlush(Unpooled.copiedBuffer(Heartbeat.RESPONSE, UTF_8));
+          context
+              .pipeline()
+              .firstContext()
+              .writeAndFlush(Unpooled.copiedBuffer(Heartbeat.RESPONSE, UTF_8));
     }
   }
 

@@ -1,12 +1,12 @@
 package fleetwarm.node.serve;
 
-import java.util.Arrays;
 import fleetwarm.protocol.Sealer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ final class SegmentFile {
     spool.charge(frame.length);
     synchronized (this) {
       spool.list(this);
-bytes += frame.length;
+      bytes += frame.length;
       nonces.add(Sealer.nonce(frame));
       starts.add(bytes);
     }
@@ -102,7 +102,7 @@ bytes += frame.length;
   synchronized void release() {
     if (--holders == 0) {
       spool.unlist(this);
-spool.discard(file, bytes);
+      spool.discard(file, bytes);
     }
   }
 }

@@ -1,6 +1,5 @@
 package fleetwarm.node.serve;
 
-import org.jspecify.annotations.Nullable;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Bookmark;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point for every request of a client. Any thread may call it. */
 public final class Service {

@@ -1,7 +1,5 @@
 package fleetwarm.node.serve;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -12,9 +10,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that hold packs and feeds, and the room for them. They have no names, so they end with
@@ -47,7 +47,7 @@ public final class Spool implements AutoCloseable {
   private final LongSupplier clockMs;
   private final Set<FileChannel> files = ConcurrentHashMap.newKeySet();
   private final Set<SegmentFile> listed = ConcurrentHashMap.newKeySet();
-private long bytes;
+  private long bytes;
   private long pausedUntilMs;
   private long starvedUntilMs;
   private long turnedAwayUntilMs;
@@ -160,7 +160,11 @@ private long bytes;
 
   /** One segment of any file that is listed, or null. */
   @Nullable Stretch find(byte[] nonce) {
-    return listed.stream().map(file -> file.hold(nonce)).filter(Objects::nonNull).findFirst().orElse(null);
+    return listed.stream()
+        .map(file -> file.hold(nonce))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   synchronized void charge(long moreBytes) {

@@ -28,8 +28,8 @@ public final class CacheOptions {
 
   private final UnaryOperator<String> environment;
   private String cache;
-private String relayText;
-private @Nullable Address relay;
+  private String relayText;
+  private @Nullable Address relay;
   private @Nullable String keyFile;
   private List<Address> addresses = List.of();
   private String cohort = "";
@@ -46,7 +46,7 @@ private @Nullable Address relay;
   public CacheOptions(UnaryOperator<String> environment) {
     this.environment = environment;
     cache = environment.apply("FLEETWARM_CACHE");
-relayText = environment.apply("FLEETWARM_RELAY");
+    relayText = environment.apply("FLEETWARM_RELAY");
   }
 
   /** Takes {@code option} and its value, or returns false if it is none of these. */
@@ -54,7 +54,7 @@ relayText = environment.apply("FLEETWARM_RELAY");
     switch (option) {
       case "--cache" -> cache = arguments.value();
       case "--relay" -> relayText = arguments.value();
-case "--key-file" -> keyFile = arguments.value();
+      case "--key-file" -> keyFile = arguments.value();
       case "--cohort" -> cohort = arguments.value();
       default -> {
         return false;
@@ -69,7 +69,7 @@ case "--key-file" -> keyFile = arguments.value();
       Note.checkName(name);
       if (!cache.isBlank()) {
         addresses = Address.parseList(cache);
-relay = relayText.isBlank() ? null : Address.parseOne(relayText);
+        relay = relayText.isBlank() ? null : Address.parseOne(relayText);
         Label.checkCohort(cohort);
       }
     } catch (IllegalArgumentException | MalformedException e) {
@@ -86,9 +86,11 @@ relay = relayText.isBlank() ? null : Address.parseOne(relayText);
     nearest = node;
   }
 
-  public Approach approach() { return new Approach(nearest, relay); }
+  public Approach approach() {
+    return new Approach(nearest, relay);
+  }
 
-public boolean namesACache() {
+  public boolean namesACache() {
     return !addresses.isEmpty();
   }
 
@@ -159,7 +161,9 @@ public boolean namesACache() {
             fingerprint.get(),
             cohort,
             name,
-            Traits.of(Map.of(Traits.MAIN_CLASS, mainClass)), run(), approach());
+            Traits.of(Map.of(Traits.MAIN_CLASS, mainClass)),
+            run(),
+            approach());
       }
     };
   }
