@@ -41,6 +41,9 @@ as the service has emptied it between two looks.
 | An install after 20 or 100 calls in place of 2 | The service 5% and 14% dearer with the larger pack. With the smaller one, losses fell from 344 to 232 and 127. | No |
 | An install after the first call | No difference | No |
 
+**Together.** One version with the events, the longer pauses and the slower checks switched off and on, in six pairs of shop with 15,000 entries: the gate's thread took 2,789 and 1,907 ms, and the whole start
+21.1 and 20.3 s. The service, C1 and C2 differed by 1.5% or less. So shop's agent, at 2.5 s, is still about four times its floor. Payments' takes 1.1 s for 6,500 entries, in both shapes.
+
 **A table, not a queue.** A queue of events would hold pointers to methods that may be unloaded, and could overflow. A slot holds only a time. The hook writes it again if a look began meanwhile, so none is missed.
 The sweep is for the few ways to a first call that have no hook. In a JVM whose functions are laid out otherwise, every look is a sweep, as before.
 
@@ -51,14 +54,30 @@ A class that was first used after 12 s of idling got its code in 21 to 82 ms.
 
 - We expected quicker installs to pay. They do not: nothing between 4 and 30 ms shows in the service's time, so larger batches win.
 - We expected the sum to show in a whole start. With the first two rows and the longer pauses, payments' gate went from 751 to 579 ms and shop's from 2,438 to 2,150. But C2 took 65 and 260 ms more in those runs,
-  whose later version also had other changes, and the whole starts differed by 1% or less.
+  whose later version also had other changes, and the whole starts differed by 1% or less. The comparison within one version, above, shows no cost in C2.
 - More frequent searches for loaders kept more labels of dead ones, and `faults/agent/labels-of-dead-loaders-pile-up` failed. The search now slows down by the bytes that it keeps.
+
+## What users feel
+
+Payments at 1,000 requests a second for a minute, beginning 5 s after its first answer. A latency counts from when the request was due. Each figure is one start, and all gave the same answers.
+The newer version has the seeder's new profiles and lukewarm entries too, so this is not the agent's gain alone.
+
+| | First answer, s | p99, ms | Slowest, ms |
+| --- | --- | --- | --- |
+| One core: plain `java` | 2.24, 2.72 | 5,043, 3,592 | 5,099, 3,644 |
+| 521975d5 | 2.18, 2.39 | 421, 209 | 674, 556 |
+| Now | 1.96, 2.18 | 133, 17 | 509, 404 |
+| Two cores and G1: plain `java` | 1.17 | 2,033 | 2,088 |
+| Now | 1.18 | 11 | 356 |
+
+On two cores the first answer comes no sooner, as the boot is one thread that loads classes. Of that start's CPU time, the service spends 1.9 s in the VM and the kernel and 0.5 s in the interpreter,
+and the agent takes 1.1 s. Shop was not timed like this.
 
 ## Not built
 
 | Idea | Why |
 | --- | --- |
-| Inflate only what is wanted | Over 95% of the entries go in. |
+| Inflate only what is wanted | About 95% of the entries go in. |
 | Order the pack by first use | The whole pack is there after a fifth of payments' boot and a ninth of shop's. |
 | One lock round for many installs | Locks do not show in the profile. The VM's 12 µs an install are mostly the check of dependencies and the relocations. |
 | Shared code for the agent's own methods | A seeder runs none of the receiver's, so it has no profile of them. The first installs would run in the interpreter anyway, at about the cost of C1's compiles. |
