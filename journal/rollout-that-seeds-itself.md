@@ -41,3 +41,37 @@ The nodes used 5,480 CPU-seconds, which is 6.9 s a start and more than a late st
 145 s it still ran at 47%. The last 240 starts settled at 100% of their twins' speed.
 
 We had expected the election to be the hard part, and the nodes' scale to matter only with thousands of builds. Two builds were enough.
+
+## The second answer, at 0e03df17
+
+In between, [chosen seeders began to divide their work](choosing-seeders.md), a node took heartbeats without queueing them, followers that were about as far behind shared one edition, and a seeder paced its sweeps.
+They changed together, so this run cannot say what each gained. The plan and the faults were the same, on other machines of the same kind. Again every answer was right, and every saved publish was fetched by name.
+
+| | 71d9df0e | 0e03df17 |
+| --- | --- | --- |
+| Seeders | 25 | 22 |
+| Publishes | 165,907 | 38,107 |
+| Received by a new instance, mean | 54 MB | 16 MB |
+| The nodes' CPU time, a start | 6.9 s | 2.2 s |
+| Not served in 145 s: plain `java` | 42.6 s | 39.7 s |
+| The same: a seeder | 115 s | 69 s |
+| The same: all new instances, mean | 15.9 s | 9.7 s |
+| **Times less than plain `java`, with the nodes' time** | 1.9 | **3.3** |
+| The same, each judged by its own speed | 2.2 | 3.7 |
+| Steady speed, mean | 96.3% | 99.2% |
+| Starts that never held 90% of plain `java`'s speed | 78 | 38 |
+| Time to its own speed, median and p99 | 8.6 and 114 s | 7.0 and 81 s |
+| Cores saved of 4,000 while 800 start in ten minutes; extrapolated | -124 | 5 |
+
+![Capacity of 800 starts that seed themselves](rollout-that-seeds-itself.svg)
+
+Starts from 120 s on lost a median of 4.4 to 5.2 s, but for those in the outage, and settled at 98 to 101%. A seeder lost 173% of what plain `java` does.
+
+## Still open
+
+- By the strict definition the mean loss is infinite, because of those 38 starts.
+- Ten of the 22 seeders were replacements that were not needed, as those that had been cut off came back.
+- When the partition healed, the nodes used about 2.5 cores each for 15 s. By the outage they had refused 139 boots and 2,312 polls as busy. This run has no check of the 2 s, and they may have been broken then.
+- The nodes' 2.2 s a start is nearly half of what a late start loses. A node reached 861 MB.
+- An instance rejected ten entries for their bytecode, where the first run had none.
+- No next release has run, as profiles do not cross builds yet.
