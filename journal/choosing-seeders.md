@@ -44,7 +44,7 @@ with equal answers, on a busy shared machine:
 | Warm, 40,000 requests, six runs | 8.4 (7.3 to 10.5) | 8.1 (7.4 to 8.8) | 307 and 313 MB |
 | With no entries, 160,000 requests, three runs | 54.1 (50.9 to 54.9) | 53.9 (51.4 to 61.1) | 311 and 319 MB |
 
-So the memory is 2% more, and any cost in time is below this noise of about a tenth. A service that lives on AVX-512 was not measured, and loses it in its own compiles too.
+The options were then `TypeProfileLevel=222`, `TypeProfileWidth=8` and `UseAVX=2`. So the memory is 2% more, and any cost in time is below this noise of about a tenth. A service that lives on AVX-512 was not measured, and loses it in its own compiles too.
 
 ## When a build lacks code
 

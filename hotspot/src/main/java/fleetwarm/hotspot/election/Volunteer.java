@@ -2,10 +2,10 @@ package fleetwarm.hotspot.election;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Candidacy;
+import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Marking;
-import fleetwarm.hotspot.wire.Linux;
 import fleetwarm.protocol.Answer.Casting;
 import fleetwarm.protocol.Stance;
 import fleetwarm.sharing.Sharing;
@@ -86,7 +86,8 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     progress = progress != null ? progress : new Progress(nowNs);
     dueNs = nowNs + JUDGE_NS;
     Role.Output output = seeder.output();
-    Stance stance = progress.judge(output.methods(), output.hasMoreToCome(), Linux.cpuNs(), nowNs);
+    Stance stance =
+        progress.judge(output.methods(), output.hasMoreToCome(), CpuTime.ofProcessNs(), nowNs);
     report(output.isComplete() ? Stance.DONE : stance, seeder.sharing());
   }
 

@@ -1,9 +1,9 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Settling.Phase;
 import fleetwarm.hotspot.vm.VmFlags;
-import fleetwarm.hotspot.wire.Linux;
 import java.io.PrintStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,7 @@ final class Profiling implements AutoCloseable {
       VmFlags.set("MaxMetaspaceSize", metaspaceLimit + census.bytes());
     }
     if (!isOver) {
-      enter(settling.next(census.work(), census.facts(), Linux.cpuNs(), nowNs));
+      enter(settling.next(census.work(), census.facts(), CpuTime.ofProcessNs(), nowNs));
     }
     boolean idles = census.facts() == facts && census.work() - work < work / WHILE_IDLE;
     facts = census.facts();

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
@@ -8,7 +9,6 @@ import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmMethod;
-import fleetwarm.hotspot.wire.Linux;
 import fleetwarm.sharing.Division;
 import java.util.Objects;
 
@@ -39,7 +39,7 @@ final class Schedule {
   private final Replacements replacements = new Replacements();
   private final long startNs = System.nanoTime();
   private final Pace pace =
-      new Pace(Runtime.getRuntime().availableProcessors(), startNs, Linux.cpuNs());
+      new Pace(Runtime.getRuntime().availableProcessors(), startNs, CpuTime.ofProcessNs());
   private final int untraced = Tap.lastCompile();
   private Sweep sweep = new Sweep();
   private LongMap<Integer> recompiles = new LongMap<>();
@@ -146,7 +146,7 @@ final class Schedule {
       return;
     }
     if (stage == Stage.LUKEWARM && sweep.hasLukewarm()) {
-      if (hurries || pace.allows(System.nanoTime(), Linux.cpuNs())) {
+      if (hurries || pace.allows(System.nanoTime(), CpuTime.ofProcessNs())) {
         sweep.compileSomeLukewarm(vm, division);
         busyNs = System.nanoTime();
       }

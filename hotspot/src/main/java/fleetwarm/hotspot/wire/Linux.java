@@ -29,8 +29,6 @@ public final class Linux {
   static final int EINPROGRESS = 115;
 
   private static final int GETPID = 39;
-  private static final int CLOCK_GETTIME = 228;
-  private static final int OF_THE_PROCESS = 2;
   private static final int MKDIR = 83;
   private static final int OWNER_ONLY = 0700;
 
@@ -84,15 +82,6 @@ public final class Linux {
   /** {@code ProcessHandle} would read the settings for child processes. */
   public static long pid() {
     return call(GETPID, 0, 0, 0);
-  }
-
-  /** The processor time that this process has used. */
-  public static long cpuNs() {
-    long time = Raw.allocate(2 * Long.BYTES);
-    call(CLOCK_GETTIME, OF_THE_PROCESS, time, 0);
-    long ns = Raw.word(time) * 1_000_000_000 + Raw.word(time + Long.BYTES);
-    UNSAFE.freeMemory(time);
-    return ns;
   }
 
   static long call(int number, long a, long b, long c) {
