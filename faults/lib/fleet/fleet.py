@@ -54,13 +54,20 @@ class Fleet:
         self.rig = Rig(launcher, nodes)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.wrong = 0
-        self.jvm = list(JVM)
+        self.jvm = [*JVM, "-agentlib:instrument=idle.jar"]
         with open(self.rig.work + "/Mart.java", "w") as source:
             source.write(SERVICE % "\n".join(map(methods, KINDS)))
-        if subprocess.run(
-            [os.environ["JAVA_HOME"] + "/bin/javac", "-d", "mart", "Mart.java"], cwd=self.rig.work
-        ).returncode:
-            broken("javac failed")
+        # Only beside another agent must ours load no class of the JDK.
+        with open(self.rig.work + "/Idle.java", "w") as source:
+            source.write("public class Idle { public static void premain(String option) {} }")
+        with open(self.rig.work + "/manifest", "w") as manifest:
+            manifest.write("Premain-Class: Idle\n")
+        for tool, *words in (
+            ("javac", "-d", "mart", "Mart.java", "Idle.java"),
+            ("jar", "cfm", "idle.jar", "manifest", "-C", "mart", "Idle.class"),
+        ):
+            if subprocess.run([f"{os.environ['JAVA_HOME']}/bin/{tool}", *words], cwd=self.rig.work).returncode:
+                broken(tool + " failed")
         self.send("")
 
     def send(self, kind: str) -> None:

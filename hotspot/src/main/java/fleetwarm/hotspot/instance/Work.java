@@ -80,7 +80,7 @@ final class Work implements Monitor.Source {
         }
         pause(role.sharing().hasWork() ? 0 : pauseNs);
       }
-      if (goesOn()) {
+      if (goesOn() || (!instance.exiting && isEndedByRevocation())) {
         sitOutRevocation(monitor, explainer);
       }
       if (!instance.exiting) {
@@ -119,7 +119,10 @@ final class Work implements Monitor.Source {
     return transport.isRevoked() && (!seeds || volunteer != null);
   }
 
-  /** The role gets no more turns, so nothing that it remembers can bring code back. */
+  /**
+   * The role gets no more turns, so nothing that it remembers can bring code back. One that is
+   * chosen meanwhile waits for the lift too.
+   */
   private void sitOutRevocation(Monitor monitor, Explainer explainer) {
     hasSatOut = true;
     role.close();
@@ -128,7 +131,7 @@ final class Work implements Monitor.Source {
       volunteer.quit();
       instance.log.println("fleetwarm: this instance seeds no more, and runs on as plain java");
     }
-    while (goesOn() && transport.isRevoked()) {
+    while (!instance.exiting && transport.isRevoked()) {
       transport.reportRevoked();
       explainer.work(System.nanoTime());
       monitor.work(this, System.nanoTime());
