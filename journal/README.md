@@ -33,6 +33,8 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Exceptions with their frames, at C2's speed](faults-and-intrinsics.md)
 - [Code for what each JVM still compiles itself](generated-code.md)
 - [Why a warm instance took more memory with G1](resident-memory.md)
+- [The receiver's loss was mostly the machine's](the-receivers-loss.md)
+- [Handing the worst code to an instance's own C2](handing-over.md)
 - [What the agent costs a start](a-cheap-agent.md)
 - [An AOT cache from a list of classes](aot-cache-from-a-list.md)
 - [Choosing seeders](choosing-seeders.md)
@@ -73,6 +75,8 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A pack needs a majority](packs-need-a-majority.md)
 - [Memory with many followed builds](many-followed-builds.md)
 - [Peers race a member's addresses](racing-addresses.md)
+- [A company's load on five nodes](a-companys-load.md)
+- [Relays and near nodes](relays-and-near-nodes.md)
 
 ## The small runtime
 
