@@ -13,3 +13,5 @@ By a model that wrote none of that code. It read f3688609, 6bf9bfbd, 1012c615 an
 An instance with no shared code at all also took samples, which is a small waste.
 
 **Changed tests.** `faults/lib/other-traffic` now demands 80% of plain speed in place of 50%, which is stricter. `LossesTest` only passes one more argument.
+
+**After the fix,** fe15af34. The recursion is no longer handed over and does not overflow, also when only one call in 40,000 is deep. `faults/stack/handed-over-recursion-overflows` keeps the first of these.
