@@ -41,7 +41,6 @@ In percent of the seeder's time in Java code, from one seeder each.
 
 | Cause | Where | Share |
 | --- | --- | --- |
-| A handle in a private static that no initializer fixes | Jdbi in payments | 2.3 |
-| Methods that OpenTelemetry has woven, and users of a class whose generated name had unknown words | quotes | 5.6, before those words were added |
+| Methods that OpenTelemetry has woven or generated. One name with unknown words once kept their users out too, and made it 5.6. | quotes | 3.4 |
 | A proxy's own methods; users of Hibernate's proxies, whose fields have random names | shop | 0.9 |
 | A handler for `VirtualMachineError` beside any use of `Unsafe` | Lucene in documents | 0.3 |

@@ -168,7 +168,8 @@ static void note_argument(JvmOptions *jvm, const char *word) {
 
 // Takes a word of the command line. Of all sizes, only its -Xss is the main thread's too.
 static void note_own_argument(JvmOptions *jvm, const char *word) {
-  bool sizes_stacks = jvm->program.count == 0 && !jvm->awaited && MATCHES(word, "-Xss*");
+  // The java command reads no hexadecimal number.
+  bool sizes_stacks = jvm->program.count == 0 && !jvm->awaited && MATCHES(word, "-Xss[1-9]*");
   bool were_sized = jvm->sizes_stacks_elsewhere;
   note_argument(jvm, word);
   if (sizes_stacks) {
