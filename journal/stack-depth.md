@@ -70,5 +70,6 @@ through an inlined method of another class. A recursion within the discarded cod
 | With a second compile too, which calls the largest method of the deepest chain | 0 | 0 | 0 |
 
 **What it costs.** A recursion that needs between one and two stacks now finishes, where plain `java` throws. A runaway one touches twice the memory. Threads that native code starts keep their size.
+The callee that a second compile leaves out stays uninlined in all its later callers too.
 
 **Wrong guess.** I expected the cases on discarded code to need no change. They passed, but twice the stack would also have hidden their faults. Each now runs a second time with usual stacks.
