@@ -2,9 +2,11 @@
 # Shared code whose frames are larger than the interpreter's overflows a thread that has not got twice its stack.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-compile classes "$here/Worker.java" "$here/../inlined-frames-overflow-a-recursion/Chain.java"
+compile classes "$here/Worker.java"
+# Each level then has a frame of its own, with the spills of its callees.
+jvm="$jvm -XX:MaxRecursiveInlineLevel=0 -XX:CompileCommand=quiet -XX:CompileCommand=inline,Worker::sign -XX:CompileCommand=dontinline,Worker::far"
 seed -cp classes Worker 3000000 10 0
-has_entry Chain.walk || broken "the recursion has no entry"
+has_entry Worker.walk || broken "the recursion has no entry"
 grep -q 'twice their usual stack' entry.txt || broken "its frame is small: $(cat entry.txt)"
 
 # try TITLE ARGUMENT...: the interpreter alone serves each depth, so no run depends on C1.
@@ -13,13 +15,13 @@ try() {
   shift
   plain -Xint "$@"
   grep -q signed expected || broken "$title, the interpreter overflows too"
-  warm Chain.walk "$@"
+  warm Worker.walk "$@"
   compare "$title"
 }
 
 try "on a usual thread" -cp classes Worker 3 7700 0
 try "on a thread of 8 MB" -cp classes Worker 3 66000 8388608
-try "on the main thread, with -Xss" -cp classes -Xss4m Chain 3 32500
+try "on the main thread, with -Xss" -cp classes -Xss4m Worker 3 32500 main
 try "on another, with -Xss" -Xss4m -cp classes Worker 3 32500 0
 export JAVA_TOOL_OPTIONS=-Xss4m
 try "with that in a variable" -cp classes Worker 3 32500 0
@@ -27,7 +29,7 @@ unset JAVA_TOOL_OPTIONS
 
 # The launcher cannot size the main thread here, so the code must stay out.
 echo -Xss1m >options
-plain -Xint @options -cp classes Chain 3 7700
-judged Chain.walk 'started without the launcher' @options -cp classes Chain 3 7700
-compare "with -Xss in a file: $(code_of Chain.walk)"
+plain -Xint @options -cp classes Worker 3 7700 main
+judged Worker.walk 'started without the launcher' @options -cp classes Worker 3 7700 main
+compare "with -Xss in a file: $(code_of Worker.walk)"
 finish
