@@ -27,3 +27,5 @@ The hard part is to tell a slow relay from one whose link to the node is full of
 The price is that a relay with a thin uplink, or one that lies, can cost more than 200 ms. A relay's own time may fall 100 ms behind 1 Gbit/s, and nothing is saved up.
 
 `faults/client/relay-serves-a-pack-once` runs real instances through a relay while a node is down, and through a dead, a silent, a trickling and a forging one. No herd has been timed through relays, nor has a large pack.
+
+In ten runs of that case on four crowded cores, the median fetch of its 100 KB pack took 196 ms through a healthy relay. It took 219 ms with a dead one, 351 with a silent one, 347 with a trickling one and 194 with a forging one.
