@@ -2,7 +2,7 @@ import sys
 
 from fleet import Fleet, until
 
-f = Fleet(sys.argv[1])
+f = Fleet(sys.argv[1], beside_agent=False)
 f.rig.run("keygen", "--service", "mart", "mart.key")
 f.rig.run("keygen", "--service", "mart", "--reader", "reader.key")
 auto = ["--auto-seed", "--key-file", "mart.key"]
