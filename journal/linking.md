@@ -86,6 +86,9 @@ and a class that fails goes to the host's verifier. We had put that off because 
 
 A warm start pays more, since it now decodes routines that it never interprets. `prepare -cp` stores the verdicts, so a prepared build runs no `TypeFlow` at all.
 
+A model then tried 39 stale shapes, and nine still differ from `java`, alike in every tier. `TypeFlow` reads neither handlers' types nor stack map frames, and a method reference or lambda does not link
+its class when it is made. Only the host's verifier on every class would close the first two.
+
 ### Other checks
 
 The other checks (supertypes, access, kinds of member) run on every class. In 25 alternating runs of the same start they

@@ -11,7 +11,7 @@ nodes:
   count: 5
   # More words for "fleetwarm node", such as [--disk-quota, 100G].
   options: []
-  # The default --disk-quota of 20G, up to 10G of packs, and slack.
+  # The default --disk-quota of 20G, up to 10G of packs, and slack. It cannot change after the install.
   storage: 40Gi
   # Empty for the default class.
   storageClassName: ""
@@ -32,4 +32,5 @@ expiry:
   schedule: "@hourly"
 
 # Whether a pod can opt in with an annotation, where Kubernetes has MutatingAdmissionPolicy.
+# Only one release in a cluster can have this on.
 annotation: true

@@ -72,7 +72,8 @@ def install():
     assert kubelet.start(api.pods("fleetwarm", "fleetwarm-keys-1")[0]).process.wait() == 0, "the keys were not stored"
     upgrade = "helm upgrade fleetwarm -n fleetwarm --reuse-values"
     api.must(upgrade, chart)
-    assert "cannot change from 5" in api.call(upgrade, chart, "--set=nodes.count=3").stderr
+    assert "cannot change" in api.call(upgrade, chart, "--set=nodes.count=3").stderr
+    assert "MutatingAdmissionPolicy" in api.call("helm install other -n production", chart).stderr
     for name, options in ("fleetwarm-shop", []), ("fleetwarm-shop-reader", ["--reader"]):
         run(home / "fleetwarm", "keygen", "--key-file", work / "fleet.key", "--service", "shop", *options, work / name)
         stored = api.get("production", f"secret/{name}")["data"]["key"]
@@ -99,6 +100,10 @@ def check_opting_in():
 
     annotated = eventually("the policy is in force", lambda: (s := admitted(template(OPT_IN))).get("volumes") and s)
     assert "initContainers" not in admitted(template({})), "a pod without the annotation was changed"
+    clashing = template(OPT_IN)
+    clashing["spec"]["volumes"] = [{"name": "fleetwarm-key", "emptyDir": {}}]
+    for pod in clashing, template({"fleetwarm/key-secret": ""}):
+        assert admitted(pod).keys() & {"containers", "initContainers"} == {"containers"}, f"{pod} did not pass"
     env = admitted(template(OPT_IN, LD_PRELOAD="own.so"))["containers"][0]["env"]
     preloads = [variable["value"] for variable in env if variable["name"] == "LD_PRELOAD"]
     assert preloads == ["own.so", "$(LD_PRELOAD):/opt/fleetwarm-agent/lib/libfleetwarm.so"], preloads

@@ -1,6 +1,7 @@
 {{/* Adds to an annotated pod what deploy/opt-in.yaml adds by hand. */}}
 {{- with $version := include "fleetwarm.policyVersion" . }}
-{{- $name := print $.Release.Name "." $.Release.Namespace }}
+{{/* One name for all releases, so that a second cannot take over the first one's pods. */}}
+{{- $name := "fleetwarm" }}
 apiVersion: {{ $version }}
 kind: MutatingAdmissionPolicy
 metadata: {name: {{ $name }}}
@@ -13,13 +14,16 @@ spec:
       - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
   matchConditions:
     - name: opts-in
-      expression: object.metadata.?annotations["fleetwarm/key-secret"].hasValue()
+      expression: object.metadata.?annotations["fleetwarm/key-secret"].orValue("") != ""
     - name: has-that-container
       expression: >
         !("fleetwarm/container" in object.metadata.?annotations.orValue({})) ||
         object.spec.containers.exists(c, c.name == object.metadata.annotations["fleetwarm/container"])
-    - name: lacks-the-agent
-      expression: '!object.spec.?volumes.orValue([]).exists(v, v.name == "fleetwarm-agent")'
+    - name: has-none-of-our-names
+      expression: >
+        !object.spec.?volumes.orValue([]).exists(v, v.name in ["fleetwarm-agent", "fleetwarm-key"]) &&
+        !object.spec.?initContainers.orValue([]).exists(c, c.name == "fleetwarm") &&
+        !object.spec.containers.exists(c, c.name == "fleetwarm")
   variables:
     - name: annotations
       expression: object.metadata.annotations

@@ -1,6 +1,6 @@
 {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
-{{- if and .spec.replicas (ne (int .spec.replicas) (int $.Values.nodes.count)) }}
-{{- fail (printf "nodes.count cannot change from %d: install another release for another size" (int .spec.replicas)) }}
+{{- if not (has (include "fleetwarm.addresses" (list $ "")) (first .spec.template.spec.containers).args) }}
+{{- fail "nodes.count cannot change: for another size, uninstall this release, delete its volumes and install it again" }}
 {{- end }}
 {{- end }}
 apiVersion: v1
