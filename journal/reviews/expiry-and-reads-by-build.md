@@ -16,3 +16,10 @@ Each went to the author. Reading `Backlog`, `Barriers` and `Laggards` showed no 
 
 **Changed tests.** The simulation's readers now check each build as its view arrives, against the moment when the whole read began. That is as strict for each build, and a planted bug that ignores the lag is listed for it to catch.
 Five cases of `retire` got `--one-service`, and keep all their checks. They can no longer run against ad5bf258, which lacks that option.
+
+## The relay
+
+The same model ran a small service through one relay five times, and found nothing wrong. Answers were right, a start beside a frozen relay took its code, and bad addresses got clear errors. A start during a revocation took no code,
+and running instances were counted. The packs were so small that the relay carried bytes in only three of the runs, so this says nothing of large packs or herds.
+
+In the first run, a start after a purge received 42 entries, and in the other four none. A running instance can be chosen to seed after a purge, which would explain it. That run did not record who seeded, so this is not confirmed.
