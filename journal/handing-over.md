@@ -17,21 +17,36 @@ A sample is taken at the next poll, so it may go to a neighbour of the code that
 
 ## What is handed over
 
-Comparing with the seeder alone misses both cases above. The loop took all the time in its seeder too, and code that lacks a private value is as slow there. So a share of 5% is enough by itself, and the
-seeder's heat map lowers that to 2% for code that had a quarter of it or less.
+Comparing with the seeder alone misses both cases above. The loop took all the time in its seeder too, and code that lacks a private value is as slow there. So there are three rules:
+
+| Code stands out with | Why |
+| --- | --- |
+| A fifth of the samples | However slow code with less is, it alone leaves a service at 80%. |
+| 4% more than one and a half times its share in the seeder's heat map | Other traffic. A build without a map counts all shares as 0. |
+| 2%, if its bytecode is dense in boxing, private numbers or reflection | A seeder may not optimize those. |
+
+The simpler rule, 5% for any code, was on for a while. It made every slow kernel but two as fast as plain `java`'s. But payments then handed over two to four groups of H2's methods in its first minutes, each of which changed
+the shares of their callers. In nine pairs with instances that handed nothing over, it ran at 98.8%, from 96.6 to 99.6.
 
 Displacing only the hot method is not enough either. C2 does not inline below a method that has no profile, and shared callees have none. So all that the code has inlined, and its small callees, go to C1 with it. They are displaced
 and not discarded, so that no recursion meets the interpreter. A frame that never returns is deoptimized one window later.
+
+C1's frames are larger than C2's, though. A reviewing model wrote a recursion of 28,000 levels that took 32 bytes for each in C2's code and over 256 in C1's, and it overflowed at the hand-over
+(`faults/stack/handed-over-recursion-overflows`). Now a group stays as it is if its bytecode has a cycle of calls, or a sample shows it in two frames. One deep stack in C2's code ends all hand-overs. This costs recursive code
+its cure, and wrappers count as recursive. It is no proof: a cycle through other methods that is deep only now and then can escape all three.
 
 Nothing checks afterwards whether the new code is faster. It is what plain `java` would have made, so a needless hand-over loses only the seeder's lead on those methods, and its cost.
 
 ## Measured
 
-MEASURED
+On a busy machine. The loop of `faults/lib/other-traffic` went from 7 to 100% of plain `java` within 15 s, in one run. Sampling took 47 ms of that by our own count.
+
+KERNELS
 
 ## Wrong guesses
 
-- *A fifth of the samples is the right share,* as no method below it can take a service under 80%. Among eight kernels in one process, two then stayed at 55 and 70%.
+- *A fifth of the samples is enough by itself.* Among eight kernels in one process, two then stayed at 55 and 70%.
+- *The rule of 5% costs payments three points.* That run had caught the compiles themselves.
 - *A seeder's first 32,000 samples are as good as any.* Shop's were used up while C2 was still at work. Its instances then handed over code whose share in the map was 0. A map is now of the latest samples.
 
 **Not measured.** The cost of a hand-over is estimated from the size of its bytecode, and is not timed. A service with more than eight running threads is sampled in turns.

@@ -35,11 +35,11 @@ With `-XX:+UseTransparentHugePages` on every JVM the order no longer matters. Ea
 
 | Suspect | Test | Result |
 | --- | --- | --- |
-| Hot code lies among cold | With small pages: the [heat map](handing-over.md) against none, or the 850 hot methods installed again side by side | Sampled pages fell from 1,040 to 930, or from 1,080 to 820. Eight pairs of ten instances gave 101.0%, from 98.4 to 103.8. Kept, since it takes ten lines once there is a map. |
+| Hot code lies among cold | With small pages: the [heat map](handing-over.md) against none, or the 850 hot methods [installed again](patches/moving-hot-code.patch) side by side | Sampled pages fell from 1,040 to 930, or from 1,080 to 820. Eight pairs of ten instances gave 101.0%, from 98.4 to 103.8. Kept, since it takes ten lines once there is a map. |
 | Inline caches that went megamorphic in the boot | The VM cleared them all in a warm instance | No change beyond the noise of 2% |
 | Shared callees may not be inlined | The ban was lifted | No change, in two instances |
 | The interpreter and C1's code | `perf` | Under 0.3% of the time, part of it the agent's |
-| The idle agent | `perf` | About 0.2% of a core, with the sampling |
+| The idle agent | `perf` | 0.1 to 0.2% of a core, with the sampling |
 | Methods without shared code | `perf` | 8 to 13% of the time. The instance's C2 inlines almost nothing in them, since their callees have no profile. |
 
 Entry barriers, far calls and the limit to AVX2 are the same in a seeder, and were not timed again.

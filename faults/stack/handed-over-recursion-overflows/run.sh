@@ -6,7 +6,7 @@ jvm="$jvm -cp classes"
 seed Deep 100 1
 plain Deep 28000 3
 grep -q 'no overflow' expected || broken "plain java gave $(cat expected)"
-LIMIT=200 instance Deep.walk Deep 28000 25 >had
+LIMIT=200 instance Deep.walk Deep 28000 40 >had
 has_code || broken "$(cat had got.err)"
 compare "a chain of 28,000"
 finish
