@@ -41,12 +41,22 @@ Nothing checks afterwards whether the new code is faster. It is what plain `java
 
 On a busy machine. The loop of `faults/lib/other-traffic` went from 7 to 100% of plain `java` within 15 s, in one run. Sampling took 47 ms of that by our own count.
 
-KERNELS
+`lab kernels java --seeders 2 --warm-up-seconds 60` runs 43 kernels in one JVM, and checks every answer. In percent of plain `java`:
+
+| Kernel | Not handed over | Now |
+| --- | --- | --- |
+| OtherBranch, OtherLength, OtherType | 23, 9, 12 | 98, 100, 100 |
+| Reflect | 27 | 107 |
+| The slowest that remain: BoxMap, Plus, Locals | | 77 (64 and 89), 84, 85 |
+
+So BoxMap misses the gate of 80. Chars ran at 36 in other runs; it is not understood. Two instances of payments with a heat map handed nothing over in their first 55 s, and sampled for 59 and 70 ms.
 
 ## Wrong guesses
 
 - *A fifth of the samples is enough by itself.* Among eight kernels in one process, two then stayed at 55 and 70%.
 - *The rule of 5% costs payments three points.* That run had caught the compiles themselves.
+- *The code that stands out is the code to hand over.* In OtherBranch it was a shared callee, whose caller had lost its shared code and been compiled locally without inlining it. Such a caller now goes with it.
+- *An interface call may reach any method of its name.* `Method.invoke` then counted as a recursion. A final class that lacks the interface is now ruled out.
 - *A seeder's first 32,000 samples are as good as any.* Shop's were used up while C2 was still at work. Its instances then handed over code whose share in the map was 0. A map is now of the latest samples.
 
 **Not measured.** The cost of a hand-over is estimated from the size of its bytecode, and is not timed. A service with more than eight running threads is sampled in turns.

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.handover;
 import fleetwarm.hotspot.heat.Sample;
 import fleetwarm.hotspot.heat.Sampler;
 import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmFlags;
@@ -45,6 +46,11 @@ public final class Handover {
    * C1's larger frames may not fit.
    */
   private boolean isAble = VmCompilers.hasCompilerFor(C1) && VmFlags.isOn("UseInterpreter");
+
+  /**
+   * Code that has stood out twice in a row. If it had to stay, it is no news when it does again.
+   */
+  private final LongMap<Boolean> confirmed = new LongMap<>();
 
   private @Nullable Sampler sampler;
   private @Nullable Transfer transfer;
@@ -94,15 +100,15 @@ public final class Handover {
     } else if (open.size() >= WINDOW_SAMPLES || ++ticks >= MOST_TICKS) {
       window = null;
       long cpuNs = CpuTime.ofProcessNs();
-      long budgetNs = cpuNs / BUDGET_DIVISOR;
       long startNs = System.nanoTime();
-      boolean hasNews = judge(open, budgetNs - samplingNs - windowNs, vm);
+      boolean hasNews = judge(open, cpuNs / BUDGET_DIVISOR - samplingNs - windowNs, vm);
       windowNs += Math.min(System.nanoTime() - startNs, windowNs);
       samplingNs += windowNs;
-      // A suspect is looked at again at once, but only while that keeps within the budget.
-      boolean goesOn = hasNews && samplingNs < budgetNs / 2;
+      // News is followed up as soon as sampling keeps within half of the budget.
       nextWindowCpuNs =
-          cpuNs + (goesOn ? 0 : Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * windowNs));
+          hasNews
+              ? 2 * BUDGET_DIVISOR * samplingNs
+              : cpuNs + Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * windowNs);
       ticks = 0;
       windowNs = 0;
     }
@@ -115,7 +121,9 @@ public final class Handover {
     Transfer mover = transfer != null ? transfer : new Transfer(shared);
     transfer = mover;
     for (int code : closed.noticed()) {
-      if (!suspects.contains(code) && mover.isHandicapped(closed.withCallees(code), vm)) {
+      if (!mover.endIfOutdated(code)
+          && !suspects.contains(code)
+          && mover.isHandicapped(closed.withCallees(code), vm)) {
         suspects.add(code);
       }
     }
@@ -124,6 +132,7 @@ public final class Handover {
     boolean hasNews = false;
     for (int code : suspects) {
       if (!mover.endIfOutdated(code) && before.contains(code)) {
+        confirmed.put(code, true);
         // Callers go before their callees, which would otherwise leave them nothing to hand over.
         List<Integer> group = closed.withCallees(code);
         int at = 0;
@@ -132,7 +141,7 @@ public final class Handover {
         }
         groups.add(at, group);
       }
-      hasNews |= !before.contains(code);
+      hasNews |= !before.contains(code) && confirmed.get(code) == null;
     }
     for (List<Integer> group : groups) {
       if (!closed.showsRecursionIn(group)) {

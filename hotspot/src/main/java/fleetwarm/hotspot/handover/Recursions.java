@@ -4,6 +4,7 @@ import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -80,7 +81,9 @@ final class Recursions {
     if (named == null || holder.isAssignableFrom(named)) {
       return true;
     }
+    // A subclass of the holder may implement the interface.
     return site.opcode == Bytecode.INVOKEINTERFACE
-        || (site.opcode == Bytecode.INVOKEVIRTUAL && named.isAssignableFrom(holder));
+        ? named.isAssignableFrom(holder) || !Modifier.isFinal(holder.getModifiers())
+        : site.opcode == Bytecode.INVOKEVIRTUAL && named.isAssignableFrom(holder);
   }
 }

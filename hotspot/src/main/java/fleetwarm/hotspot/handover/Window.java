@@ -4,6 +4,7 @@ import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Sample;
 import fleetwarm.hotspot.vm.LongMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The samples of a few seconds, and the code that stands out in them. Code goes by its number. */
@@ -53,6 +54,17 @@ final class Window {
         suspects.add(code);
       }
     }
+    // Code that C2 made here could not inline a shared callee, and is of no use until it has.
+    List<Integer> callers = new ArrayList<>();
+    for (int code : charged) {
+      if (shareOf(code) >= NOTABLE
+          && !suspects.contains(code)
+          && shared.seedersShareOf(code) == HeatMap.WHOLE
+          && !Collections.disjoint(withCallees(code), suspects)) {
+        callers.add(code);
+      }
+    }
+    suspects.addAll(callers);
     return suspects;
   }
 

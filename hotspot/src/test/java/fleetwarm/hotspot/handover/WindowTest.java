@@ -35,6 +35,16 @@ class WindowTest implements Holdings {
   }
 
   @Test
+  void localCallerOfASuspect_isOneToo() {
+    seedersShares.putAll(Map.of(1, 0, 3, 100));
+    add(100, 2, 1, 2);
+    add(100, 2, 3, 4);
+    add(800, 1);
+
+    assertThat(window.suspects(this)).containsExactly(1, 2);
+  }
+
+  @Test
   void fewSamples_proveNothing() {
     add(5, 1, 1);
 
