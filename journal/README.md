@@ -77,6 +77,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Peers race a member's addresses](racing-addresses.md)
 - [A company's load on five nodes](a-companys-load.md)
 - [Relays and near nodes](relays-and-near-nodes.md)
+- [Letting old builds expire](expiry.md)
 
 ## The small runtime
 

@@ -1,26 +1,33 @@
 # What is missing
 
-[The known issues](../docs/known-issues.md) list the open bugs, each with a script. This is the rest, for whoever goes on.
+[The known issues](../docs/known-issues.md) list the open bugs, and [the figures](../docs/figures.md) say which goals are met. This is the rest, for whoever goes on.
 
-**More bugs.** Every group of model testers has found new ones. Each of the latest redesigns had [one reviewer](reviews), for about half an hour. The agent still lives inside the service's JVM, and loads
-some of the JDK's classes there. The launcher is 1,600 lines of C, and makes its decisions there, since a start cannot afford a second JVM.
+**More bugs.** Every group of model testers has found new ones. Most of the latest changes had [one reviewer](reviews), for about twenty minutes. The agent still lives inside the service's JVM, and loads
+some of the JDK's classes there. The fuzzer has run only some hundred programs since the seeder began to profile first and to fold statics.
 
-**Speed.** A warm instance of payments runs at 85% of plain `java`'s speed. The fixes [cost](cost-of-the-fixes.md) 3 to 10 points, and the redesigns [three more](cost-of-the-redesigns.md), mostly for a cause that we have not found.
-Nothing hands a slow method back to the local C2. No sample reaches [the goal](../docs/figures.md#goals) of 15 times less lost capacity. Three leads:
+**Steady speed.**
 
-- Hot methods with [large frames](stack-depth.md) are refused. In payments and documents each was under twice the interpreter's, so stacks of twice the size might let all be shared.
-- If the getter of a private handle is compiled first, the handle is hidden, and its users are shared without folding it. That makes some seeders of payments differ from others.
-- Every start [hashes its roots](roots.md), which takes 80 to 140 ms more CPU time for the Spring Boot sample. `prepare` does not do that ahead.
+- Strings, boxes and enums are [not folded](folding-statics.md), since no tripwire sees every store into them. Code that is dense in them relies on [the hand-over](handing-over.md), and nothing checks that the local code is faster.
+- Some kernels are fast or slow by their seeder, for no known cause.
+- Woven methods, proxies' methods and running loops [get no entries](generated-code.md). That costs most beside OpenTelemetry.
+- Merged profiles, and a choice among variants by their speed, are untried. Of boot variants only [the seeder's half](profile-first.md) was built.
 
-**The small runtime** starts [9 to 14% slower](linking.md) than at ad5bf258 unless its build is prepared. That is the price of missing a class where `java` does. Verifying every class would also close
-its last open case, for 244 ms a start.
+**The start.** The agent costs [about four times its floor](a-cheap-agent.md). The pack is not in the order of first use, and all of it is inflated. `prepare` does not hash the roots ahead.
+`--auto-seed` makes no [AOT cache](aot-cache-from-a-list.md), and the Helm chart fetches none.
 
-**Figures.** Only payments, with the serial collector on one core, was timed after the redesigns. G1, `--aot`, latency, memory, a seeder's own loss, a bad cache's delay and the hour under load are older.
-With G1, resident memory was 131 and 138% on two samples, and we did not find out why.
+**The rollout.** Profiles do not cross builds, so each release is seeded like the first. Nothing bounds a seeder's latency while it profiles. The demo does not seed itself.
+[The large run](rollout-that-seeds-itself.md#still-open) lists more.
 
-**The deploy.** No rollout of 800 stock JVMs has run; the largest had 16. There is no Helm chart or dashboard. The images, the pods and the systemd unit have run only as commands in namespaces. This release's cluster was tested on one machine.
-Seeders do not learn what the fleet's traffic lacks.
+**The cache.** Members cannot change. The feed brings every variant to every follower, and was not shown to keep its 2 s under [a company's load](a-companys-load.md). No herd has been timed through [relays](relays-and-near-nodes.md).
+[The record of requests](independent-check.md) has neither relays, expiry, the choice of seeders nor revocations.
 
-**Tests.** Cases share the programs that were exact copies, but several near copies remain, such as `Chain.java` in `faults/stack`.
+**Other JVMs.** Only JDK 25 gets code, and not with ZGC. There is no `doctor`.
+
+**The deploy.** There is no dashboard, and instances that run as plain `java` are not counted. The Helm chart has no relays, and no real kubelet has run its pods. The images and the systemd unit have run only as commands in namespaces.
+
+**The small runtime** starts [slower](linking.md) than at ad5bf258 unless its build is prepared: by 9 to 14% for missing a class where `java` does, and by 4 to 7% more for checking whole classes.
+Having the host verify every class would close most of its last open case, for 244 ms a start.
+
+**Tests.** Cases share the programs that were exact copies, but several near copies remain, such as `Chain.java` in `faults/stack`. Two cases each have a stand-in for the kubelet.
 
 **Proof.** [The review](hotspot-review.md#unproven) lists what is unproven on the stock JVM. Intel processors have run only under emulation.
