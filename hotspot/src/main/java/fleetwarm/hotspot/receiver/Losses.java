@@ -5,6 +5,7 @@ import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -174,7 +175,7 @@ final class Losses {
   void bringBack(Sharing<World> sharing, World world, long nowNs, List<MethodSlot> wanted) {
     for (int i = waiting.size() - 1; i >= 0; i--) {
       Lost lost = waiting.get(i);
-      if (nowNs - lost.dueNs >= 0) {
+      if (nowNs - lost.dueNs >= 0 && !awaitsCode(world.vm.methodWith(lost.method))) {
         if (lost.compileId == compileIds[lost.number] && sharing.isResting(lost.number)) {
           Slot.Loss loss = judge(lost, world);
           wanted.add(new MethodSlot(lost.number, lost.method, world, this, totals));
@@ -220,6 +221,14 @@ final class Losses {
       method.removeFlags(VmMethod.DONT_INLINE);
     }
     states[number] &= (byte) ~OPAQUE;
+  }
+
+  /**
+   * A compile drops a method's old code a moment before it sets the new. In between, code that is
+   * being displaced looks like code that has met a trap.
+   */
+  private static boolean awaitsCode(@Nullable VmMethod method) {
+    return method != null && method.hasFlags(Unpublished.METHOD_QUEUED) && !method.hasCode();
   }
 
   /** By a compile of C1's that was under way at the install, and so has an earlier number. */
