@@ -393,3 +393,41 @@ The model that wrote the store, and not this rule, found it as strict. At its re
 Most late answers came during a herd, while even healthy nodes took hundreds of milliseconds. The control did not show that, because it does not go through the proxies, which are one thread.
 The record now has their lag, which excuses nothing. In four of the fifth run's five examples they lagged for 1.9 to 2.1 s of the wait, and in one for 0.3 s.
 With a thin node and no herd, the slowest of 90 followers took 671 ms.
+
+# The check after the election and `revoke`
+
+By a model that wrote none of the product or the record. Since the last check, reads came to wait only for their own build, and the nodes' pulls changed. The commit mark got a twin, and shared editions, `revoke`, the election of seeders and the choice of a near node are new.
+`faults/lib/cluster` is unchanged, and so are its seeds. Each run was made once.
+
+| Product | Nodes, seed, faults | Cores, machine's load | Saved | Fetches | Slowest fetch and feed, ms | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3a200831 | 5, 302, all 22 | 8, about 54 | 53,000 | 299,169 | 462 and 1,492 | Passed |
+| 3a200831 | 3, 301, all 22 | 8, about 38 | 47,559 | 175,854 | 237 and 1,354 | Passed |
+
+Together they had 83 retires, 720 boots in herds, and 104 small and 103 stock instances, all with plain `java`'s output. The slowest boots took 6.1 and 5.9 s; the record sets no limit of 2 s for a boot.
+Other trials shared those cores at a lower priority. Later commits were not checked. Up to 60b423f6 they leave the nodes, the protocol and the client as they were, but change the agent.
+
+## What is promised now, and what this record does not check
+
+[The table above](#the-promises-and-what-holds-the-record-to-them) still lists what it checks. Other tests cover parts of the right-hand column, but not under this load and these faults.
+
+| Promise | Source | Not checked here |
+| --- | --- | --- |
+| Outputs are those of plain `java`, after late loads and while nodes fail | The brief | Only generated Lanternpay runs, with the serial collector. No AOT cache, threads or framework. |
+| No entry goes into another build, or in before its claims hold; code goes out before a lost bet shows | The brief | Claims show only through outputs. No install is matched with its claims. |
+| Saved means a majority, survives a minority, and can be had in 2 s | The brief | 7 nodes, and real power loss |
+| A bad cache never blocks or fails a start, and costs it 200 ms at most | The brief | The 200 ms. Starts are not timed. |
+| Checking claims is much cheaper than compiling; herds of 800 | The brief | Neither. Herds have 60 clients, which are no JVMs. |
+| No private value is published | guarantees.md | All of it |
+| **After `revoke`, no whole pack or poll has that code, and instances drop it within 2 s** | guarantees.md | **All of it:** the load never revokes or lifts. `cluster/bad-code-stays-in-running-instances` has crashes of nodes, but no partition and no limit of 2 s. |
+| **Nodes choose two seeders, and replace a lost one** | deploys.md | **All of it:** its JVMs use `--seed`, and never `--auto-seed`. |
+| A JVM reads from a near node | The runbook | Which node is chosen. The JVMs' outputs are checked, whichever it is. |
+| A node mends a lost `last-commit` | guarantees.md | No fault aims at it or at `twin-mark`. `lost_files` takes the log, the manifest or `CURRENT`. |
+| Polls, whole packs and fetches have all that was saved, and nothing retired | guarantees.md | Checked for five busy builds, which exercises the waits by build and the shared editions. That one build does not delay another is held only to the 2 s. |
+| No `retire` drops what is pinned or saved later | guarantees.md | `expire`, `unpin`, a pin that races a retire, and replayed requests |
+| Keys reach only their service | guarantees.md | Rotation, forged code from a reader, a node of another cluster, and `revoke` with a wrong key |
+| A slow node is left after about 0.2 s | guarantees.md | Held only to the 2 s |
+| A node's limits, four variants in a pack, and the system calls it makes | guarantees.md | All but its memory and full disks |
+| Wrong clocks, a lost majority of disks, and folders of earlier releases | guarantees.md, the runbook | Clocks, `--accept-loss` and upgrades |
+
+The two rows in bold are the largest gap. A revoker and a rule like O9 would close the first.
