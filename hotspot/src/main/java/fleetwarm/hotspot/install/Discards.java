@@ -16,7 +16,7 @@ import fleetwarm.hotspot.vm.VmProcedure;
 
 /** Takes optimized code out of use. Frames that run it go on to their end. */
 public final class Discards {
-  private static final String MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE";
+  static final String MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE";
   private static final long DISCARD = procedure(false);
   private static final long DEMOTE = procedure(true);
 

@@ -8,6 +8,8 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.Symbols.Symbol;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmThread;
@@ -38,6 +40,9 @@ public final class VmEvents {
   private static final int SET = 1;
   private static final int RINGING = 2;
 
+  /** HotSpot's numbers for code that a compile has displaced, each in the slot of its number. */
+  private static final long DISPLACED = Raw.allocate((long) SLOTS * Integer.BYTES);
+
   private static boolean wereTried;
   private static volatile boolean areHeard;
 
@@ -59,6 +64,7 @@ public final class VmEvents {
       hearFirstCalls(detours);
       hearLosses(detours);
       areHeard = true;
+      hearDisplacements(detours);
     } catch (UnsupportedJvm builtOtherwise) {
       // The hooks that are in place do no harm.
     }
@@ -85,6 +91,12 @@ public final class VmEvents {
   /** For an alarm that was set. */
   public static boolean hasRung() {
     return Raw.UNSAFE.getIntVolatile(null, ALARM) != SET;
+  }
+
+  /** Whether code with this number was dropped a short while ago, to make way for other code. */
+  public static boolean wasDisplaced(int compileId) {
+    long slot = DISPLACED + (long) (compileId & (SLOTS - 1)) * Integer.BYTES;
+    return Raw.UNSAFE.getIntVolatile(null, slot) == compileId;
   }
 
   static boolean areHeard() {
@@ -144,8 +156,17 @@ public final class VmEvents {
     p.call(original, p.argument(0), p.argument(1));
     note(p, slotOfNumber(p, p.load(p.argument(1), Header.COMPILE_ID, 4)));
     p.give(Word.ZERO);
-    detours.redirectIn(
-        original, p.finish(), "_ZN7nmethod16make_not_entrantE", "_ZN7nmethod6unlinkE");
+    detours.redirectIn(original, p.finish(), Discards.MAKE_NOT_ENTRANT, "_ZN7nmethod6unlinkE");
+  }
+
+  private static void hearDisplacements(Detours detours) {
+    for (Symbol drop : Symbols.startingWith(Discards.MAKE_NOT_ENTRANT)) {
+      Procedure p = new Procedure();
+      Word number = p.load(p.argument(0), Header.COMPILE_ID, 4);
+      p.store(p.add(p.shift(p.and(number, SLOTS - 1), 2), DISPLACED), 0, number, 4);
+      p.give(p.call(drop.address(), p.argument(0), p.argument(1)));
+      detours.redirectIn(drop.address(), p.finish(), "_ZN5ciEnv15register_method");
+    }
   }
 
   /** A look that began meanwhile may have passed the slot, so it is then written again. */

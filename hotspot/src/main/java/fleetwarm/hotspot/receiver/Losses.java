@@ -3,6 +3,7 @@ package fleetwarm.hotspot.receiver;
 import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.VmEvents;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Unpublished;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * so code gets further chances, each after a longer wait.
  *
  * <p>They end when the method has C1's code. An install would displace that, and after the next
- * loss all the frames of a recursion would be the interpreter's, which are larger. But code that an
- * earlier compile has merely displaced goes in again, as it would have gone in a moment later.
+ * loss all the frames of a recursion would be the interpreter's, which are larger. But code that a
+ * compile has merely displaced goes in again, as it would have gone in a moment later.
  */
 final class Losses {
   /** Once the start is over. */
@@ -231,10 +232,16 @@ final class Losses {
     return method != null && method.hasFlags(Unpublished.METHOD_QUEUED) && !method.hasCode();
   }
 
-  /** By a compile of C1's that was under way at the install, and so has an earlier number. */
+  /**
+   * By a compile of C1's. One that was under way at the install has an earlier number. A call that
+   * was still in the interpreter can also ask for one just afterwards, which only the hook can
+   * tell.
+   */
   private static boolean isDisplaced(VmMethod method, Lost lost) {
     int compileId = MethodState.compileIdOf(lost.method);
-    return compileId > 0 && compileId < lost.compileId && !MethodState.of(method).isOptimized();
+    return compileId > 0
+        && (compileId < lost.compileId || VmEvents.wasDisplaced(lost.compileId))
+        && !MethodState.of(method).isOptimized();
   }
 
   private long callsSinceLoss(int number, VmMethod method) {
