@@ -5,6 +5,8 @@
 **More bugs.** Every group of model testers has found new ones. Most of the latest changes had [one reviewer](reviews), for about twenty minutes. The agent still lives inside the service's JVM, and loads
 some of the JDK's classes there. The fuzzer has run only some hundred programs since the seeder began to profile first and to fold statics.
 
+**Secrets.** Folding a helper's handle can show a setting's choice of a member. Trusting only the JDK's own makers would end most of that, and lose some libraries' handles; nobody has timed it.
+
 **Steady speed.**
 
 - Strings, boxes and enums are [not folded](folding-statics.md), since no tripwire sees every store into them. Code that is dense in them relies on [the hand-over](handing-over.md), and nothing checks that the local code is faster.
@@ -29,5 +31,6 @@ some of the JDK's classes there. The fuzzer has run only some hundred programs s
 Having the host verify every class would close most of its last open case, for 244 ms a start.
 
 **Tests.** Cases share the programs that were exact copies, but several near copies remain, such as `Chain.java` in `faults/stack`. Two cases each have a stand-in for the kubelet.
+Four cases on recursions [pass even if stacks are not doubled](reviews/chosen-handles-and-changed-tests.md), so others must guard that.
 
 **Proof.** [The review](hotspot-review.md#unproven) lists what is unproven on the stock JVM. Intel processors have run only under emulation.
