@@ -16,7 +16,7 @@ Four runs of five starts, with `--quick --seconds 40`. Only the first had twins;
 
 ## Many seeders
 
-Three runs of four seeders at once, by the command in [the figures](../docs/figures.md#this-release). The machine was then nearly full, and starts lost more. In each run of dad054ef, two seeders were of a
+Three runs of four seeders at once, by the command in [the figures](figures-of-earlier-releases.md#this-release). The machine was then nearly full, and starts lost more. In each run of dad054ef, two seeders were of a
 scratch build without the rule for frames.
 
 | | Steady speed of each seeder, % | Mean | Seconds lost, mean | Entries |

@@ -1,0 +1,128 @@
+# Figures of earlier releases
+
+These stood in [the manual](../docs/figures.md) until the seeder began to profile first. "This release" and "today" mean dad054ef. No JVM had huge pages.
+
+## This release
+
+Payments alone, at dad054ef, with Temurin 25.0.3 and the serial collector. Each start had one core of an AMD EPYC virtual machine of 32. Four of the commands below ran at once, each on its own
+eight cores, and runs of the two commits alternated. A seeder's figure is from five starts, and every answer matched plain `java`'s.
+
+```sh
+fleetwarm lab bench java --service payments --cores 3-7 --at-once 5 --spare-cores 0-2 --steady --pair-seconds 15 --reseed
+```
+
+| | Seeders | Steady speed, of plain `java`'s | Range | Seconds lost, by its own speed | Range |
+| --- | --- | --- | --- | --- | --- |
+| ad5bf258 | 12 | 88.6% | 86.8 to 90.8 | 8.7 | 6.8 to 10.5 |
+| dad054ef | 6 | **85.2%** | 83.2 to 86.3 | 6.1 | 5.8 to 6.6 |
+
+Both stay below 90% of plain `java`'s speed, so by that measure their loss is infinite. In two runs of one such command without `--steady`, plain `java` lost a median of 29.2 and 29.6 s.
+[The journal](cost-of-the-redesigns.md) has each run.
+
+## The release before
+
+At b3f7065: one run of five plain and five warm starts, each on one core of an AMD EPYC virtual machine of 32, with the serial collector and one seeder for each service.
+Lost capacity is in seconds of plain `java`'s full speed, and a start that stays below 90% of that speed is infinite.
+
+```sh
+fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-2 --warm-starts 1
+```
+
+| Service | Plain loses, median | Warm loses, median | Range | Times less | Steady speed, mean | Range |
+| --- | --- | --- | --- | --- | --- | --- |
+| Payments | 44.0 | **infinite** | **All five infinite** | None | **89.4%** | 87 to 92 |
+| Documents | 58.4 | 6.1 | 4.7 to 6.8, **one infinite** | 9.5 | **91.0%** | 86 to 97 |
+| Shop | 249 | 24.2 | 19.8 to 30.5 | 10.3 | **92.9%** | 92 to 96 |
+
+Against its own steady speed, a warm start of payments lost 7.7 to 9.6 s at abf27df. [The journal](cost-of-the-fixes.md) has the runs that alternated with e0f0cbc, some of them worse.
+
+## Older releases
+
+All that follows was measured at ab1f415, unless a commit is named, and today's instances are slower. Figures with † are from b4543c7, whose seeders compiled sooner, and those with `--aot` from eac7bc9. All with Temurin 25.0.3 and `-Xmx512m`, on shared AMD EPYC virtual machines of 8 cores. Every answer matched plain `java`'s.
+[The lab's page](../docs/lab.md#timing-starts) defines the terms, and says how times are corrected for a core's drift. Each row has a seeder of its own:
+
+```sh
+fleetwarm lab bench java --service NAME --prepare-only --cores 7 --spare-cores 0-6
+fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-2   # also with --collector g1, --floor, --starts or --steady
+```
+
+## Lost capacity
+
+On one core: the median of 5 plain and 15 warm starts, and the warm ones' range.
+
+| Service | Collector | Plain | Warm | Range | Times less | Floor † | C2's time, of plain |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Payments | Serial | 41.3 | 5.8 | 4.6 to 6.4 | 7.1 | 1.2 | 3.8% |
+| Payments | G1 | 44.2 | 5.6 | 4.4 to 8.4 | 7.9 | | 2.6% |
+| Documents | Serial | 61.8 | 4.8 | 3.3 to 5.7, **four infinite** | 12.8 | 1.5 | 2.1% |
+| Documents | G1 | 62.7 | 5.5 | 4.3 to 6.4 | 11.4 | | 2.4% |
+| Shop † | Serial | 238 | 17.2 | 12.1 to 21.6 | 13.8 | 5.4 | 3.0% |
+| Shop † | G1 | 187 | 16.3 | 10.0 to 19.9, **six infinite** | 11.5 | | 2.4% |
+| Parcels, which nothing was tuned to | Serial | 29.3 | 5.5 | 4.8 to 6.5 | 5.3 | | 4.7% |
+| Payments with `--aot` | Serial | 39.3, without a cache | 4.9 | 3.8 to 6.4 | 8.1 | | 4.8% |
+| Payments on four cores † (3 and 9 starts) | Serial | 7.5 | 2.2 | 1.9 to 4.1 | 3.4 | | 3.7% |
+| The same † | G1 | 7.0 | 2.9 | 2.4 to 3.5 | 2.4 | | 3.2% |
+
+Five warm starts of shop lost a median of 16.6 s with the serial collector, 18.5 s with G1, and 15.7 s with `--aot`.
+
+† With the JDK's own AOT cache, plain `java` lost 49 s on payments and 187 s on shop. A seeder of payments on one core lost 61 s.
+Five warm starts of full Lanternpay lost 17, 29 and 44 s, and two were infinite; its seeder needed 377 s, and another was not done in 420.
+
+## Steady speed and memory
+
+In percent of plain `java`, from pairs that share a core. Two seeders of one build differ by [several points](c2-steady-speed.md#when-to-lower-the-thresholds).
+
+| Service | Collector | Pairs | Mean speed | Range | Resident | More live heap (MB) |
+| --- | --- | --- | --- | --- | --- | --- |
+| Payments | Serial | 15 | 97.0 | 96 to 99 | 94 | 1.2 |
+| Payments | G1 | 15 | 97.1 | 96 to 99 | 92 | 0.3 |
+| Documents | Serial | 15 | 94.4 | 87 to 107 | 93 | none |
+| Documents | G1 | 15 | 98.6 | 90 to 109 | 131 | 0.4 |
+| Shop | Serial | 5 | 96.6 | 92 to 100 | 96 | none |
+| Shop | G1 | 5 | 101.7 | 92 to 107 | 138 | 0.4 |
+| Parcels | Serial | 15 | 96.4 | 91 to 102 | 96 | 1.8 |
+| Payments with `--aot` | Serial | 15 | 97.6 | 95 to 100 | 97 | 0.1 |
+| Shop with `--aot` | Serial | 5 | **91.1** | 90 to 92 | | |
+| Shop beside OpenTelemetry † | Serial | 5 | 99.9 | 98 to 103 | 100 | 1.6 |
+| Full Lanternpay † | Serial | 5 | 93.1 | 80 to 103 | 71 | 3.2 |
+| Payments on four cores † | Serial; G1 | 9 | 93.1; 94.0 | 92 to 97 | 88 | 1.4; 0.4 |
+
+## Latency
+
+† Shop's first two minutes on one core, at half of its full rate (1,163 requests a second), from `wrk` by `--latency`. Five starts each; a request is timed from when it was due.
+
+| | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Plain `java` | 99 s | 130 s | 133 s |
+| Warm | 1.9 ms | 5.9 s | 6.4 s |
+
+## A dead cache
+
+How much later the first answer comes on one core than in the plain start of the same round, in ms, at 9948bc1 on a quiet AMD EPYC machine. Each cell has the range of three runs of
+`faults/lib/start-delay/run.sh ./fleetwarm 72`, for the median and for the p99, which is the second slowest of 72. *Cut off* is a cache that dies in the pack.
+
+| | Plain start | Plain again | Dead | Silent | Cut off |
+| --- | --- | --- | --- | --- | --- |
+| A small HTTP service on the stock JVM | 780 to 919 | -5 to 6; 122 to 248 | 59 to 63; 168 to **248** | 55 to 73; **208 to 261** | 143 to 168; **346 to 367** |
+| A guest of one class | 94 to 104 | 0 to 2; 21 to 27 | 15 to 19; 37 to 55 | 15 to 19; 41 to 56 | 16 to 20; 39 to 58 |
+
+The slowest start was 619 ms late. Payments' first answer, at 1e4234f, took 2,198 ms in the median and 3,061 at the p99, and up to 2,263 and 3,532 with a bad cache
+([the method](independent-check.md#the-200-ms)).
+
+## Goals
+
+| Goal | At least | Aim | Result |
+| --- | --- | --- | --- |
+| Steady speed | 97% | 100% | **Missed** on all three samples |
+| Times less capacity lost | 8 | 15 | **Missed** on payments. At b3f7065 documents and shop pass 8 in the median; none reaches 15. |
+| The same with an AOT cache on both sides | 8 | 20 | Payments: 10, from two commands. Shop: 12, likewise. Documents was not measured. |
+| Against the floor | | 1.5 times | Missed: 2.8 to 4.2 times † |
+| C2's time in a warm start | 10% | 3% | 2.1 to 4.8% on the samples; **14%** beside OpenTelemetry and on Lanternpay |
+| Our live heap | 4 MB | 1 MB | At most 3.2 MB, but **4.2** in one run of shop with G1 † |
+| Resident memory | 110% | 100% | Reached with the serial collector; **missed** with G1 on documents and shop |
+| A seeder's own loss | 125% | 105% | **Missed:** 151% † |
+| A dead cache's delay | 200 ms at the p99 | 50 ms | Medians of 15 to 168 ms. The p99 is **missed** on the stock JVM if the cache dies in the pack, and not shown otherwise. |
+| Rollouts of 800 stock JVMs | | | **Not run** |
+
+The journal has earlier figures: of [one start on Graal's code and on the small runtime](figures-of-one-start.md), of [rollouts](figures-of-rollouts.md) and of
+[the nodes](figures-of-the-nodes.md).
