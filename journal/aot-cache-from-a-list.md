@@ -37,7 +37,7 @@ The other choice was to carry only the list, of some 200 KB, and to dump before 
 The build's name is a digest of the JDK, the jars' bytes and times, the layout of objects, and the options. Anybody with a key could try guesses against it, so a property of the JDK's is either
 known to be public, or known not to bear on class loading, or else the cache is not carried. The fetching step writes the key itself, from its own jars and options, so a start's checks are those of before.
 
-A fetch starts three JVMs, and took 0.95 to 1.55 s on one core. That is more than the cache saves payments, and a third of what it saves shop. So it pays only for a large service, or in a folder that a host's instances share.
+A fetch starts three JVMs, and took 0.84 to 1.55 s on one core. That is more than the cache saves payments, and a third of what it saves shop. So it pays only for a large service, or in a folder that a host's instances share.
 An `--auto-seed` seeder makes no cache, as the dump's 600 MB could get a serving pod killed.
 
 ## Beside another agent

@@ -13,6 +13,6 @@ goes to whichever core is free, so a few serve all variants. Its compilers get a
 - My first kernels for other traffic chose their path by a branch that the seeder never took. They ran at 100%, because the trap had the instance compile them itself. They now choose by arithmetic.
 - Twins start before the instances, and with small pages an early JVM is up to a tenth faster. So both commands give every JVM transparent huge pages.
 - I announced that the commands drive ad5bf258 before I had tried. That release has no `vouch`, which cost one run its baseline.
-- The aim was a judgement in ten minutes. That holds for payments, but a seeder that profiles first needs about seven minutes for shop, and the first long run was cut off with no table. Hence `--within`.
+- The aim was a judgement in ten minutes. That holds for payments, but a seeder that profiles first needs seven to ten minutes for shop, and the first long run was cut off with no table. Hence `--within`.
 
 `routes` and the kernels in `CallKernels` and `LibraryKernels` were written after the seeder and the receiver had been changed, and were kept from those changes' authors until a524f977.
