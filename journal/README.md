@@ -115,6 +115,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 ## Earlier figures
 
 - [The first working version against later ones](baseline.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Earlier figures of one start](figures-of-one-start.md)
 - [Earlier figures of rollouts on the small runtime](figures-of-rollouts.md)
 - [Earlier figures of the nodes](figures-of-the-nodes.md)
