@@ -102,7 +102,8 @@ class ExportsIT {
 
     instance.call("Reporter.invite", 1);
 
-    instance.awaitCachedCode(PEEK);
+    // Until it is asked, a call would take a branch that the seeder's code has left out.
+    instance.awaitInstall(PEEK);
     instance.call("Reporter.ask", 1);
     assertThat(instance.callCached(PEEK, 2)).startsWith("42 ");
     guest.assertSameAsPlain(instance);
