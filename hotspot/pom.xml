@@ -83,6 +83,7 @@
               <!-- The agent is here for the linter's sake. Its jar is compiled below. -->
               <compileSourceRoots>
                 <root>${project.basedir}/src/main/java</root>
+                <root>${project.basedir}/src/main/jdk25</root>
                 <root>${project.basedir}/src/agent/java</root>
               </compileSourceRoots>
             </configuration>

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
@@ -16,9 +17,8 @@ final class Blob {
   static final int CALL_DISTANCE = 2;
   static final int NARROW = 3;
 
-  private static final long OPERAND =
-      Libjvm.symbol("_ZN9Assembler14locate_operandEPhNS_12WhichOperandE");
-  private static final long NEXT = Libjvm.symbol("_ZN9Assembler23locate_next_instructionEPh");
+  private static final long OPERAND = Libjvm.symbol(Unexported.ASSEMBLER_LOCATE_OPERAND);
+  private static final long NEXT = Libjvm.symbol(Unexported.ASSEMBLER_LOCATE_NEXT_INSTRUCTION);
   private static final int LONGEST_INSTRUCTION = 16;
   private static final long SCRATCH = Raw.allocate(2 * LONGEST_INSTRUCTION);
 

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
@@ -181,7 +182,7 @@ final class Layouts {
 
   private static long modifiers() {
     VmProcedure vm = new VmProcedure();
-    vm.give(vm.code.call(Libjvm.symbol("_ZNK13InstanceKlass22compute_modifier_flagsEv"), vm.a));
+    vm.give(vm.code.call(Libjvm.symbol(Unexported.INSTANCE_KLASS_COMPUTE_MODIFIER_FLAGS), vm.a));
     return vm.finish();
   }
 }

@@ -5,6 +5,8 @@ import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.code.Patch;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.CopyEntry;
@@ -13,7 +15,6 @@ import fleetwarm.hotspot.names.VmValue;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.FramedCopy;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmHandles;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -54,7 +55,7 @@ final class Relocator {
   private static final int HANDLER_BYTES = 12;
 
   /** C2 calls this for a copy that it has not checked. It throws as if from the copy's caller. */
-  private static final long SLOW_COPY = Libjvm.symbol("_ZN11OptoRuntime20_slow_arraycopy_JavaE");
+  private static final long SLOW_COPY = Libjvm.symbol(Unexported.OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA);
 
   private final Compilation compilation;
   private final Naming naming;

@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.handover;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -8,7 +10,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -61,8 +62,8 @@ final class OptimizedCode {
     p.jumpIf(count, Test.EQUAL, Word.of(MOST_METHODS), done);
     Word listed = p.load(at, 0);
     p.set(at, p.add(at, Long.BYTES));
-    p.jumpIfZero(p.low(p.call(Libjvm.symbol("_ZN6Method15is_valid_methodEPKS_"), listed), 1), next);
-    Word id = p.call(Libjvm.symbol("_ZN6Method10jmethod_idEv"), listed);
+    p.jumpIfZero(p.low(p.call(Libjvm.symbol(Unexported.METHOD_IS_VALID_METHOD), listed), 1), next);
+    Word id = p.call(Libjvm.symbol(Unexported.METHOD_JMETHOD_ID), listed);
     p.store(p.add(p.shift(count, 3), methods), 0, id);
     p.set(count, p.add(count, 1));
     p.jump(next);
@@ -76,9 +77,9 @@ final class OptimizedCode {
     Procedure p = vm.code;
     Word code = find(vm);
     Word scope = p.buffer(SCOPE_BYTES);
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScopeC1Ev"), scope);
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScope4markEP7nmethodb"), scope, code, Word.ZERO);
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScope17deoptimize_markedEv"), scope);
+    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_NEW), scope);
+    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_MARK), scope, code, Word.ZERO);
+    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED), scope);
     return vm.finish();
   }
 
@@ -89,10 +90,10 @@ final class OptimizedCode {
     p.store(visitor, 0, Word.of(functions));
     p.store(visitor, WANTED, vm.a);
     p.store(visitor, FOUND, Word.ZERO);
-    Word cache = p.load(Word.of(Libjvm.symbol("CodeCache_lock")), 0);
-    p.call(Libjvm.symbol("_ZN5Mutex28lock_without_safepoint_checkEv"), cache);
-    p.call(Libjvm.symbol("_ZN9CodeCache11nmethods_doEP14NMethodClosure"), visitor);
-    p.call(Libjvm.symbol("_ZN5Mutex6unlockEv"), cache);
+    Word cache = p.load(Word.of(Libjvm.symbol(Unexported.CODE_CACHE_LOCK)), 0);
+    p.call(Libjvm.symbol(Unexported.MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK), cache);
+    p.call(Libjvm.symbol(Unexported.CODE_CACHE_NMETHODS_DO), visitor);
+    p.call(Libjvm.symbol(Unexported.MUTEX_UNLOCK), cache);
     Word code = p.load(visitor, FOUND);
     vm.giveIfZero(code, Word.ZERO);
     return code;
@@ -105,7 +106,7 @@ final class OptimizedCode {
     Word code = p.argument(1);
     p.jumpIf(p.load(code, Header.COMPILE_ID, 4), Test.UNEQUAL, p.load(visitor, WANTED), done);
     p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), done);
-    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol("_ZN7nmethod12is_unloadingEv"), code), 1), done);
+    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol(Unexported.NMETHOD_IS_UNLOADING), code), 1), done);
     p.store(visitor, FOUND, code);
     p.mark(done);
     p.give(Word.ZERO);

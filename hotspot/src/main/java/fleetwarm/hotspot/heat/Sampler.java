@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.heat;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -10,7 +12,6 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Suspension;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmProcedure;
 import java.util.ArrayList;
@@ -60,9 +61,9 @@ public final class Sampler {
       answering(),
       finish,
       finish,
-      Libjvm.symbol("_ZN21AsyncHandshakeClosure8is_asyncEv"),
-      Libjvm.symbol("_ZN16HandshakeClosure10is_suspendEv"),
-      Libjvm.symbol("_ZN16HandshakeClosure18is_async_exceptionEv")
+      Libjvm.symbol(Unexported.ASYNC_HANDSHAKE_CLOSURE_IS_ASYNC),
+      Libjvm.symbol(Unexported.HANDSHAKE_CLOSURE_IS_SUSPEND),
+      Libjvm.symbol(Unexported.HANDSHAKE_CLOSURE_IS_ASYNC_EXCEPTION)
     };
     long table = Raw.allocate((long) Long.BYTES * functions.length);
     Raw.UNSAFE.copyMemory(functions, Raw.LONGS, null, table, (long) Long.BYTES * functions.length);
@@ -114,7 +115,7 @@ public final class Sampler {
     Word index = vm.b;
     Word end = p.add(question, (long) QUESTIONS * QUESTION_BYTES);
     Word handle = p.buffer(Suspension.LIST_BYTES);
-    p.call(Libjvm.symbol(Suspension.TAKE_LIST), handle, vm.thread);
+    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_NEW), handle, vm.thread);
     Word list = p.load(handle, Unpublished.HANDLE_LIST);
     Word length = p.load(list, VmTables.offset("ThreadsList::_length"), 4);
     Word threads = p.load(list, VmTables.offset("ThreadsList::_threads"));
@@ -140,14 +141,11 @@ public final class Sampler {
     p.mark(free);
     p.store(question, STATE, Word.of(ASKED));
     p.store(question, FRAMES, Word.of(NO_ANSWER));
-    p.call(
-        Libjvm.symbol("_ZN9Handshake7executeEP21AsyncHandshakeClosureP10JavaThread"),
-        question,
-        thread);
+    p.call(Libjvm.symbol(Unexported.HANDSHAKE_EXECUTE), question, thread);
     p.jump(next);
 
     p.mark(done);
-    p.call(Libjvm.symbol(Suspension.RELEASE_LIST), handle);
+    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), handle);
     vm.give(index);
     return vm.finish();
   }
@@ -183,7 +181,7 @@ public final class Sampler {
     p.store(question, CHARGED, Word.ONE);
     p.set(stack, above(p, stack, stub));
     Word atReturn =
-        Word.of(Libjvm.symbol("_ZN13SharedRuntime33_polling_page_return_handler_blobE"));
+        Word.of(Libjvm.symbol(Unexported.SHARED_RUNTIME_POLLING_PAGE_RETURN_HANDLER_BLOB));
     p.jumpIf(stub, Test.UNEQUAL, p.load(atReturn, 0), inLoop);
     // A method polls at its return after its frame has gone.
     note(p, question, p.load(thread, VmTables.offset("JavaThread::_saved_exception_pc")), done);
@@ -239,7 +237,7 @@ public final class Sampler {
   }
 
   private static Word blobAt(Procedure p, Word address, Label none) {
-    Word blob = p.call(Libjvm.symbol("_ZN9CodeCache9find_blobEPv"), address);
+    Word blob = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), address);
     p.jumpIfZero(blob, none);
     return blob;
   }

@@ -1,12 +1,13 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmProcedure;
 
 /**
@@ -14,8 +15,7 @@ import fleetwarm.hotspot.vm.VmProcedure;
  * call sites. HotSpot's own functions check and then watch them, just as for its own code.
  */
 final class Dependencies {
-  private static final String STREAM = "_ZN12Dependencies9DepStream";
-  private static final long NEXT = Libjvm.symbol(STREAM + "4nextEv");
+  private static final long NEXT = Libjvm.symbol(Unexported.DEPENDENCIES_DEP_STREAM_NEXT);
 
   private final Procedure p;
   private final Word stream;
@@ -46,11 +46,11 @@ final class Dependencies {
     Word witness = p.variable(Word.ZERO);
     Dependencies each = new Dependencies(p, code);
     // Given no change, this checks every kind against the whole hierarchy.
-    p.set(witness, each.ask("26check_new_klass_dependencyEP17NewKlassDepChange"));
+    p.set(witness, each.ask(Unexported.DEPENDENCIES_DEP_STREAM_CHECK_NEW_KLASS_DEPENDENCY));
     p.jumpIfZero(witness, each.next);
     p.jump(each.done);
     p.mark(each.onCallSite);
-    p.set(witness, each.ask("26check_call_site_dependencyEP17CallSiteDepChange"));
+    p.set(witness, each.ask(Unexported.DEPENDENCIES_DEP_STREAM_CHECK_CALL_SITE_DEPENDENCY));
     p.jumpIfZero(witness, each.next);
     p.mark(each.done);
     return witness;
@@ -59,19 +59,18 @@ final class Dependencies {
   static void register(VmProcedure vm, Word code) {
     Procedure p = vm.code;
     Dependencies each = new Dependencies(p, code);
-    Word context = each.ask("12context_typeEv");
+    Word context = each.ask(Unexported.DEPENDENCIES_DEP_STREAM_CONTEXT_TYPE);
     p.jumpIfZero(context, each.next);
-    p.call(Libjvm.symbol("_ZN13InstanceKlass21add_dependent_nmethodEP7nmethod"), context, code);
+    p.call(Libjvm.symbol(Unexported.INSTANCE_KLASS_ADD_DEPENDENT_NMETHOD), context, code);
     p.jump(each.next);
     p.mark(each.onCallSite);
-    Word site = each.ask("12argument_oopEi");
-    p.call(
-        Libjvm.symbol("_ZN13MethodHandles21add_dependent_nmethodEP7oopDescP7nmethod"), site, code);
+    Word site = each.ask(Unexported.DEPENDENCIES_DEP_STREAM_ARGUMENT_OOP);
+    p.call(Libjvm.symbol(Unexported.METHOD_HANDLES_ADD_DEPENDENT_NMETHOD), site, code);
     p.jump(each.next);
     p.mark(each.done);
   }
 
   private Word ask(String function) {
-    return p.call(Libjvm.symbol(STREAM + function), stream, Word.ZERO);
+    return p.call(Libjvm.symbol(function), stream, Word.ZERO);
   }
 }

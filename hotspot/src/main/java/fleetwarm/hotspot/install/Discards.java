@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -10,13 +12,11 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.Symbols.Symbol;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 
 /** Takes optimized code out of use. Frames that run it go on to their end. */
 public final class Discards {
-  static final String MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE";
   private static final long DISCARD = procedure(false);
   private static final long DEMOTE = procedure(true);
 
@@ -40,9 +40,9 @@ public final class Discards {
 
   /** Each update of JDK 25 so far takes the reason, which is for its logs, in another form. */
   static void makeNotEntrant(Procedure p, Word code) {
-    for (Symbol function : Symbols.startingWith(MAKE_NOT_ENTRANT)) {
+    for (Symbol function : Symbols.startingWith(Unexported.NMETHOD_MAKE_NOT_ENTRANT)) {
       long reason =
-          switch (function.name().substring(MAKE_NOT_ENTRANT.length())) {
+          switch (function.name().substring(Unexported.NMETHOD_MAKE_NOT_ENTRANT.length())) {
             case "PKc" -> Raw.allocate("not used");
             case "NS_12ChangeReasonE" -> Unpublished.CHANGE_NOT_USED;
             case "NS_18InvalidationReasonE" -> Unpublished.REASON_NOT_USED;

@@ -1,9 +1,10 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmMethod;
 
 /**
@@ -31,7 +32,7 @@ final class InstallLog {
 
   private static long findTags() {
     long wanted = tag("install") << 32 | tag("nmethod");
-    long tags = Raw.word(Libjvm.symbol("_ZN9LogTagSet5_listE"));
+    long tags = Raw.word(Libjvm.symbol(Unexported.LOG_TAG_SET_LIST));
     while (tags != 0
         && (Raw.word(tags + Unpublished.LOG_TAGS) != wanted
             || Raw.word(tags + Unpublished.LOG_TAG_COUNT) != 2)) {
@@ -42,13 +43,13 @@ final class InstallLog {
 
   private static long tag(String name) {
     long text = Raw.allocate(name);
-    int tag = (int) Native.call(Libjvm.symbol("_ZN6LogTag11from_stringEPKc"), text, 0, 0);
+    int tag = (int) Native.call(Libjvm.symbol(Unexported.LOG_TAG_FROM_STRING), text, 0, 0);
     Raw.UNSAFE.freeMemory(text);
     return tag;
   }
 
   private static final class Enabled {
-    static final long LOG = Libjvm.symbol("_ZN9LogTagSet3logEN8LogLevel4typeEPKc");
+    static final long LOG = Libjvm.symbol(Unexported.LOG_TAG_SET_LOG);
 
     private Enabled() {}
   }

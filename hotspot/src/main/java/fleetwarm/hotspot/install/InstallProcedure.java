@@ -3,6 +3,8 @@ package fleetwarm.hotspot.install;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.install.Installation.Outcome;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -10,7 +12,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -32,11 +33,10 @@ final class InstallProcedure {
   private static final long RESERVE_BYTES =
       Math.max(1 << 20, VmFlags.get("ReservedCodeCacheSize") / 8);
 
-  static final long LOCK = Libjvm.symbol("_ZN5Mutex4lockEv");
-  static final long LOCK_AT_ONCE = Libjvm.symbol("_ZN5Mutex28lock_without_safepoint_checkEv");
-  static final long UNLOCK = Libjvm.symbol("_ZN5Mutex6unlockEv");
-  private static final long ALLOCATE =
-      Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
+  static final long LOCK = Libjvm.symbol(Unexported.MUTEX_LOCK);
+  static final long LOCK_AT_ONCE = Libjvm.symbol(Unexported.MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK);
+  static final long UNLOCK = Libjvm.symbol(Unexported.MUTEX_UNLOCK);
+  private static final long ALLOCATE = Libjvm.symbol(Unexported.ALLOCATE_HEAP);
   private static final long COPY = Native.function("memcpy");
 
   private final VmProcedure vm = new VmProcedure();
@@ -50,23 +50,20 @@ final class InstallProcedure {
 
   long finish() {
     prepareMethod();
-    Word queues = lock("MethodCompileQueue_lock", LOCK);
-    Word hierarchy = lock("Compile_lock", LOCK);
+    Word queues = lock(Unexported.METHOD_COMPILE_QUEUE_LOCK, LOCK);
+    Word hierarchy = lock(Unexported.COMPILE_LOCK, LOCK);
     checkState();
     Patching.fill(vm, plan);
     p.store(draft, Header.TABLES, part(Image.TABLES));
     p.store(draft, Header.SCOPES, part(Image.SCOPES));
     failIf(Dependencies.anyFalse(vm, draft), Outcome.LOST_BET);
     Word code = place();
-    cancelCompiles("_ZN13CompileBroker17_c1_compile_queueE");
-    cancelCompiles("_ZN13CompileBroker17_c2_compile_queueE");
+    cancelCompiles(Unexported.COMPILE_BROKER_C1_COMPILE_QUEUE);
+    cancelCompiles(Unexported.COMPILE_BROKER_C2_COMPILE_QUEUE);
     open(code);
     p.call(UNLOCK, hierarchy);
     p.call(UNLOCK, queues);
-    p.call(
-        Libjvm.symbol("_ZN7nmethod31post_compiled_method_load_eventEP16JvmtiThreadState"),
-        code,
-        Word.ZERO);
+    p.call(Libjvm.symbol(Unexported.NMETHOD_POST_COMPILED_METHOD_LOAD_EVENT), code, Word.ZERO);
     vm.give(wordOf(Outcome.INSTALLED));
 
     p.mark(unlock);
@@ -81,11 +78,11 @@ final class InstallProcedure {
     Label counted = p.label();
     long counters = VmTables.offset("Method::_method_counters");
     p.jumpUnlessZero(p.load(method, counters), counted);
-    p.call(Libjvm.symbol("_ZN6Method21build_method_countersEP6ThreadPS_"), vm.thread, method);
+    p.call(Libjvm.symbol(Unexported.METHOD_BUILD_METHOD_COUNTERS), vm.thread, method);
     vm.clearException();
     vm.giveIfZero(p.load(method, counters), wordOf(Outcome.NO_ROOM));
     p.mark(counted);
-    p.call(Libjvm.symbol("_ZN9CodeCache16gc_on_allocationEv"));
+    p.call(Libjvm.symbol(Unexported.CODE_CACHE_GC_ON_ALLOCATION));
   }
 
   private void checkState() {
@@ -113,12 +110,12 @@ final class InstallProcedure {
     Label full = p.label();
     Label placed = p.label();
     Word size = p.load(draft, Header.SIZE, 4);
-    Word cache = lock("CodeCache_lock", LOCK_AT_ONCE);
-    Word free = p.call(Libjvm.symbol("_ZN9CodeCache20unallocated_capacityEv"));
+    Word cache = lock(Unexported.CODE_CACHE_LOCK, LOCK_AT_ONCE);
+    Word free = p.call(Libjvm.symbol(Unexported.CODE_CACHE_UNALLOCATED_CAPACITY));
     p.jumpIf(free, Test.BELOW, p.add(size, RESERVE_BYTES), full);
     Word code =
         p.call(
-            Libjvm.symbol("_ZN9CodeCache8allocateEj12CodeBlobTypebS0_"),
+            Libjvm.symbol(Unexported.CODE_CACHE_ALLOCATE),
             size,
             p.load(plan, Plan.HEAP),
             Word.ZERO,
@@ -140,16 +137,18 @@ final class InstallProcedure {
 
   /** The steps of {@code nmethod::post_init}, which some builds have only inlined. */
   private void commit(Word code) {
-    Word cycle = p.load(Word.of(Libjvm.symbol("_ZN9CodeCache16_unloading_cycleE")), 0, 1);
+    Word cycle = p.load(Word.of(Libjvm.symbol(Unexported.CODE_CACHE_UNLOADING_CYCLE)), 0, 1);
     p.store(code, Unpublished.CODE_UNLOADING_STATE, p.shift(cycle, 1), 1);
-    p.call(Libjvm.symbol("_ZN7nmethod20finalize_relocationsEv"), code);
-    String collector =
+    p.call(Libjvm.symbol(Unexported.NMETHOD_FINALIZE_RELOCATIONS), code);
+    String register =
         VmFlags.isOn("UseG1GC")
-            ? "_ZN15G1CollectedHeap"
-            : VmFlags.isOn("UseSerialGC") ? "_ZN10SerialHeap" : "_ZN20ParallelScavengeHeap";
-    Word heap = p.load(Word.of(Libjvm.symbol("_ZN8Universe14_collectedHeapE")), 0);
-    p.call(Libjvm.symbol(collector + "16register_nmethodEP7nmethod"), heap, code);
-    p.call(Libjvm.symbol("_ZN9CodeCache6commitEP8CodeBlob"), code);
+            ? Unexported.G1_COLLECTED_HEAP_REGISTER_NMETHOD
+            : VmFlags.isOn("UseSerialGC")
+                ? Unexported.SERIAL_HEAP_REGISTER_NMETHOD
+                : Unexported.PARALLEL_SCAVENGE_HEAP_REGISTER_NMETHOD;
+    Word heap = p.load(Word.of(Libjvm.symbol(Unexported.UNIVERSE_COLLECTED_HEAP)), 0);
+    p.call(Libjvm.symbol(register), heap, code);
+    p.call(Libjvm.symbol(Unexported.CODE_CACHE_COMMIT), code);
   }
 
   /** The VM frees these tables with the code, so they come from its own allocator. */
@@ -166,12 +165,10 @@ final class InstallProcedure {
       p.store(recent, (long) Long.BYTES * row, p.add(scopes, p.load(draft, Header.PCS_OFFSET, 4)));
     }
     p.store(draft, Unpublished.CODE_PC_CACHE, recent);
-    p.store(draft, Unpublished.CODE_GC_EPOCH, p.call(Libjvm.symbol("_ZN9CodeCache8gc_epochEv")));
+    p.store(
+        draft, Unpublished.CODE_GC_EPOCH, p.call(Libjvm.symbol(Unexported.CODE_CACHE_GC_EPOCH)));
     Word id =
-        p.call(
-            Libjvm.symbol("_ZN13CompileBroker17assign_compile_idERK12methodHandlei"),
-            handle,
-            Word.of(-1));
+        p.call(Libjvm.symbol(Unexported.COMPILE_BROKER_ASSIGN_COMPILE_ID), handle, Word.of(-1));
     p.store(draft, Header.COMPILE_ID, id, 4);
     p.store(plan, Plan.COMPILE_ID, id, 4);
   }
@@ -198,7 +195,7 @@ final class InstallProcedure {
     p.jumpUnlessZero(p.load(task, Unpublished.TASK_IS_AWAITED, 1), done);
     // Otherwise the VM would never ask for the method again.
     p.setBits(method, VmMethod.FLAGS, Unpublished.METHOD_QUEUED, false);
-    p.call(Libjvm.symbol("_ZN12CompileQueue21remove_and_mark_staleEP11CompileTask"), queue, task);
+    p.call(Libjvm.symbol(Unexported.COMPILE_QUEUE_REMOVE_AND_MARK_STALE), queue, task);
     p.jump(done);
     p.mark(other);
     p.set(task, p.load(task, VmTables.offset("CompileTask::_next")));
@@ -213,11 +210,11 @@ final class InstallProcedure {
     p.jumpIfZero(old, none);
     Discards.makeNotEntrant(p, old);
     p.mark(none);
-    Word states = lock("NMethodState_lock", LOCK_AT_ONCE);
+    Word states = lock(Unexported.N_METHOD_STATE_LOCK, LOCK_AT_ONCE);
     p.jumpIfZero(
-        p.low(p.call(Libjvm.symbol("_ZN7nmethod14try_transitionEa"), code, Word.ZERO), 1),
+        p.low(p.call(Libjvm.symbol(Unexported.NMETHOD_TRY_TRANSITION), code, Word.ZERO), 1),
         discarded);
-    p.call(Libjvm.symbol("_ZN6Method8set_codeERK12methodHandleP7nmethod"), handle, code);
+    p.call(Libjvm.symbol(Unexported.METHOD_SET_CODE), handle, code);
     p.mark(discarded);
     p.call(UNLOCK, states);
     p.store(plan, Plan.ENTRY, p.add(code, p.load(code, Header.CODE_OFFSET, 4)));

@@ -3,13 +3,14 @@ package fleetwarm.hotspot.install;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.LongMap;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -54,7 +55,7 @@ public final class Installation {
   /** A JVM without C1 has no part of the code cache for it. */
   private static final int COLD_HEAP =
       Native.call(
-                  Libjvm.symbol("_ZN9CodeCache13get_code_heapE12CodeBlobType"),
+                  Libjvm.symbol(Unexported.CODE_CACHE_GET_CODE_HEAP),
                   Unpublished.CODE_HEAP_PROFILED,
                   0,
                   0)

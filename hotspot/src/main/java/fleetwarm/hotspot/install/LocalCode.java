@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -66,7 +67,7 @@ public final class LocalCode {
     Word bytecode = p.load(method, VmTables.offset("Method::_constMethod"));
     Word pool = p.load(bytecode, VmTables.offset("ConstMethod::_constants"));
     Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
-    Word boot = Word.of(Libjvm.symbol("_ZN15ClassLoaderData27_the_null_class_loader_dataE"));
+    Word boot = Word.of(Libjvm.symbol(Unexported.CLASS_LOADER_DATA_THE_NULL_CLASS_LOADER_DATA));
     Word loader = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
     p.jumpIf(loader, Test.EQUAL, p.load(boot, 0), done);
     Word next = p.load(visitor, NEXT);

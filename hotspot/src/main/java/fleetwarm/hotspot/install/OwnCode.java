@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -49,9 +49,7 @@ public final class OwnCode {
     if (!VmCompilers.hasCompilerFor(WITHOUT_PROFILE)) {
       return;
     }
-    long original =
-        Libjvm.symbol(
-            "_ZN17CompilationPolicy5eventERK12methodHandleS2_ii9CompLevelP7nmethodP10JavaThread");
+    long original = Detours.callee(Hook.COUNTER_OVERFLOW);
     Procedure p = new Procedure();
     Label usual = p.label();
     Word method = p.load(p.argument(0), 0);
@@ -65,9 +63,7 @@ public final class OwnCode {
     p.give(Word.ZERO);
     p.mark(usual);
     p.passTo(original);
-    new Detours()
-        .redirectIn(
-            original, p.finish(), "_ZN18InterpreterRuntime32frequency_counter_overflow_inner");
+    new Detours().redirect(Hook.COUNTER_OVERFLOW, p.finish());
   }
 
   private static void jumpUnlessOwn(Procedure p, Word method, Label target) {

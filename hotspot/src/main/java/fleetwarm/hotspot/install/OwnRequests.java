@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -9,7 +11,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.VmCompilers;
 
 /**
  * The thread that makes a method hot asks C2 for it, and first loads the classes in its descriptor,
@@ -23,7 +24,7 @@ public final class OwnRequests {
 
   /** For the threads in this group, and for good. It also puts {@link OwnCode}'s rules in force. */
   public static void filter(ThreadGroup own) {
-    long original = VmCompilers.REQUEST;
+    long original = Detours.callee(Hook.POLICY_REQUEST);
     Procedure p = new Procedure();
     Label ask = p.label();
     Word method = p.argument(0);
@@ -31,28 +32,22 @@ public final class OwnRequests {
     Word thread = p.argument(5);
     OwnCode.keepFromC2(p, method, level);
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), ask);
-    Word asker = p.call(Libjvm.symbol("_ZNK10JavaThread9threadObjEv"), thread);
+    Word asker = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
     p.jumpIfZero(asker, ask);
-    Word group = p.call(Libjvm.symbol("_ZN16java_lang_Thread11threadGroupEP7oopDesc"), asker);
+    Word group = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), asker);
     p.jumpIf(group, Test.UNEQUAL, p.load(Word.of(placeOf(own)), 0), ask);
     jumpIfAllAreLoaded(p, p.load(method, 0), thread, ask);
     p.give(Word.ZERO);
     p.mark(ask);
     p.passTo(original);
-    new Detours()
-        .redirectIn(
-            original,
-            p.finish(),
-            "_ZN17CompilationPolicy7compileE",
-            "_ZN17CompilationPolicy19compile_if_required",
-            "_ZN17CompilationPolicy19maybe_compile_early");
+    new Detours().redirect(Hook.POLICY_REQUEST, p.finish());
     OwnCode.compileEarly();
   }
 
   /** Where the collector keeps the object's address from now on. */
   private static long placeOf(Object object) {
     Procedure p = new Procedure();
-    p.give(p.call(Libjvm.symbol("jni_NewGlobalRef"), p.argument(0), p.argument(3)));
+    p.give(p.call(Libjvm.symbol(Unexported.JNI_NEW_GLOBAL_REF), p.argument(0), p.argument(3)));
     return Native.run(p.finish(), object, null, 0, 0) & ~HANDLE_TAG;
   }
 
@@ -78,18 +73,12 @@ public final class OwnRequests {
     p.set(at, p.call(find, text, Word.of(';'), p.subtract(end, text)));
     Word name =
         p.call(
-            Libjvm.symbol("_ZN11SymbolTable11lookup_onlyEPKciRj"),
-            text,
-            p.subtract(at, text),
-            hash);
+            Libjvm.symbol(Unexported.SYMBOL_TABLE_LOOKUP_ONLY), text, p.subtract(at, text), hash);
     p.jumpIfZero(name, lacking);
     Word type =
         p.call(
-            Libjvm.symbol("_ZN16SystemDictionary19find_instance_klassEP6ThreadP6Symbol6Handle"),
-            thread,
-            name,
-            loader);
-    p.call(Libjvm.symbol("_ZN6Symbol18decrement_refcountEv"), name);
+            Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS), thread, name, loader);
+    p.call(Libjvm.symbol(Unexported.SYMBOL_DECREMENT_REFCOUNT), name);
     p.jumpUnlessZero(type, next);
     p.mark(lacking);
   }

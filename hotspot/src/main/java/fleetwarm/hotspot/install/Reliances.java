@@ -2,13 +2,14 @@ package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -77,7 +78,7 @@ final class Reliances {
    */
   static long discarder() {
     Procedure p = new Procedure();
-    Word hierarchy = p.load(Word.of(Libjvm.symbol("Compile_lock")), 0);
+    Word hierarchy = p.load(Word.of(Libjvm.symbol(Unexported.COMPILE_LOCK)), 0);
     Word count = Word.of(Vm.REDEFINITIONS);
     p.call(InstallProcedure.LOCK, hierarchy);
     p.store(count, 0, p.add(p.load(count, 0), 1));
@@ -86,9 +87,9 @@ final class Reliances {
     Word visitor = p.buffer(VISITOR_SCOPE + SCOPE_BYTES);
     Word scope = p.add(visitor, VISITOR_SCOPE);
     p.store(visitor, VISITOR_RELIANCE, p.argument(0));
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScopeC1Ev"), scope);
+    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_NEW), scope);
     visitAllCode(p, visitor, marker());
-    p.call(Libjvm.symbol("_ZN19DeoptimizationScope17deoptimize_markedEv"), scope);
+    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED), scope);
     p.give(Word.ZERO);
     return p.finish();
   }
@@ -98,14 +99,15 @@ final class Reliances {
     long functions = Raw.allocate(Long.BYTES);
     Raw.UNSAFE.putLong(null, functions, function);
     p.store(visitor, 0, Word.of(functions));
-    Word cache = p.load(Word.of(Libjvm.symbol("CodeCache_lock")), 0);
+    Word cache = p.load(Word.of(Libjvm.symbol(Unexported.CODE_CACHE_LOCK)), 0);
     p.call(InstallProcedure.LOCK_AT_ONCE, cache);
-    p.call(Libjvm.symbol("_ZN9CodeCache11nmethods_doEP14NMethodClosure"), visitor);
+    p.call(Libjvm.symbol(Unexported.CODE_CACHE_NMETHODS_DO), visitor);
     p.call(InstallProcedure.UNLOCK, cache);
   }
 
   static void jumpIfUnloading(Procedure p, Word code, Label target) {
-    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol("_ZN7nmethod12is_unloadingEv"), code), 1), target);
+    p.jumpUnlessZero(
+        p.low(p.call(Libjvm.symbol(Unexported.NMETHOD_IS_UNLOADING), code), 1), target);
   }
 
   /** It also meets code that takes no more calls, whose frames may still be running. */
@@ -126,7 +128,7 @@ final class Reliances {
     p.jumpIf(reliance, Test.UNEQUAL, p.load(visitor, VISITOR_RELIANCE), next);
     p.mark(found);
     p.call(
-        Libjvm.symbol("_ZN19DeoptimizationScope4markEP7nmethodb"),
+        Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_MARK),
         p.add(visitor, VISITOR_SCOPE),
         code,
         Word.ZERO);

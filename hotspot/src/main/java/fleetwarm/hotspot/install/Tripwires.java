@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
@@ -8,7 +11,6 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmPool;
 import fleetwarm.hotspot.vm.VmStatics;
@@ -22,9 +24,6 @@ import java.lang.reflect.Modifier;
  * takes the shared code that relies on that class out of use before that thread goes on.
  */
 public final class Tripwires {
-  private static final String MEMBER = "_ZN27java_lang_invoke_MemberName";
-
-  static final String FIELD_INFO = "_ZNK13InstanceKlass5fieldEi";
 
   /** A member's flags hold its kind of reference above its modifiers. */
   private static final int KIND_SHIFT = 24;
@@ -89,44 +88,43 @@ public final class Tripwires {
    * The JDK's own lookup gives handles that set finals. The member may move once the VM is called.
    */
   private void watchSetters() {
-    long original = Libjvm.symbol("_ZL24find_member_field_offsetP7oopDescbP10JavaThread");
+    long original = Detours.callee(Hook.OFFSET_OF_MEMBER);
     Procedure p = new Procedure();
     Label other = p.label();
     Word member = p.argument(0);
     p.jumpIfZero(member, other);
-    Word flags = p.call(Libjvm.symbol(MEMBER + "5flagsEP7oopDesc"), member);
+    Word flags = p.call(Libjvm.symbol(Unexported.MEMBER_NAME_FLAGS), member);
     p.jumpIf(p.and(flags, KIND_AND_FINAL), Test.UNEQUAL, Word.of(SETS_STATIC_FINAL), other);
-    Word holder = p.load(p.call(Libjvm.symbol(MEMBER + "5clazzEP7oopDesc"), member), VmClass.KLASS);
+    Word holder =
+        p.load(p.call(Libjvm.symbol(Unexported.MEMBER_NAME_CLAZZ), member), VmClass.KLASS);
     Word offset = p.call(original, member, p.argument(1), p.argument(2));
     p.call(locate, holder, ANY_FIELD);
     p.give(offset);
     p.mark(other);
     p.give(p.call(original, member, p.argument(1), p.argument(2)));
-    detours.redirectIn(original, p.finish(), "MHN_staticFieldOffset");
+    detours.redirect(Hook.OFFSET_OF_MEMBER, p.finish());
   }
 
   /** The first argument is room for the result. */
   private void watchUnsafe() {
-    long original = Libjvm.symbol(FIELD_INFO);
+    long original = Detours.callee(Hook.OFFSET_OF_STATIC);
     Procedure p = new Procedure();
     p.call(locate, p.argument(1), p.low(p.argument(2), 4));
     p.give(p.call(original, p.argument(0), p.argument(1), p.argument(2)));
-    detours.redirectIn(original, p.finish(), "Unsafe_StaticFieldOffset0");
+    detours.redirect(Hook.OFFSET_OF_STATIC, p.finish());
   }
 
   private void watchNativeCode() {
-    long original = Libjvm.symbol("_ZN13InstanceKlass10jni_id_forEi");
+    long original = Detours.callee(Hook.ID_OF_STATIC);
     Procedure p = new Procedure();
     p.call(locate, p.argument(0), ANY_FIELD);
     p.give(p.call(original, p.argument(0), p.argument(1)));
-    detours.redirectIn(original, p.finish(), "jni_GetStaticFieldID", "jni_FromReflectedField");
+    detours.redirect(Hook.ID_OF_STATIC, p.finish());
   }
 
   /** No claim can have held for a class that the loader has not given. */
   private void watchResolution() {
-    long original =
-        Libjvm.symbol(
-            "_ZN12ConstantPool24save_and_throw_exceptionERK18constantPoolHandlei11constantTagP10JavaThread");
+    long original = Detours.callee(Hook.FAILED_RESOLUTION);
     Procedure p = new Procedure();
     Label done = p.label();
     Word index = p.low(p.argument(1), 4);
@@ -139,17 +137,16 @@ public final class Tripwires {
     Word data = p.load(user, VmTables.offset("Klass::_class_loader_data"));
     Word loaded =
         p.call(
-            Libjvm.symbol(
-                "_ZN16SystemDictionary28find_instance_or_array_klassEP6ThreadP6Symbol6Handle"),
+            Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_OR_ARRAY_KLASS),
             thread,
-            p.call(Libjvm.symbol("_ZNK12ConstantPool13klass_name_atEi"), pool, index),
+            p.call(Libjvm.symbol(Unexported.CONSTANT_POOL_KLASS_NAME_AT), pool, index),
             p.load(data, VmTables.offset("ClassLoaderData::_class_loader")));
     p.jumpIfZero(loaded, done);
     jumpIfInaccessible(p, user, loaded, done);
     p.call(discard, p.add(user, Reliances.RESOLUTIONS));
     p.mark(done);
     p.give(Word.ZERO);
-    detours.redirectIn(original, p.finish(), "_ZN12ConstantPool13klass_at_impl");
+    detours.redirect(Hook.FAILED_RESOLUTION, p.finish());
   }
 
   /**
@@ -168,7 +165,7 @@ public final class Tripwires {
     p.set(checked, p.load(checked, VmTables.offset("ObjArrayKlass::_element_klass")));
     p.jump(next);
     p.mark(noArray);
-    long check = Libjvm.symbol("_ZN10Reflection19verify_class_accessEPK5KlassPK13InstanceKlassb");
+    long check = Libjvm.symbol(Unexported.REFLECTION_VERIFY_CLASS_ACCESS);
     p.jumpUnlessZero(p.low(p.call(check, user, checked, Word.ONE), 4), target);
     p.mark(accessible);
   }

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -11,7 +13,6 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -24,11 +25,10 @@ import java.lang.reflect.Modifier;
  * no call that could be redirected.
  */
 final class UnsafeNatives {
-  private static final long FIELD_INFO = Libjvm.symbol(Tripwires.FIELD_INFO);
-  private static final long RESOLVE =
-      Libjvm.symbol("_ZN10JNIHandles22resolve_external_guardEP8_jobject");
+  private static final long FIELD_INFO = Libjvm.symbol(Unexported.INSTANCE_KLASS_FIELD);
+  private static final long RESOLVE = Libjvm.symbol(Unexported.JNI_HANDLES_RESOLVE_EXTERNAL_GUARD);
   private static final Word FIRST_STATIC =
-      Word.of(Raw.i4(Libjvm.symbol("_ZN19InstanceMirrorKlass24_offset_of_static_fieldsE")));
+      Word.of(Raw.i4(Libjvm.symbol(Unexported.INSTANCE_MIRROR_KLASS_OFFSET_OF_STATIC_FIELDS)));
 
   /** No fraction is folded unless the operator names it. */
   private static final String[] KINDS = {
@@ -58,7 +58,7 @@ final class UnsafeNatives {
 
   /** It finds statics too when it is asked for an object's field by name. */
   private void watchNames() {
-    long original = Libjvm.symbol("Unsafe_ObjectFieldOffset1");
+    long original = Libjvm.symbol(Unexported.UNSAFE_OBJECT_FIELD_OFFSET1);
     long search = locateByName();
     Procedure p = new Procedure();
     Label done = p.label();
@@ -75,9 +75,7 @@ final class UnsafeNatives {
     VmProcedure inVm = new VmProcedure();
     Procedure p = inVm.code;
     Word name =
-        p.call(
-            Libjvm.symbol("_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc"),
-            p.call(RESOLVE, inVm.other));
+        p.call(Libjvm.symbol(Unexported.STRING_AS_SYMBOL_OR_NULL), p.call(RESOLVE, inVm.other));
     Word holder = p.load(p.call(RESOLVE, inVm.one), VmClass.KLASS);
     Word entries = p.add(p.load(holder, VmClass.POOL), VmTables.sizeOf("ConstantPool"));
     Word field = p.buffer(Unpublished.FIELD_INFO_BYTES);
@@ -142,7 +140,8 @@ final class UnsafeNatives {
     p.jumpIfZero(object, done);
     p.jumpIf(p.argument(2), Test.BELOW, FIRST_STATIC, done);
     Word isClass =
-        p.call(Libjvm.symbol("jni_IsInstanceOf"), p.argument(0), object, Word.of(mirror));
+        p.call(
+            Libjvm.symbol(Unexported.JNI_IS_INSTANCE_OF), p.argument(0), object, Word.of(mirror));
     p.jumpIfZero(p.low(isClass, 1), done);
     p.call(search, p.argument(0), Word.ZERO, Word.ZERO, object, Word.ZERO, p.argument(2));
     p.mark(done);
@@ -193,7 +192,7 @@ final class UnsafeNatives {
   private static long binder() {
     VmProcedure bind = new VmProcedure();
     bind.code.call(
-        Libjvm.symbol("_ZN6Method19set_native_functionEPhb"),
+        Libjvm.symbol(Unexported.METHOD_SET_NATIVE_FUNCTION),
         bind.code.load(bind.a, 0),
         bind.b,
         Word.ZERO);

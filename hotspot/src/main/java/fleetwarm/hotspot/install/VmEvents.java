@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
@@ -123,49 +125,40 @@ public final class VmEvents {
   }
 
   private static void hearLinks(Detours detours) {
-    long original = Libjvm.symbol("_ZN13InstanceKlass15link_class_implEP10JavaThread");
+    long original = Detours.callee(Hook.LINKING);
     Procedure p = new Procedure();
     Word result = p.call(original, p.argument(0), p.argument(1));
     note(p, slotOfAddress(p, p.load(p.argument(0), VmTables.offset("Klass::_name"))));
     p.give(result);
-    detours.redirectIn(
-        original,
-        p.finish(),
-        "_ZN13InstanceKlass10link_classE",
-        "_ZN13InstanceKlass15link_class_implE",
-        "_ZN13InstanceKlass15initialize_implE");
+    detours.redirect(Hook.LINKING, p.finish());
   }
 
   /** The interpreter makes a method's counters at its first call, unless a compiler has. */
   private static void hearFirstCalls(Detours detours) {
-    long original = Libjvm.symbol("_ZN6Method21build_method_countersEP6ThreadPS_");
+    long original = Detours.callee(Hook.FIRST_CALL);
     Procedure p = new Procedure();
     Word counters = p.call(original, p.argument(0), p.argument(1));
     note(p, slotOfAddress(p, p.argument(1)));
     p.give(counters);
-    detours.redirectIn(
-        original,
-        p.finish(),
-        "_ZN18InterpreterRuntime21build_method_countersE",
-        "_ZN8ciMethod22ensure_method_countersE");
+    detours.redirect(Hook.FIRST_CALL, p.finish());
   }
 
   private static void hearLosses(Detours detours) {
-    long original = Libjvm.symbol("_ZN6Method11unlink_codeEP7nmethod");
+    long original = Detours.callee(Hook.UNLINKING);
     Procedure p = new Procedure();
     p.call(original, p.argument(0), p.argument(1));
     note(p, slotOfNumber(p, p.load(p.argument(1), Header.COMPILE_ID, 4)));
     p.give(Word.ZERO);
-    detours.redirectIn(original, p.finish(), Discards.MAKE_NOT_ENTRANT, "_ZN7nmethod6unlinkE");
+    detours.redirect(Hook.UNLINKING, p.finish());
   }
 
   private static void hearDisplacements(Detours detours) {
-    for (Symbol drop : Symbols.startingWith(Discards.MAKE_NOT_ENTRANT)) {
+    for (Symbol drop : Symbols.startingWith(Unexported.NMETHOD_MAKE_NOT_ENTRANT)) {
       Procedure p = new Procedure();
       Word number = p.load(p.argument(0), Header.COMPILE_ID, 4);
       p.store(p.add(p.shift(p.and(number, SLOTS - 1), 2), DISPLACED), 0, number, 4);
       p.give(p.call(drop.address(), p.argument(0), p.argument(1)));
-      detours.redirectIn(drop.address(), p.finish(), "_ZN5ciEnv15register_method");
+      detours.redirectIn(drop.address(), p.finish(), Unexported.CI_ENV_REGISTER_METHOD);
     }
   }
 
@@ -182,7 +175,7 @@ public final class VmEvents {
     p.jumpIf(p.load(alarm, 0, 4), Test.UNEQUAL, Word.of(SET), done);
     p.jumpIf(
         p.exchange(alarm, 0, Word.of(SET), Word.of(RINGING)), Test.UNEQUAL, Word.of(SET), done);
-    p.call(Libjvm.symbol("_ZN6Parker6unparkEv"), p.load(alarm, Long.BYTES));
+    p.call(Libjvm.symbol(Unexported.PARKER_UNPARK), p.load(alarm, Long.BYTES));
     p.store(alarm, 0, Word.of(OFF), 4);
     p.mark(done);
   }

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
@@ -13,24 +15,23 @@ import fleetwarm.hotspot.machine.Procedure.Word;
  * lambdas. No option announces an agent that attaches later, so the JVM is asked each time.
  */
 final class OtherAgents {
-  private static final String TRANSFORMS = "_ZN11JvmtiExport33_should_post_class_file_load_hookE";
-  private static final String REDEFINITIONS = "_ZN11JvmtiExport19_redefinition_countE";
-  private static final String LOAD_CLASS =
-      "_ZN22SystemDictionaryShared25find_or_load_shared_classEP6Symbol6HandleP10JavaThread";
-  private static final String LOAD_LAMBDA =
-      "_ZN26LambdaProxyClassDictionary30load_shared_lambda_proxy_class"
-          + "EP13InstanceKlassP6SymbolS3_S3_P6MethodS3_P10JavaThread";
 
   private OtherAgents() {}
 
   /** Call it before main. */
   static void keepFromTheCache() {
     Detours detours = new Detours();
-    long loadClass = Libjvm.symbol(LOAD_CLASS);
-    detours.redirectIn(loadClass, unlessSet(TRANSFORMS, 1, loadClass), "JVM_FindLoadedClass");
-    long loadLambda = Libjvm.symbol(LOAD_LAMBDA);
-    long guarded = unlessSet(TRANSFORMS, 1, unlessSet(REDEFINITIONS, Long.BYTES, loadLambda));
-    detours.redirectIn(loadLambda, guarded, "JVM_LookupLambdaProxyClassFromArchive");
+    long loadClass = Detours.callee(Hook.CACHED_CLASS);
+    detours.redirect(
+        Hook.CACHED_CLASS,
+        unlessSet(Unexported.JVMTI_EXPORT_SHOULD_POST_CLASS_FILE_LOAD_HOOK, 1, loadClass));
+    long loadLambda = Detours.callee(Hook.CACHED_LAMBDA);
+    long guarded =
+        unlessSet(
+            Unexported.JVMTI_EXPORT_SHOULD_POST_CLASS_FILE_LOAD_HOOK,
+            1,
+            unlessSet(Unexported.JVMTI_EXPORT_REDEFINITION_COUNT, Long.BYTES, loadLambda));
+    detours.redirect(Hook.CACHED_LAMBDA, guarded);
   }
 
   /** A function that gives null while a static of the JVM's is not 0, and else is another. */

@@ -25,6 +25,20 @@ public final class Detours {
 
   private final List<Trampoline> trampolines = new ArrayList<>();
 
+  /** The function whose calls a hook of the JDK's description takes. */
+  public static long callee(String hook) {
+    return Libjvm.symbol(hook.substring(0, hook.indexOf(' ')));
+  }
+
+  /** Takes a hook of the JDK's description. */
+  public void redirect(String hook, long replacement) {
+    List<String> callers = new ArrayList<>();
+    for (int end = hook.length(), at; (at = hook.lastIndexOf(' ', end - 1)) > 0; end = at) {
+      callers.add(0, hook.substring(at + 1, end));
+    }
+    redirectIn(callee(hook), replacement, callers.toArray(new String[0]));
+  }
+
   /** Redirects in all functions whose names start so. At least one must have such a call. */
   public void redirectIn(long callee, long replacement, String... callers) {
     long trampoline = trampoline(callee, replacement);

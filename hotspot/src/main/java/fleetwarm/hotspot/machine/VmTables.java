@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.machine;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -81,10 +82,9 @@ public final class VmTables {
     static final VmTables LONG_CONSTANTS =
         new VmTables(Native.exported("gHotSpotVMLongConstants"), CONSTANT_ROW, 0);
     static final VmTables JVMCI_CONSTANTS =
-        new VmTables(
-            Libjvm.symbol("_ZN14JVMCIVMStructs26localHotSpotVMIntConstantsE"), CONSTANT_ROW, 0);
+        new VmTables(Libjvm.symbol(Unexported.JVMCI_INT_CONSTANTS), CONSTANT_ROW, 0);
     static final VmTables FIELDS =
-        new VmTables(Libjvm.symbol("_ZN14JVMCIVMStructs21localHotSpotVMStructsE"), FIELD_ROW, NAME);
+        new VmTables(Libjvm.symbol(Unexported.JVMCI_STRUCTS), FIELD_ROW, NAME);
 
     private More() {}
   }

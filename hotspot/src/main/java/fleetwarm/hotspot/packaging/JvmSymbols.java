@@ -2,6 +2,7 @@ package fleetwarm.hotspot.packaging;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -14,41 +15,41 @@ import java.util.Arrays;
 /** The parts of libjvm.so that {@code heap.so} needs, and its code that finds them. */
 final class JvmSymbols {
   enum Needed {
-    JAVA_VM("main_vm"),
-    ARGUMENTS("_ZN8GCConfig10_argumentsE"),
+    JAVA_VM(Unexported.MAIN_VM),
+    ARGUMENTS(Unexported.GC_CONFIG_ARGUMENTS),
     LIMIT("MaxHeapSize"),
     OLD_LIMIT("MaxOldSize"),
     UNIT("HeapAlignment"),
     LOWEST_ADDRESS("HeapBaseMinAddress"),
     HIGHEST_WITHOUT_BASE("OopEncodingHeapMax"),
-    MOST_COMPRESSED("_ZN9Arguments28max_heap_for_compressed_oopsEv"),
-    CREATE_G1("_ZN11G1Arguments11create_heapEv"),
-    CREATE_SERIAL("_ZN15SerialArguments11create_heapEv"),
-    CREATE_PARALLEL("_ZN17ParallelArguments11create_heapEv"),
-    POOLS("_ZN13MemoryService11_pools_listE"),
-    HEAP_USAGE("_ZN13CollectedHeap12memory_usageEv"),
-    G1_USAGE("_ZN15G1CollectedHeap12memory_usageEv"),
-    G1_OLD("_ZN12G1OldGenPool16get_memory_usageEv"),
-    SERIAL_OLD("_ZN21TenuredGenerationPool16get_memory_usageEv"),
-    PARALLEL_OLD("_ZN16PSGenerationPool16get_memory_usageEv"),
-    START_THREAD("_ZN2os13create_threadEP6ThreadNS_10ThreadTypeEm"),
-    STACK_SIZE("_ZN2os5Posix22get_initial_stack_sizeENS_10ThreadTypeEm"),
-    NATIVES_OF_UNSAFE("_ZL32jdk_internal_misc_Unsafe_methods"),
-    NATIVES_OF_HANDLES("_ZL11MHN_methods"),
-    FIND_BY_FIELD("Unsafe_StaticFieldOffset0"),
-    FIND_BY_NAME("Unsafe_ObjectFieldOffset1"),
-    FIND_BY_MEMBER("MHN_staticFieldOffset"),
-    GET_REFERENCE("Unsafe_GetReference"),
-    GET_INT("Unsafe_GetInt"),
-    FIRST_STATIC("_ZN19InstanceMirrorKlass24_offset_of_static_fieldsE"),
-    FIELDS_CLASS("_ZN23java_lang_reflect_Field13_clazz_offsetE"),
-    FIELDS_NAME("_ZN23java_lang_reflect_Field12_name_offsetE"),
-    MEMBERS_CLASS("_ZN27java_lang_invoke_MemberName13_clazz_offsetE"),
-    MEMBERS_NAME("_ZN27java_lang_invoke_MemberName12_name_offsetE"),
-    MEMBERS_FLAGS("_ZN27java_lang_invoke_MemberName13_flags_offsetE"),
-    MAX_MEMORY("JVM_MaxMemory"),
-    TOTAL_MEMORY("JVM_TotalMemory"),
-    FREE_MEMORY("JVM_FreeMemory");
+    MOST_COMPRESSED(Unexported.ARGUMENTS_MAX_HEAP_FOR_COMPRESSED_OOPS),
+    CREATE_G1(Unexported.G1_ARGUMENTS_CREATE_HEAP),
+    CREATE_SERIAL(Unexported.SERIAL_ARGUMENTS_CREATE_HEAP),
+    CREATE_PARALLEL(Unexported.PARALLEL_ARGUMENTS_CREATE_HEAP),
+    POOLS(Unexported.MEMORY_SERVICE_POOLS_LIST),
+    HEAP_USAGE(Unexported.COLLECTED_HEAP_MEMORY_USAGE),
+    G1_USAGE(Unexported.G1_COLLECTED_HEAP_MEMORY_USAGE),
+    G1_OLD(Unexported.G1_OLD_GEN_POOL_GET_MEMORY_USAGE),
+    SERIAL_OLD(Unexported.TENURED_GENERATION_POOL_GET_MEMORY_USAGE),
+    PARALLEL_OLD(Unexported.PS_GENERATION_POOL_GET_MEMORY_USAGE),
+    START_THREAD(Unexported.OS_CREATE_THREAD),
+    STACK_SIZE(Unexported.OS_POSIX_GET_INITIAL_STACK_SIZE),
+    NATIVES_OF_UNSAFE(Unexported.UNSAFE_METHODS),
+    NATIVES_OF_HANDLES(Unexported.MHN_METHODS),
+    FIND_BY_FIELD(Unexported.UNSAFE_STATIC_FIELD_OFFSET0),
+    FIND_BY_NAME(Unexported.UNSAFE_OBJECT_FIELD_OFFSET1),
+    FIND_BY_MEMBER(Unexported.MHN_STATIC_FIELD_OFFSET),
+    GET_REFERENCE(Unexported.UNSAFE_GET_REFERENCE),
+    GET_INT(Unexported.UNSAFE_GET_INT),
+    FIRST_STATIC(Unexported.INSTANCE_MIRROR_KLASS_OFFSET_OF_STATIC_FIELDS),
+    FIELDS_CLASS(Unexported.FIELD_CLAZZ_OFFSET),
+    FIELDS_NAME(Unexported.FIELD_NAME_OFFSET),
+    MEMBERS_CLASS(Unexported.MEMBER_NAME_CLAZZ_OFFSET),
+    MEMBERS_NAME(Unexported.MEMBER_NAME_NAME_OFFSET),
+    MEMBERS_FLAGS(Unexported.MEMBER_NAME_FLAGS_OFFSET),
+    MAX_MEMORY(Unexported.JVM_MAX_MEMORY),
+    TOTAL_MEMORY(Unexported.JVM_TOTAL_MEMORY),
+    FREE_MEMORY(Unexported.JVM_FREE_MEMORY);
 
     final String symbol;
 

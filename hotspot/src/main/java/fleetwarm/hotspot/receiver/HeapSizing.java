@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.receiver;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
@@ -25,15 +26,15 @@ final class HeapSizing {
         && Runtime.getRuntime().totalMemory() > VmFlags.get("MinHeapSize")) {
       VmProcedure vm = new VmProcedure();
       vm.code.call(
-          Libjvm.symbol("_ZN15G1CollectedHeap7collectEN7GCCause5CauseE"),
-          Word.of(Raw.word(Libjvm.symbol("_ZN8Universe14_collectedHeapE"))),
+          Libjvm.symbol(Unexported.G1_COLLECTED_HEAP_COLLECT),
+          Word.of(Raw.word(Libjvm.symbol(Unexported.UNIVERSE_COLLECTED_HEAP))),
           Word.of(cause()));
       Native.run(vm.finish(), null, null, 0, 0);
     }
   }
 
   private static int cause() {
-    long toText = Libjvm.symbol("_ZN7GCCause9to_stringENS_5CauseE");
+    long toText = Libjvm.symbol(Unexported.GC_CAUSE_TO_STRING);
     for (int cause = 0; cause < MOST_CAUSES; cause++) {
       if (Raw.text(Native.call(toText, cause, 0, 0)).equals(CAUSE)) {
         return cause;

@@ -2,9 +2,9 @@ package fleetwarm.hotspot.record;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.LongMap;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
@@ -7,7 +10,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.lang.reflect.Modifier;
 
@@ -47,11 +49,10 @@ final class Corrections {
    * The call is then left to the VM, which throws as its interpreter does.
    */
   private void checkReceivers() {
-    String caller = "_ZN7Compile14call_generator";
-    long profile = Libjvm.symbol("_ZN8ciMethod19call_profile_at_bciEi");
-    detours.redirectIn(profile, notingCall(profile), caller);
-    long select = Libjvm.symbol("_ZN8ciMethod14resolve_invokeEP7ciKlassS1_bb");
-    detours.redirectIn(select, selecting(select), caller);
+    long profile = Detours.callee(Hook.CALL_PROFILE);
+    detours.redirect(Hook.CALL_PROFILE, notingCall(profile));
+    long select = Detours.callee(Hook.METHOD_SELECTION);
+    detours.redirect(Hook.METHOD_SELECTION, selecting(select));
   }
 
   /** C2 fetches a call's profile before it guesses. The first argument is room for the result. */
@@ -75,7 +76,7 @@ final class Corrections {
     p.jumpIfZero(trace, go);
     Word named =
         p.call(
-            Libjvm.symbol("_ZN8ciMethod33get_declared_method_holder_at_bciEi"),
+            Libjvm.symbol(Unexported.CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI),
             p.load(trace, Trace.CALLER),
             p.load(trace, Trace.CALL_BCI));
     Word klass = p.load(named, Unpublished.CI_SUBJECT);
@@ -83,7 +84,7 @@ final class Corrections {
     Word access = p.load(klass, VmTables.offset("Klass::_access_flags"), 2);
     p.jumpIfZero(p.and(access, Modifier.INTERFACE), go);
     p.jumpUnlessZero(
-        p.low(p.call(Libjvm.symbol("_ZN7ciKlass13is_subtype_ofEPS_"), receiver, named), 1), go);
+        p.low(p.call(Libjvm.symbol(Unexported.CI_KLASS_IS_SUBTYPE_OF), receiver, named), 1), go);
     p.give(Word.ZERO);
     p.mark(go);
     p.give(p.call(original, p.argument(0), p.argument(1), receiver, p.argument(3), p.argument(4)));
@@ -96,14 +97,14 @@ final class Corrections {
    * its class is a constant that needs no check: one that is initialized and can have instances.
    */
   private void checkAllocations() {
-    long original = Libjvm.symbol("_ZN14LibraryCallKit22inline_unsafe_allocateEv");
+    long original = Detours.callee(Hook.UNSAFE_ALLOCATION);
     Procedure p = new Procedure();
     Label call = p.label();
     Word node = argumentOf(p, p.argument(0), 1);
-    jumpUnlessKind(p, node, RecordReader.kind("8ConPNode"), call);
-    Word type = p.call(Libjvm.symbol("_ZNK8TypeNode11bottom_typeEv"), node);
-    jumpUnlessKind(p, type, RecordReader.kind("11TypeInstPtr"), call);
-    Word view = p.call(Libjvm.symbol("_ZNK11TypeInstPtr16java_mirror_typeEv"), type);
+    jumpUnlessKind(p, node, RecordReader.kind(Unexported.CON_P_NODE_VTABLE), call);
+    Word type = p.call(Libjvm.symbol(Unexported.TYPE_NODE_BOTTOM_TYPE), node);
+    jumpUnlessKind(p, type, RecordReader.kind(Unexported.TYPE_INST_PTR_VTABLE), call);
+    Word view = p.call(Libjvm.symbol(Unexported.TYPE_INST_PTR_JAVA_MIRROR_TYPE), type);
     p.jumpIfZero(view, call);
     jumpUnlessKind(p, view, RecordReader.CLASS_KIND, call);
     Word initialized = Word.of(VmTables.constant("InstanceKlass::fully_initialized"));
@@ -114,7 +115,7 @@ final class Corrections {
     p.give(p.call(original, p.argument(0)));
     p.mark(call);
     p.give(Word.ZERO);
-    detours.redirectIn(original, p.finish(), "_ZN14LibraryCallKit13try_to_inlineE");
+    detours.redirect(Hook.UNSAFE_ALLOCATION, p.finish());
   }
 
   /**
@@ -122,13 +123,13 @@ final class Corrections {
    * frame. With this the interpreter makes a call that has failed once more, as for {@code clone}.
    */
   private void redoFailedArrays() {
-    long original = Libjvm.symbol("_ZN8GraphKit9new_arrayEP4NodeS1_iPS1_b");
+    long original = Detours.callee(Hook.NEW_ARRAY);
     Procedure p = new Procedure();
     Word[] arguments = {
       p.argument(0), p.argument(1), p.argument(2), p.argument(3), p.argument(4), Word.ONE
     };
     p.give(p.call(original, arguments));
-    detours.redirectIn(original, p.finish(), "_ZN14LibraryCallKit22inline_unsafe_newArrayE");
+    detours.redirect(Hook.NEW_ARRAY, p.finish());
   }
 
   /**
@@ -136,13 +137,12 @@ final class Corrections {
    * without that method's frame. So C2 takes its bytecode there, which calls {@code arraycopy}.
    */
   private void spellOutCheckedCopies() {
-    long original =
-        Libjvm.symbol("_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE");
+    long original = Detours.callee(Hook.TRAPS_OF_COPY_OF);
     Word checks = Word.of(VmTables.constant("Deoptimization::Reason_class_check"));
     Procedure p = new Procedure();
     Word asked = p.call(original, p.argument(0), p.argument(1), p.argument(2), p.argument(3));
     p.give(p.or(asked, p.call(original, p.argument(0), p.argument(1), p.argument(2), checks)));
-    detours.redirectIn(original, p.finish(), "_ZN14LibraryCallKit19inline_array_copyOfE");
+    detours.redirect(Hook.TRAPS_OF_COPY_OF, p.finish());
   }
 
   /** The node of an argument of the call that C2 is about to replace. The receiver is the first. */
@@ -167,18 +167,17 @@ final class Corrections {
    * value is a long. The hook that understands the answer goes in before the one that gives it.
    */
   private void loadHeaders() {
-    String folder = "_ZNK8LoadNode5ValueE";
-    long constant = Libjvm.symbol("_ZN8TypeLong4makeEl");
+    long constant = Detours.callee(Hook.CONSTANT_LONG);
     Procedure typing = new Procedure();
     Label known = typing.label();
     typing.jumpIf(typing.argument(0), Test.UNEQUAL, UNKNOWN_HEADER, known);
-    typing.give(typing.load(Word.of(Libjvm.symbol("_ZN8TypeLong4LONGE")), 0));
+    typing.give(typing.load(Word.of(Libjvm.symbol(Unexported.TYPE_LONG_LONG)), 0));
     typing.mark(known);
     typing.give(typing.call(constant, typing.argument(0)));
-    detours.redirectIn(constant, typing.finish(), folder);
+    detours.redirect(Hook.CONSTANT_LONG, typing.finish());
 
     Procedure asking = new Procedure();
     asking.give(UNKNOWN_HEADER);
-    detours.redirectIn(Libjvm.symbol("_ZN7ciKlass16prototype_headerEv"), asking.finish(), folder);
+    detours.redirect(Hook.PROTOTYPE_HEADER, asking.finish());
   }
 }

@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 
@@ -17,10 +17,6 @@ public final class Descriptors {
   public static void loadNothing() {
     Procedure nothing = new Procedure();
     nothing.give(Word.ONE);
-    new Detours()
-        .redirectIn(
-            Libjvm.symbol("_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread"),
-            nothing.finish(),
-            "_ZN13CompileBroker14compile_methodE");
+    new Detours().redirect(Hook.SIGNATURE_CLASSES, nothing.finish());
   }
 }

@@ -1,14 +1,14 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmMethod;
 
 /**
@@ -18,10 +18,6 @@ import fleetwarm.hotspot.vm.VmMethod;
  * code again and again is compiled as in any JVM, and refused if it throws a kept exception.
  */
 public final class Faults {
-  private static final String THROWER = "_ZN8GraphKit13builtin_throw";
-
-  /** Decides whether a fault's trap leaves the code in place for good. */
-  private static final String JUDGE = "_ZN8GraphKit28builtin_throw_too_many_traps";
 
   private static final long PROFILE = VmTables.offset("Method::_method_data");
 
@@ -44,17 +40,15 @@ public final class Faults {
   }
 
   void install() {
-    long mayOmit = Libjvm.symbol("_ZNK8ciMethod20can_omit_stack_traceEv");
-    detours.redirectIn(mayOmit, omitting(mayOmit), THROWER);
+    long mayOmit = Detours.callee(Hook.OMITTED_TRACE);
+    detours.redirect(Hook.OMITTED_TRACE, omitting(mayOmit));
     Procedure no = new Procedure();
     no.give(Word.ZERO);
     long never = no.finish();
-    detours.redirectIn(mayOmit, never, JUDGE);
-    long wasDropped = Libjvm.symbol("_ZN12ciMethodData18trap_recompiled_atEP11ProfileData");
-    detours.redirectIn(wasDropped, askingOfInstruction(wasDropped), JUDGE);
-    long hasMany =
-        Libjvm.symbol("_ZN7Compile14too_many_trapsEN14Deoptimization11DeoptReasonEP12ciMethodData");
-    detours.redirectIn(hasMany, never, JUDGE);
+    detours.redirect(Hook.JUDGED_TRACE, never);
+    long wasDropped = Detours.callee(Hook.JUDGED_INSTRUCTION);
+    detours.redirect(Hook.JUDGED_INSTRUCTION, askingOfInstruction(wasDropped));
+    detours.redirect(Hook.JUDGED_TRAPS, never);
   }
 
   private static long omitting(long original) {

@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -8,7 +11,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import java.lang.reflect.Modifier;
 
 /**
@@ -39,7 +41,7 @@ final class Folding {
 
   /** It changes each view of a field that a compiler makes from now on. */
   static void restrict() {
-    long original = Libjvm.symbol("_ZN7ciField15initialize_fromEP15fieldDescriptor");
+    long original = Detours.callee(Hook.FIELD_VIEW);
     Procedure p = new Procedure();
     Label done = p.label();
     Label ofTheJdk = p.label();
@@ -50,7 +52,7 @@ final class Folding {
     Word holder = p.load(p.load(field, Unpublished.CI_FIELD_HOLDER), Unpublished.CI_SUBJECT);
     Word loader = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
     p.jumpIfZero(p.load(loader, VmTables.offset("ClassLoaderData::_class_loader")), ofTheJdk);
-    long isPlatform = Libjvm.symbol("_ZNK15ClassLoaderData29is_platform_class_loader_dataEv");
+    long isPlatform = Libjvm.symbol(Unexported.CLASS_LOADER_DATA_IS_PLATFORM_CLASS_LOADER_DATA);
     p.jumpIfZero(p.low(p.call(isPlatform, loader), 1), done);
     p.mark(ofTheJdk);
 
@@ -66,7 +68,7 @@ final class Folding {
     p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ZERO, 1);
     p.mark(done);
     p.give(Word.ZERO);
-    new Detours().redirectIn(original, p.finish(), "_ZN7ciFieldC1E", "_ZN7ciFieldC2E");
+    new Detours().redirect(Hook.FIELD_VIEW, p.finish());
   }
 
   private static void jumpIfStarts(Procedure p, Word symbol, String[] prefixes, Label target) {

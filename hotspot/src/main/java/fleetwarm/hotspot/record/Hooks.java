@@ -2,6 +2,9 @@ package fleetwarm.hotspot.record;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -14,7 +17,6 @@ import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.Symbols.Symbol;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmProcedure;
@@ -30,7 +32,7 @@ final class Hooks {
   static final int FUTEX = 202;
 
   /** The address of a byte that is set once the JVM waits for its compilers to stop. */
-  static final long HALTING = Libjvm.symbol("_ZN13CompileBroker13_should_blockE");
+  static final long HALTING = Libjvm.symbol(Unexported.COMPILE_BROKER_SHOULD_BLOCK);
 
   private static final int FUTEX_WAIT = 128;
   private static final long WAIT_NS = 20_000_000;
@@ -66,30 +68,26 @@ final class Hooks {
 
   /** The hook that starts a trace goes in last, as all others do nothing without one. */
   void install() {
-    Symbol parse = Symbols.find("_ZN5Parse12do_one_blockEv");
+    Symbol parse = Symbols.find(Unexported.PARSE_DO_ONE_BLOCK);
     requireUse(parse, Unpublished.PARSE_METHOD);
     requireUse(parse, Unpublished.COMPILE_ENV);
-    requireUse(Symbols.find("_ZN15ciObjectFactory3getEP7oopDesc"), Unpublished.FACTORY_OBJECTS);
+    requireUse(Symbols.find(Unexported.CI_OBJECT_FACTORY_GET), Unpublished.FACTORY_OBJECTS);
 
-    requireUse(Symbols.find("_ZN5ciEnv10compile_idEv"), LOAD_FIELD | Unpublished.ENV_TASK << 24);
+    requireUse(Symbols.find(Unexported.CI_ENV_COMPILE_ID), LOAD_FIELD | Unpublished.ENV_TASK << 24);
     compileInBackground();
     new Corrections(detours, key).install();
     markClassBases();
     noteLookalikes();
-    long allocate = Libjvm.symbol("_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE");
-    detours.redirectIn(
-        allocate,
-        zeroing(allocate),
-        "_ZN22ImmutableOopMapBuilder5build",
-        "_ZN18ImmutableOopMapSet10build_from");
-    long malloc = Libjvm.symbol("_ZN2os6mallocEm6MemTag");
-    detours.redirectIn(malloc, zeroing(malloc), "_ZN7nmethod11new_nmethod");
-    long finish = Libjvm.symbol("_ZN7nmethod20finalize_relocationsEv");
-    detours.redirectIn(finish, copying(finish), "_ZN7nmethodC1E", "_ZN7nmethod9post_init");
-    long announce = Libjvm.symbol("_ZN7nmethod20post_compiled_methodEP11CompileTask");
-    detours.redirectIn(announce, offering(announce), "_ZN5ciEnv15register_method");
-    long step = Libjvm.symbol("_ZN5Parse15do_one_bytecodeEv");
-    detours.redirectIn(step, tracing(step), parse.name());
+    long allocate = Detours.callee(Hook.MEMORY_OF_MAPS);
+    detours.redirect(Hook.MEMORY_OF_MAPS, zeroing(allocate));
+    long malloc = Detours.callee(Hook.MEMORY_OF_SCOPES);
+    detours.redirect(Hook.MEMORY_OF_SCOPES, zeroing(malloc));
+    long finish = Detours.callee(Hook.NEW_CODE);
+    detours.redirect(Hook.NEW_CODE, copying(finish));
+    long announce = Detours.callee(Hook.CODE_IN_USE);
+    detours.redirect(Hook.CODE_IN_USE, offering(announce));
+    long step = Detours.callee(Hook.PARSED_INSTRUCTION);
+    detours.redirect(Hook.PARSED_INSTRUCTION, tracing(step));
   }
 
   /**
@@ -97,12 +95,10 @@ final class Hooks {
    * turn waits for the reader, which may be that thread or need its locks. So nobody waits.
    */
   private void compileInBackground() {
-    long original =
-        Libjvm.symbol(
-            "_ZN13CompileBroker19compile_method_baseERK12methodHandleiiiN11CompileTask13CompileReasonEbP6Thread");
+    long original = Detours.callee(Hook.QUEUED_COMPILE);
     ByteBuffer code = ByteBuffer.allocate(NOT_BLOCKING.length + Long.BYTES);
     code.order(ByteOrder.LITTLE_ENDIAN).put(NOT_BLOCKING).putLong(original);
-    detours.redirectIn(original, Native.place(code.array()), "_ZN13CompileBroker14compile_methodE");
+    detours.redirect(Hook.QUEUED_COMPILE, Native.place(code.array()));
   }
 
   /** Notes each instruction that C2 parses. It leaves out those that the profile never saw. */
@@ -198,7 +194,7 @@ final class Hooks {
     Word trace = traceOf(p, compileIdOf(p, p.argument(1)), done);
     p.jumpIfZero(p.load(trace, Trace.COPIES), done);
     p.store(trace, Trace.CODE_FLAGS, flags);
-    Word thread = p.call(Libjvm.symbol("_ZN18ThreadLocalStorage6threadEv"));
+    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
     VmProcedure.leaveVm(p, thread);
     p.store(trace, Trace.STATE, Word.of(Trace.OFFERED), 4);
     Word message = p.buffer(Long.BYTES);
@@ -245,22 +241,16 @@ final class Hooks {
    * can. This gives it eight bytes and a relocation.
    */
   private void markClassBases() {
-    String[] coders = {
-      "_ZN14MacroAssembler21decode_klass_not_null",
-      "_ZN14MacroAssembler21encode_klass_not_null",
-      "_ZN14MacroAssembler30decode_and_move_klass_not_null",
-      "_ZN14MacroAssembler30encode_and_move_klass_not_null"
-    };
-    String[] moves = {"4movlE8Registeri", "4movqE8Registeri", "5mov64E8Registerl"};
+    String[] moves = {Hook.CLASS_BASE_UNSIGNED, Hook.CLASS_BASE_SIGNED, Hook.CLASS_BASE_WIDE};
     for (int i = 0; i < moves.length; i++) {
-      long original = Libjvm.symbol("_ZN9Assembler" + moves[i]);
+      long original = Detours.callee(moves[i]);
       Procedure p = new Procedure();
       Label notC2 = p.label();
       Word given = p.argument(2);
       p.jumpIfZero(p.call(GET, key), notC2);
       p.give(
           p.call(
-              Libjvm.symbol("_ZN9Assembler5mov64E8RegisterlN9relocInfo9relocTypeEi"),
+              Libjvm.symbol(Unexported.ASSEMBLER_MOV64),
               p.argument(0),
               p.argument(1),
               i == 0 ? p.low(given, 4) : i == 1 ? p.withSign(given) : given,
@@ -268,10 +258,7 @@ final class Hooks {
               Word.ZERO));
       p.mark(notC2);
       p.give(p.call(original, p.argument(0), p.argument(1), given));
-      long hook = p.finish();
-      for (String coder : coders) {
-        detours.redirectIn(original, hook, coder);
-      }
+      detours.redirect(moves[i], p.finish());
     }
   }
 
@@ -280,7 +267,7 @@ final class Hooks {
    * program's own 64-bit numbers in one place, where this notes any that has such a value.
    */
   private void noteLookalikes() {
-    long original = Libjvm.symbol("_ZN9Assembler5mov64E8Registerl");
+    long original = Detours.callee(Hook.LONG_IN_CODE);
     Procedure p = new Procedure();
     Word number = p.argument(2);
     Label alike = p.label();
@@ -294,7 +281,7 @@ final class Hooks {
     p.store(trace, Trace.HAS_LOOKALIKE, Word.ONE);
     p.mark(go);
     p.give(p.call(original, p.argument(0), p.argument(1), number));
-    detours.redirectIn(original, p.finish(), "_ZNK12loadConLNode4emit");
+    detours.redirect(Hook.LONG_IN_CODE, p.finish());
   }
 
   /** The gaps between tables would otherwise carry what the memory held before. */

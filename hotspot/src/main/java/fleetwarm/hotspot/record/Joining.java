@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -10,7 +13,6 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -19,9 +21,6 @@ import fleetwarm.hotspot.vm.VmProcedure;
  * service can overwrite a literal unseen, and the bytes of a concatenation's own pieces too.
  */
 final class Joining {
-  private static final String PHASE = "_ZN15PhaseStringOpts";
-  private static final String REPLACE = PHASE + "21replace_string_concatEP12StringConcat";
-  private static final String COPY = PHASE + "11copy_stringER8GraphKitP4NodeS3_S3_S3_";
 
   // What a chain of a builder's calls does with each of its operands.
   private static final Word STRING = Word.of(0);
@@ -39,7 +38,7 @@ final class Joining {
   static void install() {
     // The end of "testb $IS_CONSTANT, FLAGS(node)", and the start of a far "je".
     int test = Unpublished.NODE_FLAGS | Unpublished.NODE_IS_CONSTANT << 8 | 0x840F << 16;
-    Hooks.requireUse(Symbols.find(COPY), test);
+    Hooks.requireUse(Symbols.find(Unexported.PHASE_STRING_OPTS_COPY_STRING), test);
     Joining hooks = new Joining();
     hooks.loadTexts();
     hooks.leaveChainsThatMayBeEmpty();
@@ -51,7 +50,7 @@ final class Joining {
    * that code. So while it does, their nodes do not say that they are constants.
    */
   private void loadTexts() {
-    long copy = Libjvm.symbol(COPY);
+    long copy = Detours.callee(Hook.TEXT_OF_NUMBER);
     Procedure c = new Procedure();
     Word flags = disguise(c, c.argument(2));
     Word end =
@@ -65,7 +64,7 @@ final class Joining {
             c.argument(5));
     restore(c, c.argument(2), flags);
     c.give(end);
-    detours.redirectIn(copy, c.finish(), PHASE + "12int_getChars");
+    detours.redirect(Hook.TEXT_OF_NUMBER, c.finish());
 
     // It calls itself for each operand, so that its frames remember them. The third is an index.
     Procedure p = new Procedure();
@@ -83,10 +82,14 @@ final class Joining {
     p.mark(other);
     p.give(p.call(p.start(), p.argument(0), chain, p.add(index, 1)));
     p.mark(last);
-    p.give(p.call(Libjvm.symbol(REPLACE), p.argument(0), chain));
+    p.give(
+        p.call(
+            Libjvm.symbol(Unexported.PHASE_STRING_OPTS_REPLACE_STRING_CONCAT),
+            p.argument(0),
+            chain));
     Procedure first = new Procedure();
     first.give(first.call(p.finish(), first.argument(0), first.argument(1), Word.ZERO));
-    detours.redirectIn(Libjvm.symbol(REPLACE), first.finish(), PHASE + "C1E");
+    detours.redirect(Hook.JOINED_CHAIN, first.finish());
   }
 
   /** Gives the flags that it had. */
@@ -106,7 +109,7 @@ final class Joining {
    * written unless it has a number, a character or a constant text. So does one with a null.
    */
   private void leaveChainsThatMayBeEmpty() {
-    long original = Libjvm.symbol(PHASE + "15build_candidateEP18CallStaticJavaNode");
+    long original = Detours.callee(Hook.CANDIDATE_CHAIN);
     Procedure p = new Procedure();
     Label leave = p.label();
     Label fills = p.label();
@@ -123,9 +126,17 @@ final class Joining {
     p.jumpIf(mode, Test.EQUAL, CHAR, fills);
     jumpUnlessString(p, mode, next);
     Word node = operandAt(p, chain, index);
-    p.jumpIf(p.load(node, 0), Test.UNEQUAL, Word.of(RecordReader.kind("8ConPNode")), next);
-    Word type = p.call(Libjvm.symbol("_ZNK8TypeNode11bottom_typeEv"), node);
-    p.jumpIf(p.load(type, 0), Test.UNEQUAL, Word.of(RecordReader.kind("11TypeInstPtr")), leave);
+    p.jumpIf(
+        p.load(node, 0),
+        Test.UNEQUAL,
+        Word.of(RecordReader.kind(Unexported.CON_P_NODE_VTABLE)),
+        next);
+    Word type = p.call(Libjvm.symbol(Unexported.TYPE_NODE_BOTTOM_TYPE), node);
+    p.jumpIf(
+        p.load(type, 0),
+        Test.UNEQUAL,
+        Word.of(RecordReader.kind(Unexported.TYPE_INST_PTR_VTABLE)),
+        leave);
     Word view = p.load(type, Unpublished.TYPE_CONSTANT);
     p.jumpIfZero(p.call(inVm(length()), view), next);
     p.mark(fills);
@@ -135,7 +146,7 @@ final class Joining {
     p.give(result);
     p.mark(leave);
     p.give(Word.ZERO);
-    detours.redirectIn(original, p.finish(), PHASE + "C1E");
+    detours.redirect(Hook.CANDIDATE_CHAIN, p.finish());
   }
 
   /**
@@ -143,35 +154,34 @@ final class Joining {
    * fold which array holds the bytes of a string that is no literal, and their encoding.
    */
   private void foldLengthsOfPieces() {
-    String fold = "_ZN4Type24make_constant_from_fieldEP";
-    long original = Libjvm.symbol(fold + "10ciInstanceib9BasicType");
+    long original = Detours.callee(Hook.CONSTANT_FIELD);
     Procedure p = new Procedure();
     Label other = p.label();
     Label folds = p.label();
     Word view = p.argument(0);
     Word offset = p.low(p.argument(1), 4);
-    Word type = p.call(Libjvm.symbol("_ZN8ciObject5klassEv"), view);
+    Word type = p.call(Libjvm.symbol(Unexported.CI_OBJECT_KLASS), view);
     Word string = Word.of(VmClass.addressOf(String.class));
     p.jumpIf(p.load(type, Unpublished.CI_SUBJECT), Test.UNEQUAL, string, other);
     p.jumpIf(offset, Test.EQUAL, offsetOf("coder"), folds);
     p.jumpIf(offset, Test.UNEQUAL, offsetOf("value"), other);
     p.mark(folds);
     p.jumpUnlessZero(p.call(inVm(isLiteral()), view), other);
-    long find = Libjvm.symbol("_ZN15ciInstanceKlass19get_field_by_offsetEib");
+    long find = Libjvm.symbol(Unexported.CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET);
     Word field = p.buffer(Unpublished.CI_FIELD_BYTES);
     Word hidden = p.call(find, type, offset, Word.ZERO);
     p.call(Native.function("memcpy"), field, hidden, Word.of(Unpublished.CI_FIELD_BYTES));
     p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ONE, 1);
     p.store(field, Unpublished.CI_FIELD_IS_STABLE, Word.ZERO, 1);
-    long ofField = Libjvm.symbol(fold + "7ciFieldP10ciInstance9BasicTypeb");
+    long ofField = Libjvm.symbol(Unexported.TYPE_MAKE_CONSTANT_FROM_FIELD);
     p.give(p.call(ofField, field, view, p.argument(3), p.argument(2)));
     p.mark(other);
     p.give(p.call(original, view, offset, p.argument(2), p.argument(3)));
-    detours.redirectIn(original, p.finish(), "_ZNK8LoadNode5ValueE");
+    detours.redirect(Hook.CONSTANT_FIELD, p.finish());
   }
 
   private static long length() {
-    return Libjvm.symbol("_ZN16java_lang_String11utf8_lengthEP7oopDesc");
+    return Libjvm.symbol(Unexported.STRING_UTF8_LENGTH);
   }
 
   /** Takes a string. A class that has a literal keeps the symbol of its text. */
@@ -179,11 +189,10 @@ final class Joining {
     Procedure p = new Procedure();
     Label no = p.label();
     Word string = p.argument(0);
-    Word symbol =
-        p.call(Libjvm.symbol("_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc"), string);
+    Word symbol = p.call(Libjvm.symbol(Unexported.STRING_AS_SYMBOL_OR_NULL), string);
     p.jumpIfZero(symbol, no);
-    Word interned = p.call(Libjvm.symbol("_ZN11StringTable6lookupEP6Symbol"), symbol);
-    p.call(Libjvm.symbol("_ZN6Symbol18decrement_refcountEv"), symbol);
+    Word interned = p.call(Libjvm.symbol(Unexported.STRING_TABLE_LOOKUP_SYMBOL), symbol);
+    p.call(Libjvm.symbol(Unexported.SYMBOL_DECREMENT_REFCOUNT), symbol);
     p.jumpIf(interned, Test.UNEQUAL, string, no);
     p.give(Word.ONE);
     p.mark(no);
@@ -194,7 +203,7 @@ final class Joining {
   /** For a compiler's thread: calls a function that does not block, with the object of a view. */
   private static long inVm(long function) {
     Procedure p = new Procedure();
-    Word thread = p.call(Libjvm.symbol("_ZN18ThreadLocalStorage6threadEv"));
+    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
     VmProcedure.enterVm(p, thread);
     Word handle = p.and(p.load(p.argument(0), Unpublished.CI_SUBJECT), ~3);
     Word result = p.call(function, p.load(handle, 0));

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -7,7 +9,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -36,23 +37,21 @@ public final class LoadedClassFiles {
     Procedure p = vm.code;
     Word rebuilder = p.buffer(Unpublished.REBUILDER_BYTES);
     Word klass = p.load(p.load(vm.one, 0), VmClass.KLASS);
-    p.call(
-        Libjvm.symbol("_ZN30JvmtiConstantPoolReconstituterC1EP13InstanceKlass"), rebuilder, klass);
+    p.call(Libjvm.symbol(Unexported.JVMTI_CONSTANT_POOL_RECONSTITUTER_NEW), rebuilder, klass);
     Word capacity = Word.of(Native.PAGE);
-    Word first =
-        p.call(
-            Libjvm.symbol("_Z23resource_allocate_bytesmN17AllocFailStrategy13AllocFailEnumE"),
-            capacity,
-            Word.ZERO);
+    Word first = p.call(Libjvm.symbol(Unexported.RESOURCE_ALLOCATE_BYTES), capacity, Word.ZERO);
     p.store(rebuilder, Unpublished.REBUILDER_CAPACITY, capacity);
     p.store(rebuilder, Unpublished.REBUILDER_START, first);
     p.store(rebuilder, Unpublished.REBUILDER_END, first);
     p.store(rebuilder, Unpublished.REBUILDER_THREAD, vm.thread);
-    p.call(Libjvm.symbol("_ZN27JvmtiClassFileReconstituter23write_class_file_formatEv"), rebuilder);
+    p.call(
+        Libjvm.symbol(Unexported.JVMTI_CLASS_FILE_RECONSTITUTER_WRITE_CLASS_FILE_FORMAT),
+        rebuilder);
     freeTable(p, p.load(rebuilder, Unpublished.REBUILDER_TABLES));
     freeTable(p, p.load(rebuilder, Unpublished.REBUILDER_TABLES + Long.BYTES));
     p.call(
-        Libjvm.symbol("_ZN18constantPoolHandleD1Ev"), p.add(rebuilder, Unpublished.REBUILDER_POOL));
+        Libjvm.symbol(Unexported.CONSTANT_POOL_HANDLE_END),
+        p.add(rebuilder, Unpublished.REBUILDER_POOL));
 
     Word start = p.load(rebuilder, Unpublished.REBUILDER_START);
     Word length = p.subtract(p.load(rebuilder, Unpublished.REBUILDER_END), start);
@@ -66,7 +65,7 @@ public final class LoadedClassFiles {
 
   /** The rebuilder's destructor has no symbol. */
   private static void freeTable(Procedure p, Word table) {
-    long free = Libjvm.symbol("_Z8FreeHeapPv");
+    long free = Libjvm.symbol(Unexported.FREE_HEAP);
     Label done = p.label();
     Word bucket = p.add(table, Unpublished.REBUILDER_TABLE_BYTES);
     Label buckets = p.here();

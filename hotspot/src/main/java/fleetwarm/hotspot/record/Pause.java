@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -9,7 +11,6 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmProcedure;
 
 /**
@@ -61,8 +62,8 @@ final class Pause {
   private static long countBusy() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
-    Word lock = p.load(Word.of(Libjvm.symbol("Threads_lock")), 0);
-    p.call(Libjvm.symbol("_ZN5Mutex4lockEv"), lock);
+    Word lock = p.load(Word.of(Libjvm.symbol(Unexported.THREADS_LOCK)), 0);
+    p.call(Libjvm.symbol(Unexported.MUTEX_LOCK), lock);
     Word list = p.load(Word.of(VmTables.offset("ThreadsSMRSupport::_java_thread_list")), 0);
     Word threads = p.load(list, VmTables.offset("ThreadsList::_threads"));
     Word left = p.load(list, VmTables.offset("ThreadsList::_length"), 4);
@@ -72,14 +73,18 @@ final class Pause {
     p.jumpIfZero(left, done);
     p.set(left, p.add(left, -1));
     Word thread = p.load(p.add(threads, p.shift(left, 3)), 0);
-    p.jumpIf(p.load(thread, 0), Test.UNEQUAL, Word.of(RecordReader.kind("14CompilerThread")), next);
+    p.jumpIf(
+        p.load(thread, 0),
+        Test.UNEQUAL,
+        Word.of(RecordReader.kind(Unexported.COMPILER_THREAD_VTABLE)),
+        next);
     Word queue = p.load(thread, Unpublished.COMPILER_THREAD_QUEUE);
     p.jumpIf(queue, Test.UNEQUAL, p.load(Word.of(Steering.QUEUE), 0), next);
     p.jumpIfZero(p.load(thread, Unpublished.COMPILER_THREAD_ENV), next);
     p.set(busy, p.add(busy, 1));
     p.jump(next);
     p.mark(done);
-    p.call(Libjvm.symbol("_ZN5Mutex6unlockEv"), lock);
+    p.call(Libjvm.symbol(Unexported.MUTEX_UNLOCK), lock);
     vm.give(busy);
     return vm.finish();
   }

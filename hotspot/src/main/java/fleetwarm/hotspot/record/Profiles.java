@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
@@ -65,7 +66,7 @@ public final class Profiles {
 
   private static long countCells() {
     VmProcedure vm = new VmProcedure();
-    vm.give(vm.code.call(Libjvm.symbol("_ZN10DataLayout10cell_countEv"), vm.a));
+    vm.give(vm.code.call(Libjvm.symbol(Unexported.DATA_LAYOUT_CELL_COUNT), vm.a));
     return vm.finish();
   }
 }

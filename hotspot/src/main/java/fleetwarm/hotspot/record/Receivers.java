@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -10,7 +13,6 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
 
@@ -44,15 +46,8 @@ public final class Receivers {
       return;
     }
     try {
-      long original =
-          Libjvm.symbol("_ZN18ciReceiverTypeData28translate_receiver_data_fromEPK11ProfileData");
-      new Detours()
-          .redirectIn(
-              original,
-              translating(original),
-              "_ZN18ciReceiverTypeData14translate_from",
-              "_ZN17ciVirtualCallData14translate_from",
-              "_ZN21ciVirtualCallTypeData14translate_from");
+      long original = Detours.callee(Hook.RECEIVER_PROFILE);
+      new Detours().redirect(Hook.RECEIVER_PROFILE, translating(original));
     } catch (UnsupportedJvm builtOtherwise) {
       // Its entries only have more claims.
     }
@@ -73,7 +68,7 @@ public final class Receivers {
     Label forC1 = p.label();
     Word view = p.argument(0);
     Word source = p.argument(1);
-    Word thread = p.call(Libjvm.symbol("_ZN18ThreadLocalStorage6threadEv"));
+    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
     Word queue = p.load(thread, Unpublished.COMPILER_THREAD_QUEUE);
     p.jumpIf(queue, Test.UNEQUAL, p.load(Word.of(Steering.QUEUE), 0), forC1);
     Word copy = p.buffer(BYTES);

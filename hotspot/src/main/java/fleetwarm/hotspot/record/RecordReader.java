@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.record;
 
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
@@ -10,7 +12,6 @@ import fleetwarm.hotspot.record.Compilation.Parsed;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Compilation.Seen;
 import fleetwarm.hotspot.vm.LongMap;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -25,9 +26,11 @@ import org.jspecify.annotations.Nullable;
  * while its thread waits. That thread keeps all that they mention alive.
  */
 final class RecordReader {
-  static final long CLASS_KIND = kind("15ciInstanceKlass");
-  private static final long METHOD_KIND = kind("8ciMethod");
-  private static final long[] ARRAY_KINDS = {kind("15ciObjArrayKlass"), kind("16ciTypeArrayKlass")};
+  static final long CLASS_KIND = kind(Unexported.CI_INSTANCE_KLASS_VTABLE);
+  private static final long METHOD_KIND = kind(Unexported.CI_METHOD_VTABLE);
+  private static final long[] ARRAY_KINDS = {
+    kind(Unexported.CI_OBJ_ARRAY_KLASS_VTABLE), kind(Unexported.CI_TYPE_ARRAY_KLASS_VTABLE)
+  };
   private static final long ELEMENTS = VmTables.offset("GrowableArray<int>::_data");
   private static final int BEING_INITIALIZED =
       VmTables.constant("InstanceKlass::being_initialized");
@@ -191,7 +194,7 @@ final class RecordReader {
   }
 
   /** What an object of a C++ class starts with. */
-  static long kind(String className) {
-    return Libjvm.symbol("_ZTV" + className) + 2 * Long.BYTES;
+  static long kind(String table) {
+    return Libjvm.symbol(table) + 2 * Long.BYTES;
   }
 }

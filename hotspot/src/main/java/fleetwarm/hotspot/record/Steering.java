@@ -1,10 +1,11 @@
 package fleetwarm.hotspot.record;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Processor;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmField;
@@ -14,13 +15,14 @@ import fleetwarm.hotspot.vm.VmMethod;
 /** Keeps C2 from making code that could not be shared. Each change holds for later compiles. */
 public final class Steering {
   private static final long SHARED_VIEWS =
-      Libjvm.symbol("_ZN15ciObjectFactory19_shared_ci_metadataE");
+      Libjvm.symbol(Unexported.CI_OBJECT_FACTORY_SHARED_CI_METADATA);
 
   /** Instructions that only some of the processors with AVX2 have, and that gain little. */
   private static final String UNCOMMON = "GFNI AVX_IFMA AVX512_VNNI SERIALIZE CLWB FLUSHOPT";
 
-  private static final long MAY_WALK_HEAP = Libjvm.symbol("_ZN11JvmtiExport19_can_walk_any_spaceE");
-  static final long QUEUE = Libjvm.symbol("_ZN13CompileBroker17_c2_compile_queueE");
+  private static final long MAY_WALK_HEAP =
+      Libjvm.symbol(Unexported.JVMTI_EXPORT_CAN_WALK_ANY_SPACE);
+  static final long QUEUE = Libjvm.symbol(Unexported.COMPILE_BROKER_C2_COMPILE_QUEUE);
 
   private Steering() {}
 
@@ -61,7 +63,7 @@ public final class Steering {
 
   /** Tells whether the VM has stopped its compilers, as it does when the code cache is full. */
   public static boolean isStopped() {
-    return Raw.i4(Libjvm.symbol("_ZN13CompileBroker24_should_compile_new_jobsE")) != 1;
+    return Raw.i4(Libjvm.symbol(Unexported.COMPILE_BROKER_SHOULD_COMPILE_NEW_JOBS)) != 1;
   }
 
   /** How many compiles wait for C2. */

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
@@ -54,7 +55,7 @@ public final class Tap implements AutoCloseable {
 
   /** HotSpot's number for the compile that was asked for last, of any compiler. */
   public static int lastCompile() {
-    return Raw.UNSAFE.getIntVolatile(null, Libjvm.symbol("_ZN13CompileBroker15_compilation_idE"));
+    return Raw.UNSAFE.getIntVolatile(null, Libjvm.symbol(Unexported.COMPILE_BROKER_COMPILATION_ID));
   }
 
   /** Waits up to so long for a compile to end, and returns whether one may have. */

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -8,7 +10,6 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.Unpublished;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -36,8 +37,7 @@ record Census(long work, long facts, long bytes) {
 
   private static long overAllMethods() {
     VmProcedure vm = new VmProcedure();
-    vm.code.call(
-        Libjvm.symbol("_ZN16SystemDictionary10methods_doEPFvP6MethodE"), Word.of(ofOneMethod()));
+    vm.code.call(Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_METHODS_DO), Word.of(ofOneMethod()));
     return vm.finish();
   }
 

@@ -2,7 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.install.Discards;
-import fleetwarm.hotspot.vm.Unpublished;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmMethod;

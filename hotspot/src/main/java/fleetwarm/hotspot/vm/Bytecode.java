@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -39,10 +40,10 @@ public final class Bytecode {
 
   /** For each opcode of the VM, as four bytes, the one that a class file has in its place. */
   private static final byte[] OPCODES =
-      Raw.bytes(Libjvm.symbol("_ZN9Bytecodes10_java_codeE"), 4 * VM_OPCODES);
+      Raw.bytes(Libjvm.symbol(Unexported.BYTECODES_JAVA_CODE), 4 * VM_OPCODES);
 
   private static final byte[] LENGTHS =
-      Raw.bytes(Libjvm.symbol("_ZN9Bytecodes8_lengthsE"), VM_OPCODES);
+      Raw.bytes(Libjvm.symbol(Unexported.BYTECODES_LENGTHS), VM_OPCODES);
 
   private static final int HEADER = VmTables.sizeOf("ConstMethod");
   private static final long WORDS = VmTables.offset("ConstMethod::_constMethod_size");

@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -25,8 +25,6 @@ public final class Definitions {
   /** The name is "" if the loader has given none. */
   public record Definition(String name, String url) {}
 
-  private static final String DEFINE =
-      "_ZL23jvm_define_class_commonPKcP8_jobjectPKaiS2_S0_P10JavaThread";
   private static final int NAME_ARGUMENT = 0;
   private static final int URL_ARGUMENT = 5;
 
@@ -57,8 +55,8 @@ public final class Definitions {
   /** Call it once, before the service's main method. */
   public static void start() {
     try {
-      long define = Libjvm.symbol(DEFINE);
-      new Detours().redirectIn(define, before(define, note()), "JVM_DefineClassWithSource");
+      long define = Detours.callee(Hook.CLASS_DEFINITION);
+      new Detours().redirect(Hook.CLASS_DEFINITION, before(define, note()));
       Raw.UNSAFE.putLong(HEAD + HAS_ALL, 1);
     } catch (UnsupportedJvm builtAnotherWay) {
       // The seeder makes do with the classes that stay loaded.

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -18,7 +20,7 @@ public final class Exclusions {
   private static final int MOST_BYTES =
       VmFlags.isOn("DontCompileHugeMethods") ? 8000 : Integer.MAX_VALUE;
 
-  private static final long RELEASE = Libjvm.symbol("_ZN15DirectivesStack7releaseEP12DirectiveSet");
+  private static final long RELEASE = Libjvm.symbol(Unexported.DIRECTIVES_STACK_RELEASE);
   private static final long IS_EXCLUDED = isExcluded();
   private static final long CONTROLS_INTRINSICS = controlsIntrinsics();
   private static final long FORBIDS_INLINING = forbidsInlining();
@@ -54,14 +56,14 @@ public final class Exclusions {
 
   /** The JVM's own flags are in the default directives too, and are part of the build. */
   private static long controlsIntrinsics() {
-    long isOff = Libjvm.symbol("_ZN12DirectiveSet21is_intrinsic_disabledE13vmIntrinsicID");
+    long isOff = Libjvm.symbol(Unexported.DIRECTIVE_SET_IS_INTRINSIC_DISABLED);
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label done = p.label();
     Word directives = directivesOf(vm);
     Word usual =
         p.call(
-            Libjvm.symbol("_ZN15DirectivesStack19getDefaultDirectiveEP16AbstractCompiler"),
+            Libjvm.symbol(Unexported.DIRECTIVES_STACK_GET_DEFAULT_DIRECTIVE),
             Word.of(VmSettings.optimizingCompiler()));
     Word id = p.variable(Word.ZERO);
     p.jumpIf(directives, Test.EQUAL, usual, done);
@@ -80,8 +82,8 @@ public final class Exclusions {
   }
 
   private static long forbidsInlining() {
-    long byCommand = Libjvm.symbol("_ZN14CompilerOracle17should_not_inlineERK12methodHandle");
-    long byDirective = Libjvm.symbol("_ZN13InlineMatcher5matchERK12methodHandlei");
+    long byCommand = Libjvm.symbol(Unexported.COMPILER_ORACLE_SHOULD_NOT_INLINE);
+    long byDirective = Libjvm.symbol(Unexported.INLINE_MATCHER_MATCH);
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label done = p.label();
@@ -105,8 +107,7 @@ public final class Exclusions {
   /** Those for compiling the procedure's first method. They must be released. */
   private static Word directivesOf(VmProcedure vm) {
     return vm.code.call(
-        Libjvm.symbol(
-            "_ZN15DirectivesStack20getMatchingDirectiveERK12methodHandleP16AbstractCompiler"),
+        Libjvm.symbol(Unexported.DIRECTIVES_STACK_GET_MATCHING_DIRECTIVE),
         vm.handleOf(vm.a),
         Word.of(VmSettings.optimizingCompiler()));
   }

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Jdk {
   private static final long LINK = link();
 
-  private static final long AGENTS = Libjvm.symbol("_ZN12JvmtiEnvBase17_head_environmentE");
+  private static final long AGENTS = Libjvm.symbol(Unexported.JVMTI_ENV_BASE_HEAD_ENVIRONMENT);
 
   private Jdk() {}
 
@@ -85,7 +87,7 @@ public final class Jdk {
 
   private static long link() {
     VmProcedure vm = new VmProcedure();
-    vm.code.call(Libjvm.symbol("_ZN13InstanceKlass10link_classEP10JavaThread"), vm.a, vm.thread);
+    vm.code.call(Libjvm.symbol(Unexported.INSTANCE_KLASS_LINK_CLASS), vm.a, vm.thread);
     vm.clearException();
     return vm.finish();
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -23,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Loaders {
   private static final long DATA =
-      Raw.i4(Libjvm.symbol("_ZN21java_lang_ClassLoader19_loader_data_offsetE"));
+      Raw.i4(Libjvm.symbol(Unexported.CLASS_LOADER_LOADER_DATA_OFFSET));
 
   /** {@code ClassLoaderData::holder}, which also marks the loader as in use. */
-  static final long KEEP_ALIVE = Libjvm.symbol("_ZNK15ClassLoaderData6holderEv");
+  static final long KEEP_ALIVE = Libjvm.symbol(Unexported.CLASS_LOADER_DATA_HOLDER);
 
   private static final long HEAD = VmTables.offset("ClassLoaderDataGraph::_head");
   private static final long NEXT = VmTables.offset("ClassLoaderData::_next");

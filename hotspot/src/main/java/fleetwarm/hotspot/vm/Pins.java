@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -52,7 +53,7 @@ final class Pins {
     p.jumpIf(p.load(Word.of(Vm.REDEFINITIONS), 0), Test.UNEQUAL, vm.b, stale);
     Word klass = p.load(p.load(vm.one, 0), VmClass.KLASS);
     p.call(
-        Libjvm.symbol("_ZN18constantPoolHandleC1ERKS_"),
+        Libjvm.symbol(Unexported.CONSTANT_POOL_HANDLE_NEW),
         vm.a,
         vm.handleOf(p.load(klass, VmClass.POOL)));
     vm.give(p.load(klass, VmClass.METHODS));
@@ -67,7 +68,7 @@ final class Pins {
     Label loop = p.here();
     vm.giveIfZero(p.subtract(vm.b, vm.a), Word.ZERO);
     p.set(vm.b, p.add(vm.b, -HANDLE));
-    p.call(Libjvm.symbol("_ZN18constantPoolHandleD1Ev"), vm.b);
+    p.call(Libjvm.symbol(Unexported.CONSTANT_POOL_HANDLE_END), vm.b);
     p.jump(loop);
     return vm.finish();
   }

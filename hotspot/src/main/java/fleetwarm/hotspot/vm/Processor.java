@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -29,7 +30,7 @@ public final class Processor {
   }
 
   public static String namesOf(long set) {
-    long names = Libjvm.symbol("_ZN10VM_Version15_features_namesE");
+    long names = Libjvm.symbol(Unexported.VM_VERSION_FEATURES_NAMES);
     StringBuilder text = new StringBuilder();
     for (long rest = set; rest != 0; rest &= rest - 1) {
       text.append(' ')

@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -21,12 +24,6 @@ public final class Suspension {
 
   /** Some tens of milliseconds. */
   private static final int MOST_SPINS = 10_000_000;
-
-  private static final String HOLDS_LOCK =
-      "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
-
-  public static final String TAKE_LIST = "_ZN17ThreadsListHandleC1EP6Thread";
-  public static final String RELEASE_LIST = "_ZN17ThreadsListHandleD1Ev";
 
   private static final long SUSPEND = suspend();
 
@@ -50,8 +47,7 @@ public final class Suspension {
   public static void keepExitFromWaiting() {
     Procedure nothing = new Procedure();
     nothing.give(Word.ZERO);
-    long wait = Libjvm.symbol("_ZN17ThreadsSMRSupport24wait_until_not_protectedEP10JavaThread");
-    new Detours().redirectIn(wait, nothing.finish(), "_ZN7Threads10destroy_vmEv");
+    new Detours().redirect(Hook.LAST_THREAD, nothing.finish());
   }
 
   private static long suspend() {
@@ -61,25 +57,30 @@ public final class Suspension {
     Word ran = p.variable(Word.ZERO);
     Word list = p.buffer(LIST_BYTES);
     Word found = p.buffer(Long.BYTES);
-    p.call(Libjvm.symbol(TAKE_LIST), list, vm.thread);
+    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_NEW), list, vm.thread);
     Word lives =
         p.call(
-            Libjvm.symbol(
-                "_ZN17ThreadsListHandle32cv_internal_thread_to_JavaThreadEP8_jobjectPP10JavaThreadPP7oopDesc"),
+            Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_CV_INTERNAL_THREAD_TO_JAVA_THREAD),
             list,
             vm.one,
             found,
             Word.ZERO);
     p.jumpIfZero(p.low(lives, 1), done);
     Word target = p.load(found, 0);
-    Word ordinary = Word.of(Libjvm.symbol("_ZTV10JavaThread") + 2 * Long.BYTES);
+    Word ordinary = Word.of(Libjvm.symbol(Unexported.JAVA_THREAD_VTABLE) + 2 * Long.BYTES);
     p.jumpIf(target, Test.EQUAL, vm.thread, done);
     p.jumpIf(p.load(target, 0), Test.UNEQUAL, ordinary, done);
     int regions = criticalRegions();
     Word spins = p.variable(Word.of(MOST_SPINS));
     Label again = p.here();
     p.set(ran, p.or(ran, p.low(p.call(method("12java_suspend"), target, Word.ZERO), 1)));
-    Word holds = p.low(p.call(Libjvm.symbol(HOLDS_LOCK), target, vm.other), 1);
+    Word holds =
+        p.low(
+            p.call(
+                Libjvm.symbol(Unexported.OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK),
+                target,
+                vm.other),
+            1);
     p.jumpIfZero(p.or(holds, p.load(target, regions, 4)), done);
     p.call(method("11java_resume"), target, Word.ZERO);
     p.set(ran, Word.ONE);
@@ -96,7 +97,7 @@ public final class Suspension {
     VmProcedure.enterVm(p, vm.thread);
     p.jump(again);
     p.mark(done);
-    p.call(Libjvm.symbol(RELEASE_LIST), list);
+    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), list);
     vm.give(ran);
     return vm.finish();
   }
@@ -113,7 +114,7 @@ public final class Suspension {
 
   /** Where a thread counts them. The serial collector's function starts by reading that. */
   private static int criticalRegions() {
-    long pin = Libjvm.symbol("_ZN10SerialHeap10pin_objectEP10JavaThreadP7oopDesc");
+    long pin = Libjvm.symbol(Unexported.SERIAL_HEAP_PIN_OBJECT);
     for (long at = pin; at < pin + 2 * Long.BYTES; at++) {
       if (Raw.u2(at) == LOAD_FIELD && Raw.i4(at + 2) < Unpublished.THREAD_BYTES) {
         return Raw.i4(at + 2);

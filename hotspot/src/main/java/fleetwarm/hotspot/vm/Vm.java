@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import java.util.List;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Vm {
   /** Where the VM counts redefinitions. */
-  public static final long REDEFINITIONS = Libjvm.symbol("_ZN11JvmtiExport19_redefinition_countE");
+  public static final long REDEFINITIONS =
+      Libjvm.symbol(Unexported.JVMTI_EXPORT_REDEFINITION_COUNT);
 
   public final Loaders loaders;
   private final long redefinitions = Raw.UNSAFE.getLongVolatile(null, REDEFINITIONS);

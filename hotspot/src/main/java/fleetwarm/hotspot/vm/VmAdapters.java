@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
@@ -31,8 +32,7 @@ public final class VmAdapters {
     VmProcedure vm = new VmProcedure();
     Word method =
         vm.code.call(
-            Libjvm.symbol(
-                "_ZN16SystemDictionary28find_method_handle_intrinsicE13vmIntrinsicIDP6SymbolP10JavaThread"),
+            Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_METHOD_HANDLE_INTRINSIC),
             vm.a,
             vm.b,
             vm.thread);

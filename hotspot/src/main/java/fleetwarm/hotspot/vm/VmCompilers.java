@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -9,12 +11,10 @@ import fleetwarm.hotspot.machine.Raw;
 /** Asks the JVM's own compilers for code. */
 public final class VmCompilers {
   /** Where the VM has the addresses of C1 and C2. */
-  private static final long COMPILERS = Libjvm.symbol("_ZN13CompileBroker10_compilersE");
+  private static final long COMPILERS = Libjvm.symbol(Unexported.COMPILE_BROKER_COMPILERS);
 
   /** {@code CompileBroker::compile_method(method, bci, level, count, reason, thread)}. */
-  public static final long REQUEST =
-      Libjvm.symbol(
-          "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread");
+  public static final long REQUEST = Libjvm.symbol(Unexported.COMPILE_BROKER_COMPILE_METHOD);
 
   private static final int FIRST_OF_C2 = 4;
   private static final long COMPILE = compileProcedure();

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import java.lang.invoke.MethodHandle;
@@ -17,7 +18,7 @@ public final class VmHandles {
   private static final long ENTRY = offset("LambdaForm", "vmentry");
   private static final long RESOLVED = offset("MemberName", "method");
   private static final long TARGET =
-      Raw.i4(Libjvm.symbol("_ZN35java_lang_invoke_ResolvedMethodName16_vmtarget_offsetE"));
+      Raw.i4(Libjvm.symbol(Unexported.RESOLVED_METHOD_NAME_VMTARGET_OFFSET));
   private static final Class<?> CONSTRUCTOR = Jdk.type(PACKAGE + "DirectMethodHandle$Constructor");
   private static final long CONSTRUCTED = offset("DirectMethodHandle$Constructor", "instanceClass");
   private static final Class<?> CONSTANT = Jdk.type(PACKAGE + "BoundMethodHandle$Species_L");

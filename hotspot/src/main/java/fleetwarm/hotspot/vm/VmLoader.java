@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -26,14 +27,11 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
   private static final long CLASSES = Raw.UNSAFE.objectFieldOffset(ClassLoader.class, "classes");
 
   /** {@code SystemDictionary::find_instance_klass(thread, name, loader)}. */
-  public static final long FIND =
-      Libjvm.symbol("_ZN16SystemDictionary19find_instance_klassEP6ThreadP6Symbol6Handle");
+  public static final long FIND = Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS);
 
   private static final long ASKED = lookUp(FIND);
   private static final long BOUND =
-      lookUp(
-          Libjvm.symbol(
-              "_ZN16SystemDictionary40find_constrained_instance_or_array_klassEP6ThreadP6Symbol6Handle"));
+      lookUp(Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_CONSTRAINED_INSTANCE_OR_ARRAY_KLASS));
 
   /** What it is called in every process. */
   public final String label;
@@ -169,11 +167,10 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Word text = p.add(p.load(vm.other, 0), Raw.BYTES);
-    Word name =
-        p.call(Libjvm.symbol("_ZN11SymbolTable11lookup_onlyEPKciRj"), text, vm.a, p.buffer(4));
+    Word name = p.call(Libjvm.symbol(Unexported.SYMBOL_TABLE_LOOKUP_ONLY), text, vm.a, p.buffer(4));
     vm.giveIfZero(name, Word.ZERO);
     Word klass = p.call(find, vm.thread, name, vm.one);
-    p.call(Libjvm.symbol("_ZN6Symbol18decrement_refcountEv"), name);
+    p.call(Libjvm.symbol(Unexported.SYMBOL_DECREMENT_REFCOUNT), name);
     vm.give(klass);
     return vm.finish();
   }

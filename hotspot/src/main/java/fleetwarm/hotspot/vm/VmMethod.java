@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -157,7 +158,7 @@ public final class VmMethod {
 
   private static long methodId() {
     VmProcedure vm = new VmProcedure();
-    vm.give(vm.code.call(Libjvm.symbol("_ZN6Method10jmethod_idEv"), vm.a));
+    vm.give(vm.code.call(Libjvm.symbol(Unexported.METHOD_JMETHOD_ID), vm.a));
     return vm.finish();
   }
 

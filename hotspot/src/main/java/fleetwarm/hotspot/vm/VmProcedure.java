@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -19,20 +21,19 @@ public final class VmProcedure {
   private static final long EXCEPTION = VmTables.offset("ThreadShadow::_pending_exception");
   private static final Word IN_VM = Word.of(VmTables.constant("_thread_in_vm"));
   private static final Word IN_NATIVE = Word.of(VmTables.constant("_thread_in_native"));
-  private static final long SAFEPOINT =
-      Libjvm.symbol("_ZN18SafepointMechanism7processEP10JavaThreadbb");
+  private static final long SAFEPOINT = Libjvm.symbol(Unexported.SAFEPOINT_MECHANISM_PROCESS);
   private static final long SPECIAL =
-      Libjvm.symbol("_ZN10JavaThread37handle_special_runtime_exit_conditionEv");
-  private static final long MARK_HANDLES = Libjvm.symbol("_ZN10HandleMark10initializeEP6Thread");
-  private static final long FREE_HANDLES = Libjvm.symbol("_ZN10HandleMarkD1Ev");
-  private static final long RESIZE_ARENA = Libjvm.symbol("_ZN5Arena17set_size_in_bytesEm");
-  private static final long FREE_CHUNKS = Libjvm.symbol("_ZN5Chunk9next_chopEPS_");
+      Libjvm.symbol(Unexported.JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION);
+  private static final long MARK_HANDLES = Libjvm.symbol(Unexported.HANDLE_MARK_INITIALIZE);
+  private static final long FREE_HANDLES = Libjvm.symbol(Unexported.HANDLE_MARK_END);
+  private static final long RESIZE_ARENA = Libjvm.symbol(Unexported.ARENA_SET_SIZE_IN_BYTES);
+  private static final long FREE_CHUNKS = Libjvm.symbol(Unexported.CHUNK_NEXT_CHOP);
   private static final int[] ARENA_STATE = {
     Unpublished.ARENA_SIZE, Unpublished.ARENA_CHUNK, Unpublished.ARENA_TOP, Unpublished.ARENA_END
   };
 
   /** {@code JNIHandles::make_local}, of an object's address. */
-  public static final long MAKE_HANDLE = Libjvm.symbol("_ZN10JNIHandles10make_localEP7oopDesc");
+  public static final long MAKE_HANDLE = Libjvm.symbol(Unexported.JNI_HANDLES_MAKE_LOCAL);
 
   public final Procedure code = new Procedure();
   public final Word thread = code.add(code.argument(0), -ENVIRONMENT);

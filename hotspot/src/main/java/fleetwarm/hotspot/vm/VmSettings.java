@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
@@ -75,7 +76,7 @@ public final class VmSettings {
   /** Why this JVM can neither take nor give shared code, or null. Call it before all else here. */
   public static @Nullable String obstacle() {
     try {
-      Unpublished.check();
+      Conformance.checkLayouts();
       for (long ability : debuggingAbilities()) {
         if (Raw.u1(ability) != 0) {
           return "a debugger or agent may look into frames, which shared code does not allow";
@@ -142,8 +143,8 @@ public final class VmSettings {
 
   /** The address of C2, or 0. */
   public static long optimizingCompiler() {
-    long compiler = Raw.word(Libjvm.symbol("_ZN13CompileBroker10_compilersE") + Long.BYTES);
-    long ofC2 = Libjvm.symbol("_ZTV10C2Compiler") + 2 * Long.BYTES;
+    long compiler = Raw.word(Libjvm.symbol(Unexported.COMPILE_BROKER_COMPILERS) + Long.BYTES);
+    long ofC2 = Libjvm.symbol(Unexported.C2_COMPILER_VTABLE) + 2 * Long.BYTES;
     return compiler != 0 && Raw.word(compiler) == ofC2 ? compiler : 0;
   }
 

@@ -1,12 +1,14 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import org.jspecify.annotations.Nullable;
 
 /** The list of the routines that the VM has generated for compiled code to call. It only grows. */
 public final class VmStubs {
-  private static final long LIST = Libjvm.symbol("_ZN12StubCodeDesc5_listE");
+  private static final long LIST = Libjvm.symbol(Unexported.STUB_CODE_DESC_LIST);
 
   /** Its name is the address of a string in the JVM's library. */
   public record Stub(long name, long begin, long end) {}

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.codec.MalformedException;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -96,13 +97,9 @@ public final class VmSymbol {
   private static long intern() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
-    Word copy =
-        p.call(
-            Libjvm.symbol("_Z23resource_allocate_bytesmN17AllocFailStrategy13AllocFailEnumE"),
-            vm.a,
-            Word.ZERO);
+    Word copy = p.call(Libjvm.symbol(Unexported.RESOURCE_ALLOCATE_BYTES), vm.a, Word.ZERO);
     p.call(Native.function("memcpy"), copy, p.add(p.load(vm.one, 0), Raw.BYTES), vm.a);
-    vm.give(p.call(Libjvm.symbol("_ZN11SymbolTable10new_symbolEPKci"), copy, vm.a));
+    vm.give(p.call(Libjvm.symbol(Unexported.SYMBOL_TABLE_NEW_SYMBOL), copy, vm.a));
     return vm.finish();
   }
 }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.wire;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
@@ -44,14 +45,14 @@ final class CryptoStubs {
   private final long callCounterStub;
 
   CryptoStubs() {
-    long generated = Libjvm.symbol("_ZN12StubRoutines20_compiler_stubs_codeE");
+    long generated = Libjvm.symbol(Unexported.STUB_ROUTINES_COMPILER_STUBS_CODE);
     long startNs = System.nanoTime();
     while (Raw.word(generated) == 0 && System.nanoTime() - startNs < WAIT_NS) {
       LockSupport.parkNanos(PAUSE_NS);
     }
-    counterMode = Raw.word(Libjvm.symbol("_ZN12StubRoutines21_counterMode_AESCryptE"));
-    ghash = Raw.word(Libjvm.symbol("_ZN12StubRoutines20_ghash_processBlocksE"));
-    sha256 = Raw.word(Libjvm.symbol("_ZN12StubRoutines22_sha256_implCompressMBE"));
+    counterMode = Raw.word(Libjvm.symbol(Unexported.STUB_ROUTINES_COUNTER_MODE_AES_CRYPT));
+    ghash = Raw.word(Libjvm.symbol(Unexported.STUB_ROUTINES_GHASH_PROCESS_BLOCKS));
+    sha256 = Raw.word(Libjvm.symbol(Unexported.STUB_ROUTINES_SHA256_IMPL_COMPRESS_MB));
     callCounterStub = Native.place(CALL_COUNTER_STUB);
   }
 
