@@ -128,7 +128,7 @@ final class Privacy {
           : shownIf(value instanceof Class || isHandle(value));
     }
     return read.isReference()
-        ? statics.ofReference(field, value)
+        ? statics.ofReference(field, value, read.value() != null && !read.value().reads.isEmpty())
         : statics.ofNumber(field, read.bits());
   }
 

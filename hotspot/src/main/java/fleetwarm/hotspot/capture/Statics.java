@@ -31,7 +31,8 @@ final class Statics {
         Level.VALUE);
   }
 
-  Level ofReference(VmField field, @Nullable Object value) {
+  /** Code that calls through a handle shows by its branches that there was one. */
+  Level ofReference(VmField field, @Nullable Object value, boolean isCalled) {
     if (value == null) {
       return Level.PRIVATE;
     }
@@ -40,7 +41,7 @@ final class Statics {
     if (clean != null) {
       return ifTrusted(field, CleanValues.hasObject(clean, value), Level.VALUE);
     }
-    if (publicity.isEnumConstant(holder, field.name(), value) || isMeans(field, value)) {
+    if (publicity.isEnumConstant(holder, field.name(), value) || isMeans(field, value, isCalled)) {
       return ifTrusted(field, true, Level.VALUE);
     }
     return ifTrusted(field, makingOf(field).fixesShapeOf(value), Level.SHAPE);
@@ -69,29 +70,24 @@ final class Statics {
         : null;
   }
 
-  /** A library may read a setting by a class and a name, so it must have asked for a layout. */
   private boolean isOffset(VmField field, long number) {
-    Making making = makingOf(field);
-    return (Origins.isOfTheJdk(field.holder.mirror())
-            || making.call().endsWith("Offset")
-            || making.call().endsWith("IndexScale"))
-        && layouts.agreesWithStatic(field, making, number);
+    return layouts.agreesWithStatic(field, makingOf(field), number);
   }
 
   /** The objects through which code reaches members and memory, and the JDK its other packages. */
-  private boolean isMeans(VmField field, Object value) {
+  private boolean isMeans(VmField field, Object value, boolean isCalled) {
     Class<?> holder = field.holder.mirror();
     if (!Origins.isOfTheJdk(value.getClass())) {
       return false;
     }
     String kind = value.getClass().getName();
-    if (kind.endsWith(".misc.Unsafe")) {
-      return field.descriptor().endsWith("/misc/Unsafe;");
-    }
     if (!Origins.isOfTheJdk(holder)) {
-      return isAccessor(value) && layouts.reachesWhatIsNamed(value, makingOf(field));
+      return isAccessor(value)
+          && (isCalled || !makingOf(field).mayBeNull())
+          && layouts.reachesWhatIsNamed(value, makingOf(field));
     }
     return isAccessor(value)
+        || (kind.endsWith(".misc.Unsafe") && field.descriptor().endsWith("/misc/Unsafe;"))
         || value instanceof MethodType
         || kind.equals("jdk.internal.misc.ScopedMemoryAccess")
         || (field.descriptor().startsWith("Ljdk/internal/access/") && !value.getClass().isArray())

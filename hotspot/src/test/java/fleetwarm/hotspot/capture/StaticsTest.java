@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,7 +69,50 @@ class StaticsTest {
     static final long OFFSET = Raw.UNSAFE.objectFieldOffset(Library.class, "first");
     static final long OTHER_OFFSET = Raw.UNSAFE.objectFieldOffset(Library.class, "second");
     static final long BASE = Raw.UNSAFE.arrayBaseOffset(Object[].class);
+    static final long PASSED_ON = offsetOf(Library.class, "first");
     static final long LIKE_AN_OFFSET = read(Library.class, "first");
+    static final long OFFSET_IF_SET = SETTING ? -1 : offsetOf(Library.class, "first");
+    static final long COPIED_OFFSET = OFFSET;
+    static final VarHandle DEFAULT_INSIDE = findUsual(Library.class, "first");
+    static final VarHandle REPLACED_INSIDE = findUnlessSet(Library.class, "first");
+    static final VarHandle REPLACED_IN_A_BLOCK = findAfterFailure(Library.class, "first");
+    static final VarHandle EXACT_IF_SET = exactIfSet(find(Library.class, "first"));
+    static final MethodHandle PICKED_CLASS = findInOne(StrictMath.class, Math.class, "abs");
+    static final MethodType CHOSEN_TYPE =
+        SETTING
+            ? MethodType.methodType(long.class, long.class)
+            : MethodType.methodType(int.class, int.class);
+    static final Class<?>[] PARAMETERS = {int.class};
+    static final ByteOrder NATIVE_ORDER = ByteOrder.nativeOrder();
+    static final ByteOrder NATIVE_IF_SET = pick(ByteOrder.BIG_ENDIAN, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle NATIVE_VIEW =
+        MethodHandles.byteArrayViewVarHandle(int[].class, NATIVE_ORDER);
+    static final VarHandle NATIVE_VIEW_IF_SET =
+        MethodHandles.byteArrayViewVarHandle(int[].class, NATIVE_IF_SET);
+    static String variable = "first";
+    static final VarHandle BY_VARIABLE = find(Library.class, variable);
+    static final MethodHandle REFLECTED;
+    static final MethodHandle CHOSEN_OVERLOAD;
+    static final MethodHandle CHOSEN_PARAMETER;
+    static final MethodHandle SHARED_PARAMETERS;
+    static final VarHandle THROUGH_A_HANDLE;
+
+    static {
+      try {
+        MethodHandles.Lookup lookup = MethodHandles.lookup();
+        REFLECTED = lookup.unreflect(Math.class.getDeclaredMethod("max", int.class, int.class));
+        CHOSEN_OVERLOAD = lookup.findStatic(Math.class, "abs", CHOSEN_TYPE);
+        CHOSEN_PARAMETER =
+            lookup.unreflect(Math.class.getDeclaredMethod("abs", SETTING ? long.class : int.class));
+        SHARED_PARAMETERS = lookup.unreflect(Math.class.getDeclaredMethod("abs", PARAMETERS));
+        MethodType type = MethodType.methodType(VarHandle.class, Class.class, ByteOrder.class);
+        MethodHandle maker = lookup.findStatic(MethodHandles.class, "byteArrayViewVarHandle", type);
+        THROUGH_A_HANDLE = (VarHandle) maker.invokeExact(long[].class, ByteOrder.BIG_ENDIAN);
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
     static final int[] TABLE = new int[1000];
     static final char[] DIGITS = "0123".toCharArray();
     static final Side[] SIDES = Side.values();
@@ -109,7 +153,39 @@ class StaticsTest {
       return find(type, pick(one, other));
     }
 
+    static VarHandle findUsual(Class<?> type, String usual) {
+      return find(type, System.getProperty("absent", usual));
+    }
+
+    static VarHandle findUnlessSet(Class<?> type, String name) {
+      if (!SETTING) {
+        name = "second";
+      }
+      return find(type, name);
+    }
+
+    static VarHandle findAfterFailure(Class<?> type, String name) {
+      try {
+        name = System.getProperty("absent", name);
+        throw new IllegalStateException();
+      } catch (IllegalStateException e) {
+        return find(type, name);
+      }
+    }
+
+    static VarHandle exactIfSet(VarHandle handle) {
+      return SETTING ? handle.withInvokeExactBehavior() : handle;
+    }
+
+    static MethodHandle findInOne(Class<?> one, Class<?> other, String name) {
+      return findMethod(SETTING ? one : other, name);
+    }
+
     static long read(Class<?> owner, String name) {
+      return Long.getLong(owner.getName() + name, offsetOf(owner, name));
+    }
+
+    static long offsetOf(Class<?> owner, String name) {
       return Raw.UNSAFE.objectFieldOffset(owner, name);
     }
 
@@ -149,6 +225,11 @@ class StaticsTest {
     "METHOD, VALUE, OTHER_METHOD",
     "OFFSET, VALUE, OTHER_OFFSET",
     "BASE, VALUE, OFFSET",
+    "PASSED_ON, VALUE, OTHER_OFFSET",
+    "COPIED_OFFSET, VALUE, OTHER_OFFSET",
+    "NATIVE_VIEW, VALUE, VIEW",
+    "REFLECTED, VALUE, METHOD",
+    "THROUGH_A_HANDLE, VALUE, VIEW",
     "TABLE, SHAPE, SIZED",
     "DIGITS, SHAPE, TABLE",
     "SIDES, SHAPE, TABLE",
@@ -175,6 +256,17 @@ class StaticsTest {
         "PICKED_ORDER",
         "BOUND",
         "LIKE_AN_OFFSET",
+        "OFFSET_IF_SET",
+        "DEFAULT_INSIDE",
+        "REPLACED_INSIDE",
+        "REPLACED_IN_A_BLOCK",
+        "EXACT_IF_SET",
+        "PICKED_CLASS",
+        "NATIVE_VIEW_IF_SET",
+        "BY_VARIABLE",
+        "CHOSEN_OVERLOAD",
+        "CHOSEN_PARAMETER",
+        "SHARED_PARAMETERS",
         "SIZED",
         "IF_SET",
         "PICKED",
@@ -185,11 +277,17 @@ class StaticsTest {
     assertThat(levelOf(name, name)).isEqualTo(Level.PRIVATE);
   }
 
+  @Test
+  void handleThatMayBeNull_isPrivate_inCodeThatDoesNotCallIt() {
+    VmField field = vm.classOf(Library.class).field("IF_OFFERED");
+    assertThat(statics.ofReference(field, Library.IF_OFFERED, false)).isEqualTo(Level.PRIVATE);
+  }
+
   private Level levelOf(String name, String withValueOf) {
     VmField field = vm.classOf(Library.class).field(name);
     Object value = vm.classOf(Library.class).field(withValueOf).read(Library.class);
     return value instanceof VmField.Bits bits
         ? statics.ofNumber(field, bits.value())
-        : statics.ofReference(field, value);
+        : statics.ofReference(field, value, true);
   }
 }
