@@ -4,13 +4,11 @@ import static fleetwarm.lab.measure.Figures.format;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.Gson;
-import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Curve;
 import fleetwarm.lab.measure.Outcome;
 import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.measure.Threads;
 import fleetwarm.lab.measure.Timeline;
-import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
@@ -32,7 +30,7 @@ import java.util.stream.Collectors;
  *     starting the JVM, loading and linking classes, page faults
  * @param collector likewise beyond its steady need
  */
-record Floor(double vmAndKernel, double collector, double installs) {
+public record Floor(double vmAndKernel, double collector, double installs) {
   /** Assumed, for copying and registering one method's code. */
   private static final double INSTALL_S = 40e-6;
 
@@ -47,13 +45,12 @@ record Floor(double vmAndKernel, double collector, double installs) {
     int late;
   }
 
-  static Floor measure(Entrant warm, Workspace workspace, Cores cores, Patience patience)
+  public static Floor measure(Entrant warm, Scratch scratch, Lane lane, Patience patience)
       throws IOException, InterruptedException {
-    Scratch scratch = workspace.scratch();
-    Lane lane = new Lane(workspace, cores);
     Path samples = scratch.newFile(".perf");
     Path log = scratch.newFile(".log");
-    String list = cores.numbers().stream().map(String::valueOf).collect(Collectors.joining(","));
+    String list =
+        lane.cores().numbers().stream().map(String::valueOf).collect(Collectors.joining(","));
     var record =
         new ProcessBuilder("perf", "record", "--no-buildid", "-e", "cpu-clock", "-k", "monotonic");
     record.command().addAll(List.of("-F", "" + SAMPLES_A_SECOND, "-C", list, "-o", "" + samples));
@@ -118,8 +115,12 @@ record Floor(double vmAndKernel, double collector, double installs) {
     Files.writeString(file, new Gson().toJson(this));
   }
 
+  public double seconds() {
+    return vmAndKernel + collector + installs;
+  }
+
   String beside(Column warm) {
-    double floor = vmAndKernel + collector + installs;
+    double floor = seconds();
     return "%s floor: %s s (VM and kernel %s, collector %s, installs %s); it loses %s times that, or %s by its own speed"
         .formatted(
             warm.name(),

@@ -138,7 +138,11 @@ final class JavaBenchCommand implements Callable<Integer> {
     for (Map.Entry<Entrant, Path> kept : floors.entrySet()) {
       Entrant warm = kept.getKey();
       if (floor) {
-        Floor.measure(warm, workspace, lane, options.atLeast(options.seconds))
+        Floor.measure(
+                warm,
+                workspace.scratch(),
+                new Lane(workspace, lane),
+                options.atLeast(options.seconds))
             .write(kept.getValue());
       }
       for (Column column : columns) {

@@ -32,6 +32,10 @@ public final class Lane {
     this.gauge = gauge;
   }
 
+  Cores cores() {
+    return cores;
+  }
+
   Settled start(Entrant entrant, Patience patience) throws IOException, InterruptedException {
     return start(entrant, patience, null);
   }

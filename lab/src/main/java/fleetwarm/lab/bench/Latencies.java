@@ -25,7 +25,8 @@ final class Latencies {
 
   @Option(
       names = "--latency",
-      description = "Instead, time the requests of the first minutes at a fixed rate, with wrk.")
+      description =
+          "Instead, time the requests of the first minutes at a fixed rate. HTTP needs wrk.")
   boolean wanted;
 
   @Option(names = "--latency-seconds", description = "For so long, from when the service listens.")

@@ -166,6 +166,10 @@ public final class CompareCommand implements Callable<Integer> {
     if (effort.timePlain && variants.stream().anyMatch(Variant::hasAot)) {
       all.add(new Background<>("rival", () -> attempt(tally, Tally.TWINS, heat::runRival)));
     }
+    for (int i = 0; effort.latencyPercent > 0 && i < effort.twins; i++) {
+      all.add(
+          new Background<>("latency", () -> attempt(tally, Tally.TWINS, heat::timePlainRequests)));
+    }
     return new Background<>(
         "heat",
         () -> {
@@ -193,8 +197,8 @@ public final class CompareCommand implements Callable<Integer> {
     for (Entry entry : entries) {
       isWhole &= entry.work().endsBy(deadlineNs);
     }
-    var board = new Scoreboard();
-    entries.forEach(entry -> board.add(entry.tally(), entry.variants(), effort.timePlain));
+    var board = new Scoreboard(effort);
+    entries.forEach(entry -> board.add(entry.tally(), entry.variants()));
     System.out.print(board);
     System.out.println(jvms.pages() + (isWhole ? "" : " Not all runs ended within the time."));
     return isWhole && entries.stream().allMatch(entry -> entry.tally().failed().isEmpty()) ? 0 : 1;

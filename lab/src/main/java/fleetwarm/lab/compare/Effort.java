@@ -25,6 +25,22 @@ final class Effort {
               + " cache. Otherwise a twin's compilers get more cores, which is much faster.")
   boolean timePlain;
 
+  @Option(
+      names = "--floor",
+      description = "Work out the floor from one more start for each seeder, with perf.")
+  boolean floor;
+
+  @Option(
+      names = "--latency",
+      paramLabel = "PERCENT",
+      description =
+          "Time the requests of one more start for each seeder and twin, at a fixed rate of so much"
+              + " of plain java's full speed. HTTP needs wrk.")
+  double latencyPercent;
+
+  @Option(names = "--latency-seconds", description = "For so long, from when it is ready.")
+  double latencySeconds = 60;
+
   @Option(names = "--seconds", description = "The least length of a run.")
   double seconds = 25;
 
@@ -38,6 +54,9 @@ final class Effort {
     if (seeders < 1 || starts < 1 || twins < 1 || coresPerSeeder < 1 || pairSeconds <= 0) {
       throw new LabException(
           "--seeders, --starts, --twins, --cores-per-seeder and --pair-seconds must be more than 0");
+    }
+    if (!(latencyPercent >= 0 && latencyPercent <= 100 && latencySeconds >= 1)) {
+      throw new LabException("--latency must be from 0 to 100, and --latency-seconds 1 or more");
     }
     if (seconds < 2 || mostSeconds < seconds) {
       throw new LabException("--seconds must be from 2 to --most-seconds");

@@ -3,23 +3,28 @@ package fleetwarm.lab.compare;
 import static fleetwarm.lab.measure.Figures.format;
 
 import fleetwarm.lab.bench.Entrant;
+import fleetwarm.lab.bench.Floor;
 import fleetwarm.lab.bench.Judged;
 import fleetwarm.lab.bench.Lane;
 import fleetwarm.lab.bench.Timed;
 import fleetwarm.lab.measure.CorePool;
 import fleetwarm.lab.measure.Cores;
+import fleetwarm.lab.measure.Figures;
 import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
+import fleetwarm.lab.measure.Timetable;
 import fleetwarm.lab.stock.AotCache;
 import fleetwarm.lab.stock.Checked;
 import fleetwarm.lab.stock.Jvm;
 import fleetwarm.lab.stock.Notebook;
+import fleetwarm.lab.stock.Work;
 import fleetwarm.lab.support.Background;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -107,6 +112,15 @@ final class Heat {
               Entrant.Kind.WARM,
               cores -> variant.start(jvm.on(cores.pinToAll()), work, node.get(0).cache(), aot));
       time(entrant, STARTING, effort.starts, tally.addSeeder(variant.name(), seeder));
+      if (effort.floor) {
+        findFloor(variant.name(), entrant);
+      }
+      if (effort.latencyPercent > 0) {
+        Work paced = work.on(timetable());
+        timeRequests(
+            variant.name(),
+            cores -> variant.start(jvm.on(cores.pinToAll()), paced, node.get(0).cache(), aot));
+      }
     } finally {
       for (Nodes started : node) {
         started.killAll();
@@ -130,11 +144,49 @@ final class Heat {
     time(entrant, PREPARING, effort.twins, tally.rivals());
   }
 
+  void timePlainRequests() throws IOException, InterruptedException {
+    Work paced = timed.on(timetable());
+    timeRequests(Tally.TWINS, cores -> jvm.on(cores.pinToAll()).plain(paced));
+  }
+
   /** Call it once all starts have ended. */
   void endTwins() throws IOException, InterruptedException {
     for (Lane.Settled twin : Background.awaitAll(twins)) {
-      tally.plain().add(end(twin, 1));
+      end(twin, 1);
     }
+  }
+
+  private void findFloor(String variant, Entrant entrant) throws IOException, InterruptedException {
+    CorePool.Task<Floor> sampling =
+        cores ->
+            Floor.measure(entrant, jvm.scratch(), venue.lanes().apply(cores), effort.patience());
+    Floor floor = venue.pool().run(STARTING, shape.cores, sampling);
+    System.err.printf("%s: %s%n", entrant.name(), floor);
+    tally.floors().add(new Tally.Reading(variant, floor.seconds()));
+  }
+
+  /** The same for all variants. It waits for the first twin. */
+  private Timetable timetable() throws IOException, InterruptedException {
+    double fullSpeed = twins.get(0).await().timeline().uncorrected().steadySpeed();
+    return new Timetable(
+        jvm.scratch(), fullSpeed * effort.latencyPercent / 100, effort.latencySeconds);
+  }
+
+  private void timeRequests(String variant, CorePool.Task<Instance> launch)
+      throws IOException, InterruptedException {
+    CorePool.Task<double[]> timing =
+        cores -> {
+          Instance instance = launch.runOn(cores);
+          double[] latenciesMs = instance.awaitLatenciesMs();
+          instance.finish().orThrow();
+          return latenciesMs;
+        };
+    double[] latenciesMs = venue.pool().run(STARTING, shape.cores, timing);
+    double p99 = Figures.percentile(Arrays.stream(latenciesMs), 0.99);
+    System.err.printf(
+        "%s %s: the p99 of %d requests was %s ms%n",
+        name, variant, latenciesMs.length, format(p99, 0));
+    tally.p99s().add(new Tally.Reading(variant, p99));
   }
 
   private synchronized List<String> prepare(Variant variant, Checked seen)
@@ -164,7 +216,11 @@ final class Heat {
                       .apply(cores.first(shape.cores))
                       .start(plain, effort.patience(), rest.numbers().isEmpty() ? null : rest);
                 });
-    tally.twins().add(twin);
+    tally
+        .plain()
+        .add(
+            new Timed(
+                twin.instance().outcome(), twin.timeline(), 1, twin.residentMb(), Double.NaN));
     return twin;
   }
 

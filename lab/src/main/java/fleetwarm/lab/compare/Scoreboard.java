@@ -6,6 +6,7 @@ import fleetwarm.lab.bench.Judged;
 import fleetwarm.lab.bench.Timed;
 import fleetwarm.lab.measure.Curve;
 import fleetwarm.lab.measure.Figures;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -13,19 +14,24 @@ import java.util.stream.Collectors;
 /** The one table of a comparison. Speeds are means, and all other figures are medians. */
 final class Scoreboard {
   private final Grid grid = new Grid();
+  private final Effort effort;
 
-  Scoreboard() {
-    grid.row("", "", "speed%", "(seeders)", "<90%", "lost s", "by own", "first s", "mem%");
+  Scoreboard(Effort effort) {
+    this.effort = effort;
+    grid.row("", "", "speed%", "(seeders)", "<90%", "lost s", "by own", "(range)", "first s");
+    grid.cells("mem%");
+    addIfWanted("x less", "floor s", "p99 ms");
     grid.cells("entries", "pack MB", "seed s");
   }
 
-  void add(Tally tally, List<Variant> variants, boolean timesPlain) {
-    double plainMb = tally.twinsResidentMb();
-    if (timesPlain && !tally.plain().isEmpty()) {
-      addCold(tally.heat(), "plain", List.copyOf(tally.plain()), plainMb);
+  void add(Tally tally, List<Variant> variants) {
+    if (effort.timePlain && !tally.plain().isEmpty()) {
+      addStarts(tally, Tally.TWINS, List.of(List.copyOf(tally.plain())));
+    } else if (effort.latencyPercent > 0) {
+      addStarts(tally, Tally.TWINS, List.of());
     }
     if (!tally.rivals().isEmpty()) {
-      addCold(tally.heat(), "plain+aot", List.copyOf(tally.rivals()), plainMb);
+      addStarts(tally, "plain+aot", List.of(List.copyOf(tally.rivals())));
     }
     for (Variant variant : variants) {
       List<Tally.Brood> broods = tally.broodsOf(variant.name());
@@ -34,46 +40,64 @@ final class Scoreboard {
       } else if (broods.isEmpty()) {
         grid.row(tally.heat(), variant.name(), "-");
       } else {
-        addWarm(tally.heat(), variant.name(), broods, plainMb);
+        addStarts(tally, variant.name(), broods.stream().map(Tally.Brood::starts).toList());
+        addSeeding(broods);
       }
     }
   }
 
-  /** A row for starts without fleetwarm. */
-  private void addCold(String heat, String name, List<Timed> starts, double plainMb) {
-    grid.row(heat, name, format(100 * speed(starts), 1), "");
-    addStarts(starts, starts.stream().map(run -> new Judged(run, speed(starts))).toList(), plainMb);
+  /** The starts of one group are judged by their mean speed. */
+  private void addStarts(Tally tally, String name, List<List<Timed>> groups) {
+    List<Timed> starts = groups.stream().flatMap(List::stream).toList();
+    List<Judged> judged = groups.stream().flatMap(group -> judge(group).stream()).toList();
+    double lost = median(judged, run -> run.start().lostSeconds());
+    ToDoubleFunction<Judged> byOwn = run -> run.startByOwnSpeed().lostSeconds();
+    DoubleSummaryStatistics range = judged.stream().mapToDouble(byOwn).summaryStatistics();
+    grid.row(
+        tally.heat(),
+        name,
+        format(100 * speed(starts), 1),
+        groups.stream()
+            .map(group -> format(100 * speed(group), 0))
+            .collect(Collectors.joining(" ", "(", ")")),
+        starts.stream().filter(run -> run.pairedShare() < Curve.ENOUGH).count()
+            + "/"
+            + starts.size(),
+        Double.isInfinite(lost) ? "inf" : format(lost, 2),
+        format(median(judged, byOwn), 2),
+        starts.isEmpty()
+            ? "()"
+            : "(%s %s)".formatted(format(range.getMin(), 1), format(range.getMax(), 1)),
+        format(median(starts, run -> run.timeline().curve().secondsToFirstAnswer()), 2),
+        format(100 * median(starts, Timed::residentMb) / tally.twinsResidentMb(), 0));
+    addIfWanted(
+        format(median(judge(tally.plain()), byOwn) / lost, 1),
+        format(Tally.median(tally.floors(), name), 2),
+        format(Tally.median(tally.p99s(), name), 0));
   }
 
-  private void addWarm(String heat, String name, List<Tally.Brood> broods, double plainMb) {
+  private void addIfWanted(String timesLess, String floor, String p99) {
+    if (effort.timePlain) {
+      grid.cells(timesLess);
+    }
+    if (effort.floor) {
+      grid.cells(floor);
+    }
+    if (effort.latencyPercent > 0) {
+      grid.cells(p99);
+    }
+  }
+
+  private void addSeeding(List<Tally.Brood> broods) {
     List<Timed> starts = broods.stream().flatMap(brood -> brood.starts().stream()).toList();
-    grid.row(heat, name, format(100 * speed(starts), 1));
-    grid.cells(
-        broods.stream()
-            .map(brood -> format(100 * speed(brood.starts()), 0))
-            .collect(Collectors.joining(" ", "(", ")")));
-    List<Judged> judged =
-        broods.stream()
-            .flatMap(
-                brood -> brood.starts().stream().map(run -> new Judged(run, speed(brood.starts()))))
-            .toList();
-    addStarts(starts, judged, plainMb);
     grid.cells(
         format(median(starts, run -> run.outcome().statistic("entries_received")), 0),
         format(median(starts, run -> run.outcome().statistic("pack_bytes")) / 1e6, 1),
         format(median(broods, brood -> brood.seeder().curve().lengthSeconds()), 0));
   }
 
-  private void addStarts(List<Timed> starts, List<Judged> judged, double plainMb) {
-    double lost = median(judged, run -> run.start().lostSeconds());
-    grid.cells(
-        starts.stream().filter(run -> run.pairedShare() < Curve.ENOUGH).count()
-            + "/"
-            + starts.size(),
-        Double.isInfinite(lost) ? "inf" : format(lost, 2),
-        format(median(judged, run -> run.startByOwnSpeed().lostSeconds()), 2),
-        format(median(starts, run -> run.timeline().curve().secondsToFirstAnswer()), 2),
-        format(100 * median(starts, Timed::residentMb) / plainMb, 0));
+  private static List<Judged> judge(List<Timed> group) {
+    return group.stream().map(run -> new Judged(run, speed(group))).toList();
   }
 
   private static double speed(List<Timed> starts) {

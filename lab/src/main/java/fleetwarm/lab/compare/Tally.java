@@ -1,6 +1,5 @@
 package fleetwarm.lab.compare;
 
-import fleetwarm.lab.bench.Lane;
 import fleetwarm.lab.bench.Timed;
 import fleetwarm.lab.measure.Figures;
 import fleetwarm.lab.measure.Outcome;
@@ -12,15 +11,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /**
  * What one heat has measured so far. Any thread may add to it.
  *
- * @param plain the twins, once they have ended
+ * @param plain the twins, once they have warmed up
+ * @param floors in seconds
+ * @param p99s of a young instance's latencies, in milliseconds
  * @param failed the variants whose figures are void
  */
 record Tally(
     String heat,
     List<Brood> broods,
-    List<Lane.Settled> twins,
     List<Timed> plain,
     List<Timed> rivals,
+    List<Reading> floors,
+    List<Reading> p99s,
     Set<String> failed) {
   /** In place of a variant: a failure of plain java voids every figure. */
   static final String TWINS = "plain java";
@@ -28,9 +30,13 @@ record Tally(
   /** A seeder, and the starts that took its code. */
   record Brood(String variant, Outcome seeder, List<Timed> starts) {}
 
+  /** A figure from a start of its own. */
+  record Reading(String variant, double value) {}
+
   Tally(String heat) {
     this(
         heat,
+        new CopyOnWriteArrayList<>(),
         new CopyOnWriteArrayList<>(),
         new CopyOnWriteArrayList<>(),
         new CopyOnWriteArrayList<>(),
@@ -53,7 +59,12 @@ record Tally(
         .toList();
   }
 
+  static double median(List<Reading> readings, String variant) {
+    return Figures.median(
+        readings.stream().filter(each -> each.variant.equals(variant)).mapToDouble(Reading::value));
+  }
+
   double twinsResidentMb() {
-    return Figures.median(twins.stream().mapToDouble(Lane.Settled::residentMb));
+    return Figures.median(plain.stream().mapToDouble(Timed::residentMb));
   }
 }

@@ -208,7 +208,8 @@ public final class Instance {
     }
   }
 
-  private Outcome outcome() throws IOException {
+  /** So far. It has statistics only once the process has ended. */
+  public Outcome outcome() throws IOException {
     String failure = load.failure();
     JsonObject statistics =
         failure == null && Files.size(statisticsFile) > 0

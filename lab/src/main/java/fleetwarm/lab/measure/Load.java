@@ -27,6 +27,11 @@ public abstract class Load {
     return new PipeLoad(requests, answers);
   }
 
+  /** The same at a fixed rate, until the timetable ends. */
+  public static Load overPipes(Script requests, Answers answers, Timetable timetable) {
+    return new TimedPipeLoad(requests, answers, timetable);
+  }
+
   /** A connection for each script. Lines are {@code METHOD PATH [JSON]} and {@code STATUS BODY}. */
   public static Load overHttp(
       String address, List<Script> requests, List<? extends Answers> answers) {

@@ -9,7 +9,7 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /** Requests on a process's standard input, and answers on its standard output. */
-final class PipeLoad extends Load {
+class PipeLoad extends Load {
   private static final int READ_BYTES = 64 * 1024;
 
   private final Feeder feeder;
@@ -77,9 +77,17 @@ final class PipeLoad extends Load {
     pipesOpen.await();
   }
 
+  /** Returns how many requests it wrote before it closed the input. */
+  long send(Process process) throws IOException, InterruptedException {
+    return feeder.feed(process.getOutputStream());
+  }
+
+  /** So many answers have just come. */
+  void hear(int answers) {}
+
   private void feed(Process process) {
     try {
-      sent = feeder.feed(process.getOutputStream());
+      sent = send(process);
     } catch (IOException e) {
       brokenPipe = e;
     } catch (InterruptedException e) {
@@ -96,7 +104,9 @@ final class PipeLoad extends Load {
         if (failure() == null) {
           answers.findWrong(piece, length).ifPresent(this::fail);
         }
-        arrivals.add(Script.countLines(piece, 0, length));
+        int lines = Script.countLines(piece, 0, length);
+        arrivals.add(lines);
+        hear(lines);
         awaitUnpaused();
       }
     } catch (IOException e) {

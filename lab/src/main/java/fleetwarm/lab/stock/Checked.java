@@ -4,7 +4,6 @@ import fleetwarm.lab.measure.Answers;
 import fleetwarm.lab.measure.Load;
 import fleetwarm.lab.measure.Timetable;
 import fleetwarm.lab.services.Script;
-import fleetwarm.lab.support.LabException;
 import java.util.List;
 
 /** A job, and what plain {@code java} answers to each of its scripts. */
@@ -17,7 +16,8 @@ public record Checked(Job job, List<Script> responses) implements Work {
   /** The same requests and answers, at a fixed rate. */
   public Work on(Timetable timetable) {
     if (!job.isServer()) {
-      throw new LabException("latency is timed only for a service over HTTP");
+      return Work.of(
+          job, address -> Load.overPipes(job.requests().get(0), answers().get(0), timetable));
     }
     return Work.of(job, address -> Load.onTimetable(address, job.requests(), answers(), timetable));
   }

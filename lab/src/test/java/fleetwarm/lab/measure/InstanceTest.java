@@ -59,6 +59,27 @@ final class InstanceTest {
   }
 
   @Test
+  void awaitLatenciesMs_behindAStall_countsFromWhenEachWasDue() throws Exception {
+    try (Scratch scratch = new Scratch()) {
+      Instance instance =
+          new Instance(
+              scratch,
+              List.of("sh", "-c", "read a; echo $a; read b; sleep 0.3; echo $b; cat"),
+              Load.overPipes(
+                  REQUESTS, Answers.expecting(REQUESTS), new Timetable(scratch, 100, 0.1)),
+              scratch.newFile(".json"));
+
+      double[] latenciesMs = instance.awaitLatenciesMs();
+
+      assertThat(instance.finish().failure()).isNull();
+      assertThat(latenciesMs).hasSize(10);
+      for (int request = 0; request < latenciesMs.length; request++) {
+        assertThat(latenciesMs[request]).isGreaterThanOrEqualTo(300 - 10 * request);
+      }
+    }
+  }
+
+  @Test
   void finish_afterACrash_showsItsErrors() throws Exception {
     assertThat(run("echo out of luck >&2; exit 3", 10_042).failure())
         .contains("exit status 3", "out of luck");
