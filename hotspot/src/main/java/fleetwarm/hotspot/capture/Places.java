@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.jdk.Description;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.Symbols;
@@ -26,18 +28,13 @@ public final class Places {
   /** What saves wide vectors at a safepoint. A VM that uses none itself has no such code. */
   static final Name WIDE_SAFEPOINT = findWideSafepoint();
 
-  /** These lie in a library of their own. The VM picks those for its processor, or has none. */
-  private static final List<String> SORTERS = List.of("array_sort", "array_partition");
-
   private final List<EntryPoint> entryPoints = new ArrayList<>();
   private final LongMap<Place> known = new LongMap<>();
 
   public Places() {
-    for (String label : SORTERS) {
-      long holder = Libjvm.symbol("_ZN12StubRoutines" + (label.length() + 1) + "_" + label + "E");
-      entryPoints.add(new EntryPoint(label, offsetOf(holder), false));
-    }
-    for (String holder : List.of("_ZN11OptoRuntime", "_ZN13SharedRuntime")) {
+    addSorter("array_sort", Unexported.STUB_ROUTINES_ARRAY_SORT);
+    addSorter("array_partition", Unexported.STUB_ROUTINES_ARRAY_PARTITION);
+    for (String holder : List.of(Description.RUNTIME_OF_C2, Description.SHARED_RUNTIME)) {
       for (Symbol symbol : Symbols.startingWith(holder)) {
         String name = symbol.name();
         int start = name.indexOf('_', holder.length());
@@ -52,6 +49,11 @@ public final class Places {
         }
       }
     }
+  }
+
+  /** It lies in a library of its own. The VM picks the one for its processor, or has none. */
+  private void addSorter(String label, String holder) {
+    entryPoints.add(new EntryPoint(label, offsetOf(Libjvm.symbol(holder)), false));
   }
 
   /** Null if the address is none of the VM's, or lies inside of code that may differ elsewhere. */
@@ -72,9 +74,9 @@ public final class Places {
   }
 
   private static Name findWideSafepoint() {
-    String label = "_polling_page_vectors_safepoint_handler_blob";
-    long holder = Libjvm.symbol("_ZN13SharedRuntime" + label.length() + label + "E");
-    return new EntryPoint(label.substring(1), offsetOf(holder), true);
+    String label = "polling_page_vectors_safepoint_handler_blob";
+    long holder = Libjvm.symbol(Unexported.SHARED_RUNTIME_WIDE_SAFEPOINT_HANDLER_BLOB);
+    return new EntryPoint(label, offsetOf(holder), true);
   }
 
   private @Nullable Place find(long address) {

@@ -40,20 +40,15 @@ public final class Discards {
 
   /** Each update of JDK 25 so far takes the reason, which is for its logs, in another form. */
   static void makeNotEntrant(Procedure p, Word code) {
-    for (Symbol function : Symbols.startingWith(Unexported.NMETHOD_MAKE_NOT_ENTRANT)) {
-      long reason =
-          switch (function.name().substring(Unexported.NMETHOD_MAKE_NOT_ENTRANT.length())) {
-            case "PKc" -> Raw.allocate("not used");
-            case "NS_12ChangeReasonE" -> Unpublished.CHANGE_NOT_USED;
-            case "NS_18InvalidationReasonE" -> Unpublished.REASON_NOT_USED;
-            default -> 0;
-          };
-      if (reason != 0) {
-        p.call(function.address(), code, Word.of(reason));
-        return;
-      }
-    }
-    throw new UnsupportedJvm("it takes code out of use in an unknown way");
+    Symbol function = Symbols.find(Unexported.NMETHOD_MAKE_NOT_ENTRANT);
+    long reason =
+        switch (function.name().substring(Unexported.NMETHOD_MAKE_NOT_ENTRANT.length() - 1)) {
+          case "PKc" -> Raw.allocate("not used");
+          case "NS_12ChangeReasonE" -> Unpublished.CHANGE_NOT_USED;
+          case "NS_18InvalidationReasonE" -> Unpublished.REASON_NOT_USED;
+          default -> throw new UnsupportedJvm("it takes code out of use in an unknown way");
+        };
+    p.call(function.address(), code, Word.of(reason));
   }
 
   private static long procedure(boolean demotes) {

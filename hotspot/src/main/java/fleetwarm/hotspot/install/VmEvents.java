@@ -10,8 +10,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.Symbols;
-import fleetwarm.hotspot.machine.Symbols.Symbol;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmThread;
@@ -153,13 +151,12 @@ public final class VmEvents {
   }
 
   private static void hearDisplacements(Detours detours) {
-    for (Symbol drop : Symbols.startingWith(Unexported.NMETHOD_MAKE_NOT_ENTRANT)) {
-      Procedure p = new Procedure();
-      Word number = p.load(p.argument(0), Header.COMPILE_ID, 4);
-      p.store(p.add(p.shift(p.and(number, SLOTS - 1), 2), DISPLACED), 0, number, 4);
-      p.give(p.call(drop.address(), p.argument(0), p.argument(1)));
-      detours.redirectIn(drop.address(), p.finish(), Unexported.CI_ENV_REGISTER_METHOD);
-    }
+    long original = Detours.callee(Hook.DISPLACEMENT);
+    Procedure p = new Procedure();
+    Word number = p.load(p.argument(0), Header.COMPILE_ID, 4);
+    p.store(p.add(p.shift(p.and(number, SLOTS - 1), 2), DISPLACED), 0, number, 4);
+    p.give(p.call(original, p.argument(0), p.argument(1)));
+    detours.redirect(Hook.DISPLACEMENT, p.finish());
   }
 
   /** A look that began meanwhile may have passed the slot, so it is then written again. */

@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.machine;
 
-import fleetwarm.hotspot.machine.Symbols.Symbol;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,14 +10,12 @@ import java.util.List;
  * leads: a multiple of 16 MB away from the callee.
  */
 public final class Detours {
-  private static final int CALL = 0xE8;
-  private static final int JUMP = 0xE9;
   private static final int TRAMPOLINE_BYTES = 14;
   private static final int MAP = 9;
   private static final int PROTECT = 10;
   private static final int PRIVATE_ANONYMOUS_EXACT = 0x22 | 0x100000;
   private static final int ALL_ACCESS = Native.READ | Native.WRITE | Native.EXECUTE;
-  private static final long STEP = 1 << 24;
+  static final long STEP = 1 << 24;
   private static final long REACH = 120 * STEP;
 
   private record Trampoline(long callee, long replacement, long address) {}
@@ -30,26 +27,16 @@ public final class Detours {
     return Libjvm.symbol(hook.substring(0, hook.indexOf(' ')));
   }
 
-  /** Takes a hook of the JDK's description. */
+  /** Redirects all calls of such a hook, or throws and leaves them all. */
   public void redirect(String hook, long replacement) {
-    List<String> callers = new ArrayList<>();
-    for (int end = hook.length(), at; (at = hook.lastIndexOf(' ', end - 1)) > 0; end = at) {
-      callers.add(0, hook.substring(at + 1, end));
-    }
-    redirectIn(callee(hook), replacement, callers.toArray(new String[0]));
-  }
-
-  /** Redirects in all functions whose names start so. At least one must have such a call. */
-  public void redirectIn(long callee, long replacement, String... callers) {
-    long trampoline = trampoline(callee, replacement);
-    int calls = 0;
-    for (String prefix : callers) {
-      for (Symbol caller : Symbols.startingWith(prefix)) {
-        calls += redirect(caller, callee, trampoline);
+    synchronized (Detours.class) {
+      List<Long> ends = CallSites.of(hook);
+      long trampoline = trampoline(callee(hook), replacement);
+      for (long end : ends) {
+        protect(end - 1, 1, ALL_ACCESS);
+        Raw.UNSAFE.putByteVolatile(null, end - 1, (byte) (Math.toIntExact(trampoline - end) >> 24));
+        protect(end - 1, 1, Native.READ | Native.EXECUTE);
       }
-    }
-    if (calls == 0) {
-      throw new UnsupportedJvm("its " + callers[0] + " is not built as expected");
     }
   }
 
@@ -59,22 +46,6 @@ public final class Detours {
     if (Native.syscall(PROTECT, start, at + bytes - start, access, 0, 0, 0) < 0) {
       throw new UnsupportedJvm("the system refuses to let its memory be changed");
     }
-  }
-
-  /** Returns how many calls of {@code callee} there were. */
-  private static synchronized int redirect(Symbol caller, long callee, long trampoline) {
-    int found = 0;
-    for (long next = caller.address() + 5; next <= caller.address() + caller.size(); next++) {
-      int opcode = Raw.u1(next - 5);
-      if ((opcode == CALL || opcode == JUMP) && next + Raw.i4(next - 4) == callee) {
-        protect(next - 1, 1, ALL_ACCESS);
-        Raw.UNSAFE.putByteVolatile(
-            null, next - 1, (byte) (Math.toIntExact(trampoline - next) >> 24));
-        protect(next - 1, 1, Native.READ | Native.EXECUTE);
-        found++;
-      }
-    }
-    return found;
   }
 
   private long trampoline(long callee, long replacement) {

@@ -63,7 +63,7 @@ public final class Symbols {
 
   private Symbols() {}
 
-  /** The name must have eight letters or more. */
+  /** The name must have eight letters or more. A star at its end stands for any parameters. */
   public static Symbol find(String name) {
     Symbol symbol = findOptional(name);
     if (symbol == null) {
@@ -73,8 +73,21 @@ public final class Symbols {
   }
 
   public static @Nullable Symbol findOptional(String name) {
+    if (name.endsWith("*")) {
+      return soleStartingWith(name.substring(0, name.length() - 1));
+    }
     long row = next(0, name, name.length() + 1);
     return row == 0 ? null : symbolAt(row, name);
+  }
+
+  private static @Nullable Symbol soleStartingWith(String prefix) {
+    List<Symbol> whole = new ArrayList<>();
+    for (Symbol symbol : startingWith(prefix)) {
+      if (symbol.name().indexOf('.') < 0) {
+        whole.add(symbol);
+      }
+    }
+    return whole.size() == 1 ? whole.get(0) : null;
   }
 
   /** All whose names start with a prefix of eight letters or more. */

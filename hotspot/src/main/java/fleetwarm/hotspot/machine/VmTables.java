@@ -47,12 +47,21 @@ public final class VmTables {
 
   /** The offset of a field such as {@code Klass::_name}; for a static, its address. */
   public static long offset(String field) {
+    long row = rowOf(field);
+    return Raw.word(require(row, field) + (Raw.i4(row + IS_STATIC) == 0 ? OFFSET : ADDRESS));
+  }
+
+  /** For a field that only some updates of a JDK have. */
+  public static boolean has(String field) {
+    return rowOf(field) != 0;
+  }
+
+  private static long rowOf(String field) {
     int colons = field.lastIndexOf("::");
     String type = field.substring(0, colons);
     String name = field.substring(colons + 2);
     long row = FIELDS.find(name, type);
-    row = row != 0 ? row : More.FIELDS.find(name, type);
-    return Raw.word(require(row, field) + (Raw.i4(row + IS_STATIC) == 0 ? OFFSET : ADDRESS));
+    return row != 0 ? row : More.FIELDS.find(name, type);
   }
 
   public static int sizeOf(String type) {

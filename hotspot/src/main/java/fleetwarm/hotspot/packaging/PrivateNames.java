@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.packaging;
 
+import fleetwarm.hotspot.jdk.Description;
 import fleetwarm.hotspot.machine.Marked;
 import java.io.IOException;
 import java.lang.reflect.Member;
@@ -23,6 +24,7 @@ import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -88,8 +90,15 @@ public final class PrivateNames extends Remapper {
   private byte[] rewrite(ClassReader reader) {
     ClassNode type = new ClassNode();
     reader.accept(new ClassRemapper(new ClassRemapper(type, this), new StandIns()), 0);
-    // The compiler has put each constant where it is used.
-    type.fields.removeIf(field -> field.value != null && Modifier.isStatic(field.access));
+    if (Type.getInternalName(Description.class).equals(type.nestHostClass)) {
+      // Conformance goes through these.
+      for (FieldNode field : type.fields) {
+        field.value = field.value instanceof String text ? text + Marked.MARK : field.value;
+      }
+    } else {
+      // The compiler has put each constant where it is used.
+      type.fields.removeIf(field -> field.value != null && Modifier.isStatic(field.access));
+    }
     for (MethodNode method : type.methods) {
       method.parameters = null;
       method.localVariables = null;

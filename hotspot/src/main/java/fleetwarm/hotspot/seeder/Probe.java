@@ -14,20 +14,22 @@ import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
+import fleetwarm.hotspot.vm.Conformance;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a method whose answers are known all the way: C2 compiles it, its record is read and
- * captured, its claims are checked, and the entry is installed and run. That tries every offset
- * that a seeder or an instance of this JVM relies on.
+ * captured, its claims are checked, and the entry is installed and run. That tries the offsets on
+ * that way. {@link Conformance} checks all symbols and hooks.
  */
 final class Probe {
   private static final long TIMEOUT_NS = 60_000_000_000L;
@@ -60,7 +62,10 @@ final class Probe {
   }
 
   /** Other compiles that end meanwhile are left unread. */
-  static void run(Tap tap, Session first) {
+  static void run(Tap tap, Session first, PrintStream log) {
+    for (String fault : Conformance.faults()) {
+      log.println("fleetwarm: this JDK may share less code, or none: ".concat(fault));
+    }
     long deadlineNs = System.nanoTime() + TIMEOUT_NS;
     for (Session session = first; tap.isOpen(); session = session.renewedIfStale()) {
       try {

@@ -135,7 +135,7 @@ final class Reader implements Runnable {
   private void read(Tap tap, Profiling profiling) {
     Session session = new Session(setup, loaders, new Places());
     try {
-      Probe.run(tap, session);
+      Probe.run(tap, session, setup.log());
       File changed = setup.build().changedFile();
       if (changed != null) {
         String why = "its code's files changed as it started, so no instance has its build";

@@ -11,7 +11,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 
 /** Stops a thread for good, as a debugger would. One in native code stops when it comes back. */
@@ -73,7 +72,11 @@ public final class Suspension {
     int regions = criticalRegions();
     Word spins = p.variable(Word.of(MOST_SPINS));
     Label again = p.here();
-    p.set(ran, p.or(ran, p.low(p.call(method("12java_suspend"), target, Word.ZERO), 1)));
+    p.set(
+        ran,
+        p.or(
+            ran,
+            p.low(p.call(Libjvm.symbol(Unexported.JAVA_THREAD_SUSPEND), target, Word.ZERO), 1)));
     Word holds =
         p.low(
             p.call(
@@ -82,7 +85,7 @@ public final class Suspension {
                 vm.other),
             1);
     p.jumpIfZero(p.or(holds, p.load(target, regions, 4)), done);
-    p.call(method("11java_resume"), target, Word.ZERO);
+    p.call(Libjvm.symbol(Unexported.JAVA_THREAD_RESUME), target, Word.ZERO);
     p.set(ran, Word.ONE);
     p.jumpUnlessZero(holds, done);
     p.jumpIfZero(spins, done);
@@ -100,16 +103,6 @@ public final class Suspension {
     p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), list);
     vm.give(ran);
     return vm.finish();
-  }
-
-  /** Only some updates of JDK 25 have its parameter. */
-  private static long method(String name) {
-    for (Symbols.Symbol symbol : Symbols.startingWith("_ZN10JavaThread" + name + "E")) {
-      if (!symbol.name().contains(".")) {
-        return symbol.address();
-      }
-    }
-    throw new UnsupportedJvm("it suspends threads in an unknown way");
   }
 
   /** Where a thread counts them. The serial collector's function starts by reading that. */

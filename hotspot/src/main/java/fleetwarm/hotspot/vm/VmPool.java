@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 public final class VmPool {
   public static final long TAGS = VmTables.offset("ConstantPool::_tags");
   private static final long VERSION = VmTables.offset("ConstantPool::_major_version");
-  private static final long OPERANDS = VmTables.offset("ConstantPool::_operands");
   private static final long CACHE = VmTables.offset("ConstantPool::_cache");
   private static final long ENTRIES = VmTables.sizeOf("ConstantPool");
   public static final long BYTES = VmTables.offset("Array<u1>::_data");
@@ -137,8 +136,7 @@ public final class VmPool {
 
   /** Where the entries of the method, the number of arguments and the arguments stand. */
   private long bootstrapAt(int index) {
-    long table = Raw.word(address + OPERANDS) + SHORTS;
-    return table + 2L * Raw.i4(table + 4L * low(index));
+    return Bootstraps.rowAt(address, low(index));
   }
 
   int indexOfField(int row) {

@@ -62,10 +62,10 @@ public final class VmSettings {
    * not one: any agent that transforms classes turns it on, and the VM keeps the code that it has.
    */
   private static final String[] DEBUGGING = {
-    "27_can_access_local_variables",
-    "23_can_post_on_exceptions",
-    "14_can_pop_frame",
-    "27_can_get_owned_monitor_info"
+    Unexported.JVMTI_EXPORT_CAN_ACCESS_LOCAL_VARIABLES,
+    Unexported.JVMTI_EXPORT_CAN_POST_ON_EXCEPTIONS,
+    Unexported.JVMTI_EXPORT_CAN_POP_FRAME,
+    Unexported.JVMTI_EXPORT_CAN_GET_OWNED_MONITOR_INFO
   };
 
   /** In a smaller one, our own code can take the room that the service needs for adapters. */
@@ -136,7 +136,7 @@ public final class VmSettings {
   public static long[] debuggingAbilities() {
     long[] addresses = new long[DEBUGGING.length];
     for (int i = 0; i < addresses.length; i++) {
-      addresses[i] = Libjvm.symbol("_ZN11JvmtiExport" + DEBUGGING[i] + "E");
+      addresses[i] = Libjvm.symbol(DEBUGGING[i]);
     }
     return addresses;
   }

@@ -4,6 +4,10 @@ import java.util.List;
 
 /** All that we rely on in HotSpot 25 for x86-64, and that it neither exports nor publishes. */
 public final class Description {
+  // How the names of the statics start that hold the VM's entry points for compiled code.
+  public static final String RUNTIME_OF_C2 = "_ZN11OptoRuntime";
+  public static final String SHARED_RUNTIME = "_ZN13SharedRuntime";
+
   private Description() {}
 
   /**
@@ -195,7 +199,10 @@ public final class Description {
     }
   }
 
-  /** Functions and statics, by their names in the symbol table. In alphabetical order. */
+  /**
+   * Functions and statics, by their names in the symbol table. In alphabetical order. A star stands
+   * for parameters that differ between updates.
+   */
   public static final class Unexported {
     public static final String ALLOCATE_HEAP =
         "_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE";
@@ -216,7 +223,6 @@ public final class Description {
     public static final String C2_COMPILER_VTABLE = "_ZTV10C2Compiler";
     public static final String CHUNK_NEXT_CHOP = "_ZN5Chunk9next_chopEPS_";
     public static final String CI_ENV_COMPILE_ID = "_ZN5ciEnv10compile_idEv";
-    public static final String CI_ENV_REGISTER_METHOD = "_ZN5ciEnv15register_method";
     public static final String CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET =
         "_ZN15ciInstanceKlass19get_field_by_offsetEib";
     public static final String CI_INSTANCE_KLASS_VTABLE = "_ZTV15ciInstanceKlass";
@@ -331,6 +337,8 @@ public final class Description {
         "_ZN19InstanceMirrorKlass24_offset_of_static_fieldsE";
     public static final String JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION =
         "_ZN10JavaThread37handle_special_runtime_exit_conditionEv";
+    public static final String JAVA_THREAD_RESUME = "_ZN10JavaThread11java_resumeE*";
+    public static final String JAVA_THREAD_SUSPEND = "_ZN10JavaThread12java_suspendE*";
     public static final String JAVA_THREAD_THREAD_OBJ = "_ZNK10JavaThread9threadObjEv";
     public static final String JAVA_THREAD_VTABLE = "_ZTV10JavaThread";
     public static final String JNI_HANDLES_MAKE_LOCAL = "_ZN10JNIHandles10make_localEP7oopDesc";
@@ -349,6 +357,13 @@ public final class Description {
         "_ZN30JvmtiConstantPoolReconstituterC1EP13InstanceKlass";
     public static final String JVMTI_ENV_BASE_HEAD_ENVIRONMENT =
         "_ZN12JvmtiEnvBase17_head_environmentE";
+    public static final String JVMTI_EXPORT_CAN_ACCESS_LOCAL_VARIABLES =
+        "_ZN11JvmtiExport27_can_access_local_variablesE";
+    public static final String JVMTI_EXPORT_CAN_GET_OWNED_MONITOR_INFO =
+        "_ZN11JvmtiExport27_can_get_owned_monitor_infoE";
+    public static final String JVMTI_EXPORT_CAN_POP_FRAME = "_ZN11JvmtiExport14_can_pop_frameE";
+    public static final String JVMTI_EXPORT_CAN_POST_ON_EXCEPTIONS =
+        "_ZN11JvmtiExport23_can_post_on_exceptionsE";
     public static final String JVMTI_EXPORT_CAN_WALK_ANY_SPACE =
         "_ZN11JvmtiExport19_can_walk_any_spaceE";
     public static final String JVMTI_EXPORT_REDEFINITION_COUNT =
@@ -392,7 +407,7 @@ public final class Description {
     public static final String MUTEX_UNLOCK = "_ZN5Mutex6unlockEv";
     public static final String NMETHOD_FINALIZE_RELOCATIONS = "_ZN7nmethod20finalize_relocationsEv";
     public static final String NMETHOD_IS_UNLOADING = "_ZN7nmethod12is_unloadingEv";
-    public static final String NMETHOD_MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE";
+    public static final String NMETHOD_MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE*";
     public static final String NMETHOD_POST_COMPILED_METHOD_LOAD_EVENT =
         "_ZN7nmethod31post_compiled_method_load_eventEP16JvmtiThreadState";
     public static final String NMETHOD_TRY_TRANSITION = "_ZN7nmethod14try_transitionEa";
@@ -432,12 +447,17 @@ public final class Description {
         "_ZN10SerialHeap16register_nmethodEP7nmethod";
     public static final String SHARED_RUNTIME_POLLING_PAGE_RETURN_HANDLER_BLOB =
         "_ZN13SharedRuntime33_polling_page_return_handler_blobE";
+    public static final String SHARED_RUNTIME_WIDE_SAFEPOINT_HANDLER_BLOB =
+        "_ZN13SharedRuntime44_polling_page_vectors_safepoint_handler_blobE";
     public static final String STRING_AS_SYMBOL_OR_NULL =
         "_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc";
     public static final String STRING_TABLE_LOOKUP_CHARS = "_ZN11StringTable6lookupEPKti";
     public static final String STRING_TABLE_LOOKUP_SYMBOL = "_ZN11StringTable6lookupEP6Symbol";
     public static final String STRING_UTF8_LENGTH = "_ZN16java_lang_String11utf8_lengthEP7oopDesc";
     public static final String STUB_CODE_DESC_LIST = "_ZN12StubCodeDesc5_listE";
+    public static final String STUB_ROUTINES_ARRAY_PARTITION =
+        "_ZN12StubRoutines16_array_partitionE";
+    public static final String STUB_ROUTINES_ARRAY_SORT = "_ZN12StubRoutines11_array_sortE";
     public static final String STUB_ROUTINES_COMPILER_STUBS_CODE =
         "_ZN12StubRoutines20_compiler_stubs_codeE";
     public static final String STUB_ROUTINES_COUNTER_MODE_AES_CRYPT =
@@ -488,16 +508,24 @@ public final class Description {
 
   /**
    * The calls that we redirect. Each is the name of a callee, and then, with a space before each,
-   * how the names of its callers start.
+   * how the names of its callers start. Each caller must have such a call.
+   *
+   * <p>A name behind {@code <} is a <em>host</em>: a function in the same source file that calls
+   * the names before it, back to the caller. Where a C++ compiler has inlined those, the host has
+   * their calls, and we redirect them there. The last host must exist.
    */
   public static final class Hook {
     // For the package install.
     public static final String COUNTER_OVERFLOW =
         "_ZN17CompilationPolicy5eventERK12methodHandleS2_ii9CompLevelP7nmethodP10JavaThread"
-            + " _ZN18InterpreterRuntime32frequency_counter_overflow_inner";
+            + " _ZN18InterpreterRuntime32frequency_counter_overflow_inner"
+            + " <_ZN18InterpreterRuntime26frequency_counter_overflowE";
     public static final String POLICY_REQUEST =
         Unexported.COMPILE_BROKER_COMPILE_METHOD
             + " _ZN17CompilationPolicy7compileE"
+            + " <_ZN17CompilationPolicy23method_invocation_event"
+            + " <_ZN17CompilationPolicy24method_back_branch_event"
+            + " <_ZN17CompilationPolicy5eventE"
             + " _ZN17CompilationPolicy19compile_if_required"
             + " _ZN17CompilationPolicy19maybe_compile_early";
     public static final String OFFSET_OF_MEMBER =
@@ -508,12 +536,15 @@ public final class Description {
         "_ZN13InstanceKlass10jni_id_forEi" + " jni_GetStaticFieldID" + " jni_FromReflectedField";
     public static final String FAILED_RESOLUTION =
         "_ZN12ConstantPool24save_and_throw_exceptionERK18constantPoolHandlei11constantTagP10JavaThread"
-            + " _ZN12ConstantPool13klass_at_impl";
+            + " _ZN12ConstantPool13klass_at_impl"
+            + " <_ZN12ConstantPool12klass_ref_atE"
+            + " <_ZN12ConstantPool24resolve_constant_at_impl";
     public static final String LINKING =
         "_ZN13InstanceKlass15link_class_implEP10JavaThread"
             + " _ZN13InstanceKlass10link_classE"
             + " _ZN13InstanceKlass15link_class_implE"
-            + " _ZN13InstanceKlass15initialize_implE";
+            + " _ZN13InstanceKlass15initialize_implE"
+            + " <_ZN13InstanceKlass10initializeE";
     public static final String FIRST_CALL =
         Unexported.METHOD_BUILD_METHOD_COUNTERS
             + " _ZN18InterpreterRuntime21build_method_countersE"
@@ -521,7 +552,10 @@ public final class Description {
     public static final String UNLINKING =
         "_ZN6Method11unlink_codeEP7nmethod"
             + " _ZN7nmethod16make_not_entrantE"
-            + " _ZN7nmethod6unlinkE";
+            + " _ZN7nmethod6unlinkE"
+            + " <_ZN7nmethod12do_unloadingE";
+    public static final String DISPLACEMENT =
+        Unexported.NMETHOD_MAKE_NOT_ENTRANT + " _ZN5ciEnv15register_method";
 
     // For the package instance.
     public static final String CACHED_CLASS =
@@ -535,32 +569,47 @@ public final class Description {
     public static final String CLASS_BASE_UNSIGNED =
         "_ZN9Assembler4movlE8Registeri"
             + " _ZN14MacroAssembler21decode_klass_not_null"
+            + " <_ZN14MacroAssembler10load_klassE"
             + " _ZN14MacroAssembler21encode_klass_not_null"
+            + " <_ZN14MacroAssembler11store_klassE"
             + " _ZN14MacroAssembler30decode_and_move_klass_not_null"
             + " _ZN14MacroAssembler30encode_and_move_klass_not_null";
     public static final String CLASS_BASE_SIGNED =
         "_ZN9Assembler4movqE8Registeri"
             + " _ZN14MacroAssembler21decode_klass_not_null"
+            + " <_ZN14MacroAssembler10load_klassE"
             + " _ZN14MacroAssembler21encode_klass_not_null"
+            + " <_ZN14MacroAssembler11store_klassE"
             + " _ZN14MacroAssembler30decode_and_move_klass_not_null"
             + " _ZN14MacroAssembler30encode_and_move_klass_not_null";
     public static final String CLASS_BASE_WIDE =
         "_ZN9Assembler5mov64E8Registerl"
             + " _ZN14MacroAssembler21decode_klass_not_null"
+            + " <_ZN14MacroAssembler10load_klassE"
             + " _ZN14MacroAssembler21encode_klass_not_null"
+            + " <_ZN14MacroAssembler11store_klassE"
             + " _ZN14MacroAssembler30decode_and_move_klass_not_null"
             + " _ZN14MacroAssembler30encode_and_move_klass_not_null";
     public static final String CALL_PROFILE =
-        "_ZN8ciMethod19call_profile_at_bciEi" + " _ZN7Compile14call_generator";
+        "_ZN8ciMethod19call_profile_at_bciEi"
+            + " _ZN7Compile14call_generator"
+            + " <_ZN5Parse7do_callE";
     public static final String METHOD_SELECTION =
-        "_ZN8ciMethod14resolve_invokeEP7ciKlassS1_bb" + " _ZN7Compile14call_generator";
+        "_ZN8ciMethod14resolve_invokeEP7ciKlassS1_bb"
+            + " _ZN7Compile14call_generator"
+            + " <_ZN5Parse7do_callE";
     public static final String UNSAFE_ALLOCATION =
-        "_ZN14LibraryCallKit22inline_unsafe_allocateEv" + " _ZN14LibraryCallKit13try_to_inlineE";
+        "_ZN14LibraryCallKit22inline_unsafe_allocateEv"
+            + " _ZN14LibraryCallKit13try_to_inlineE"
+            + " <_ZN16LibraryIntrinsic8generateE";
     public static final String NEW_ARRAY =
-        "_ZN8GraphKit9new_arrayEP4NodeS1_iPS1_b" + " _ZN14LibraryCallKit22inline_unsafe_newArrayE";
+        "_ZN8GraphKit9new_arrayEP4NodeS1_iPS1_b"
+            + " _ZN14LibraryCallKit22inline_unsafe_newArrayE"
+            + " <_ZN14LibraryCallKit13try_to_inlineE";
     public static final String TRAPS_OF_COPY_OF =
         "_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE"
-            + " _ZN14LibraryCallKit19inline_array_copyOfE";
+            + " _ZN14LibraryCallKit19inline_array_copyOfE"
+            + " <_ZN14LibraryCallKit13try_to_inlineE";
     public static final String CONSTANT_LONG = "_ZN8TypeLong4makeEl" + " _ZNK8LoadNode5ValueE";
     public static final String PROTOTYPE_HEADER =
         "_ZN7ciKlass16prototype_headerEv" + " _ZNK8LoadNode5ValueE";
@@ -568,37 +617,53 @@ public final class Description {
         "_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread"
             + " _ZN13CompileBroker14compile_methodE";
     public static final String OMITTED_TRACE =
-        "_ZNK8ciMethod20can_omit_stack_traceEv" + " _ZN8GraphKit13builtin_throw";
+        "_ZNK8ciMethod20can_omit_stack_traceEv"
+            + " _ZN8GraphKit13builtin_throw"
+            + " <_ZN8GraphKit13gen_checkcastE"
+            + " <_ZN8GraphKit17null_check_commonE";
     // The caller of these three decides whether a fault's trap leaves the code in place for good.
     public static final String JUDGED_TRACE =
-        "_ZNK8ciMethod20can_omit_stack_traceEv" + " _ZN8GraphKit28builtin_throw_too_many_traps";
+        "_ZNK8ciMethod20can_omit_stack_traceEv"
+            + " _ZN8GraphKit28builtin_throw_too_many_traps"
+            + " <_ZN8GraphKit13builtin_throwE";
     public static final String JUDGED_INSTRUCTION =
         "_ZN12ciMethodData18trap_recompiled_atEP11ProfileData"
-            + " _ZN8GraphKit28builtin_throw_too_many_traps";
+            + " _ZN8GraphKit28builtin_throw_too_many_traps"
+            + " <_ZN8GraphKit13builtin_throwE";
     public static final String JUDGED_TRAPS =
         "_ZN7Compile14too_many_trapsEN14Deoptimization11DeoptReasonEP12ciMethodData"
-            + " _ZN8GraphKit28builtin_throw_too_many_traps";
+            + " _ZN8GraphKit28builtin_throw_too_many_traps"
+            + " <_ZN8GraphKit13builtin_throwE";
     public static final String FIELD_VIEW =
-        "_ZN7ciField15initialize_fromEP15fieldDescriptor" + " _ZN7ciFieldC1E" + " _ZN7ciFieldC2E";
+        "_ZN7ciField15initialize_fromEP15fieldDescriptor"
+            + " _ZN7ciFieldC1EP15ciInstanceKlass"
+            + " _ZN7ciFieldC1EP15fieldDescriptor";
     public static final String MEMORY_OF_MAPS =
         Unexported.ALLOCATE_HEAP
             + " _ZN22ImmutableOopMapBuilder5build"
-            + " _ZN18ImmutableOopMapSet10build_from";
+            + " <_ZN18ImmutableOopMapSet10build_from";
     public static final String MEMORY_OF_SCOPES =
         "_ZN2os6mallocEm6MemTag" + " _ZN7nmethod11new_nmethod";
     public static final String NEW_CODE =
-        Unexported.NMETHOD_FINALIZE_RELOCATIONS + " _ZN7nmethodC1E" + " _ZN7nmethod9post_init";
+        Unexported.NMETHOD_FINALIZE_RELOCATIONS
+            + " _ZN7nmethod9post_init"
+            + " <_ZN7nmethodC1EP6Method12CompilerTypeiiiiiPh"
+            + " <_ZN7nmethod11new_nmethod";
     public static final String CODE_IN_USE =
         "_ZN7nmethod20post_compiled_methodEP11CompileTask" + " _ZN5ciEnv15register_method";
     public static final String PARSED_INSTRUCTION =
-        "_ZN5Parse15do_one_bytecodeEv" + " _ZN5Parse12do_one_blockEv";
+        "_ZN5Parse15do_one_bytecodeEv"
+            + " _ZN5Parse12do_one_blockEv"
+            + " <_ZN5Parse13do_all_blocksE";
     public static final String QUEUED_COMPILE =
         "_ZN13CompileBroker19compile_method_baseERK12methodHandleiiiN11CompileTask13CompileReasonEbP6Thread"
             + " _ZN13CompileBroker14compile_methodE";
     public static final String LONG_IN_CODE =
         "_ZN9Assembler5mov64E8Registerl" + " _ZNK12loadConLNode4emit";
     public static final String TEXT_OF_NUMBER =
-        Unexported.PHASE_STRING_OPTS_COPY_STRING + " _ZN15PhaseStringOpts12int_getChars";
+        Unexported.PHASE_STRING_OPTS_COPY_STRING
+            + " _ZN15PhaseStringOpts12int_getChars"
+            + " <_ZN15PhaseStringOpts21replace_string_concat";
     public static final String JOINED_CHAIN =
         Unexported.PHASE_STRING_OPTS_REPLACE_STRING_CONCAT + " _ZN15PhaseStringOptsC1E";
     public static final String CANDIDATE_CHAIN =

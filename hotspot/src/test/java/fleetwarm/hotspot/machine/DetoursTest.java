@@ -11,7 +11,7 @@ class DetoursTest {
 
   /** Another thread may fetch the call at any moment, and only one byte is sure to come whole. */
   @Test
-  void redirectIn_aFunctionOfTheRunningJvm_changesOneByteOfEachCall() {
+  void redirect_aFunctionOfTheRunningJvm_changesOneByteOfEachCall() {
     Symbol caller = Symbols.startingWith("_ZN14MacroAssembler21decode_klass_not_null").getFirst();
     long callee = Libjvm.symbol("_ZN9Assembler5mov64E8Registerl");
     int size = (int) caller.size();
@@ -23,7 +23,7 @@ class DetoursTest {
     assertThat(lastBytesOfCalls).isNotEmpty();
 
     try {
-      new Detours().redirectIn(callee, callee, caller.name());
+      new Detours().redirect("_ZN9Assembler5mov64E8Registerl " + caller.name(), callee);
 
       byte[] after = Raw.bytes(caller.address(), size);
       assertThat(IntStream.range(0, size).filter(at -> before[at] != after[at]).toArray())
