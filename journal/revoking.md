@@ -21,6 +21,10 @@ Now no retire takes a revoked build. To lift first and retire then would let the
 A model that reviewed this found that a chosen seeder then published its code again, and an operator cannot tell which pods those are. Such a seeder now ends its seeding at a revocation.
 It also found that a name with two builds, as for two collectors, was refused. Now all are revoked, unless they are of different services or main classes.
 
+One trial saw a start get 42 entries after a purge, through a relay. A relay cannot cause that: it serves only the segments that a node's sealed answer to this very request has named.
+Reading that path did show a race. A node chose segments of the old epoch, the purge landed, and the check for a revocation then looked at the new epoch, found none and let them go. The same held while the disk had dropped the note and the shelf had yet to tell.
+The check now takes the segments' own epoch (`RevocationsTest`). That race needs a request that overlaps the purge, so a newly chosen seeder remains the likely source of the 42.
+
 ## How long it takes
 
 Two instances of payments under full load with G1, three nodes and the command shared three cores. From the saved note until the command had counted both took 0.13 to 0.48 s in four runs,

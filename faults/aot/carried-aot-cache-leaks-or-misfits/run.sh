@@ -71,5 +71,9 @@ cp -p fees1.jar fees.jar
 kill -s STOP "$(cat "/proc/$node/task/"*/children | tr -d ' ')" || broken 'no node to pause'
 fetches 'from a silent cache' no "$@"
 kill -s CONT "$(cat "/proc/$node/task/"*/children | tr -d ' ')"
+{ "$launcher" pin case && "$launcher" retire --keep-last 0; } >>prepare.log 2>&1 || broken "$(cat prepare.log)"
+fetches 'after a retire of all but its pinned release' yes "$@"
+{ "$launcher" unpin case && "$launcher" retire case; } >>prepare.log 2>&1 || broken "$(cat prepare.log)"
+fetches 'after a retire of its release' no "$@"
 cat prepare.log >>report
 finish

@@ -60,25 +60,26 @@ static const char *name_of(const Making *making) {
   return sum_text(join(lines, "\n"));
 }
 
-static Answer carry(const Making *making, const char *way, const char *file, const char *sum) {
+static Answer carry(const Making *making, const char *way, const char *file, const char *sum,
+                    const char *build) {
   const char *name = name_of(making);
   if (!name) return (Answer){false, ""};
   return ask(
       ITEMS(making->recipe.java, format("@%s/conf/aot-tool.options", making->home), "-cp",
             format("%s/lib/hotspot/hotspot.jar", making->home), "fleetwarm.hotspot.aot.AotCarrier",
-            way, format("=%s", making->recipe.words), name, format("=%s", file), sum),
+            way, format("=%s", making->recipe.words), name, format("=%s", file), sum, build),
       ERRORS_SHOWN);
 }
 
-bool fetch_draft(const Making *making) {
-  Answer published = carry(making, "fetch", making->draft, "");
+bool fetch_draft(const Making *making, const char *build) {
+  Answer published = carry(making, "fetch", making->draft, "", build);
   const char *sum = published.succeeded ? sum_file(making->draft) : NULL;
   bool is_whole = sum && equal(sum, published.output);
   if (published.succeeded && !is_whole) say("the AOT cache from the cluster is damaged");
   return is_whole;
 }
 
-bool publish_cache(const Making *making) {
+bool publish_cache(const Making *making, const char *build) {
   const char *cache = aot_cache_in(making->folder), *sum = sum_file(cache);
-  return sum && carry(making, "publish", cache, sum).succeeded;
+  return sum && carry(making, "publish", cache, sum, build).succeeded;
 }

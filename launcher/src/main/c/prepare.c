@@ -100,17 +100,17 @@ static void make_from_a_run(const char *home, const char *java, const char *fold
 }
 
 // For a seeder, whose JVM has listed its classes. The first seeder's cache serves them all.
-static void make_from_a_seeder(const char *home, const char *class_list) {
+static void make_from_a_seeder(const char *home, const char *class_list, const char *build) {
   const char *folder = folder_of(folder_of(class_list));
   Recipe recipe = recipe_beside(class_list);
   const char *classes = read_file(class_list, NULL);
   lock_folder(folder, true);
   Making making = begin_making(home, folder, recipe);
-  bool is_fetched = fetch_draft(&making);
+  bool is_fetched = fetch_draft(&making, build);
   if (!is_fetched) dump_classes(&making, classes);
   install_draft(&making);
   say(format("the AOT cache is in %s", folder));
-  if (!is_fetched && !publish_cache(&making)) exit(1);
+  if (!is_fetched && !publish_cache(&making, build)) exit(1);
 }
 
 static bool has_fitting_cache(const char *home, const char *folder, const Jdk *jdk,
@@ -137,7 +137,7 @@ static void fetch(const char *home, const char *java, const char *folder, List a
   if (!is_first) fail(format("another process was to fill %s, and has not.", folder));
   JvmOptions jvm = read_jvm_options(arguments.items);
   Making making = begin(home, folder, &jdk, &jvm, words);
-  if (!fetch_draft(&making)) {
+  if (!fetch_draft(&making, "")) {
     remove(making.draft);
     exit(1);
   }
@@ -146,20 +146,21 @@ static void fetch(const char *home, const char *java, const char *folder, List a
 }
 
 typedef struct {
-  const char *folder, *sender, *class_list;
+  const char *folder, *sender, *class_list, *build;
   bool fetches;
   List for_cluster;
 } Request;
 
 static Request read_words(List words) {
-  Request request = {0};
+  Request request = {.build = ""};
   for (size_t i = 0; i < words.count; i++) {
     const char *word = words.items[i], *option = before(word, '='), *value = after(word, '=');
     if (equal(word, "--fetch")) {
       request.fetches = true;
       continue;
     }
-    if (!MATCHES(option, "--aot", "--while", "--aot-from", "--cache", "--key-file", "--relay")) {
+    if (!MATCHES(option, "--aot", "--while", "--aot-from", "--aot-for", "--cache", "--key-file",
+                 "--relay")) {
       fail(format("prepare --aot has no option %s; the JVM's own arguments go after --.", word));
     }
     if (equal(option, word) && i + 1 < words.count) value = words.items[++i];
@@ -167,6 +168,7 @@ static Request read_words(List words) {
     if (equal(option, "--aot")) request.folder = value;
     if (equal(option, "--while")) request.sender = value;
     if (equal(option, "--aot-from")) request.class_list = value;
+    if (equal(option, "--aot-for")) request.build = value;
     if (MATCHES(option, "--cache", "--key-file", "--relay")) {
       ADD(&request.for_cluster, option, value);
     }
@@ -177,7 +179,7 @@ static Request read_words(List words) {
 void prepare_aot(const char *home, const char *java, List words, List arguments) {
   Request request = read_words(words);
   if (request.class_list) {
-    make_from_a_seeder(home, request.class_list);
+    make_from_a_seeder(home, request.class_list, request.build);
   } else if (!request.folder || arguments.count == 0) {
     fail("give --aot FOLDER, and the JVM's arguments after --.");
   } else if (request.fetches ? request.sender != NULL : request.for_cluster.count > 0) {

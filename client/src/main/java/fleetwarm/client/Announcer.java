@@ -1,5 +1,6 @@
 package fleetwarm.client;
 
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Run.State;
@@ -38,7 +39,9 @@ final class Announcer {
 
   private Traits traits = Traits.NONE;
   private boolean traitsStored;
-  private boolean savedCode;
+  private long savedCodeAtS;
+  private boolean isAttached;
+  private final List<Note> owedAttachments = new ArrayList<>();
   private long firstEpoch = UNKNOWN;
   private long epoch = UNKNOWN;
   private boolean watchesEpoch;
@@ -88,8 +91,18 @@ final class Announcer {
   }
 
   synchronized void savedCode() {
-    savedCode = true;
+    savedCodeAtS = savedCodeAtS != 0 ? savedCodeAtS : System.currentTimeMillis() / 1_000;
     sawCode();
+  }
+
+  synchronized void attachTo(Hash build) {
+    owedAttachments.add(
+        new Note(Note.Kind.ATTACHED, build.toString(), System.currentTimeMillis() / 1_000));
+    dueNs = System.nanoTime();
+  }
+
+  synchronized boolean isAttached() {
+    return isAttached;
   }
 
   synchronized void sawCode() {
@@ -106,6 +119,14 @@ final class Announcer {
       nameStored |= note.text().equals(run.name()) && note.number() >= namedAtS;
     } else if (note.kind() == Note.Kind.TRAITS) {
       traitsStored = true;
+    } else if (note.kind() == Note.Kind.ATTACHED) {
+      for (int i = owedAttachments.size() - 1; i >= 0; i--) {
+        if (owedAttachments.get(i).text().equals(note.text())
+            && owedAttachments.get(i).number() <= note.number()) {
+          owedAttachments.remove(i);
+          isAttached = true;
+        }
+      }
     } else if (seen != null && seen.isTwinOf(run)) {
       if (seen.state() == State.VOUCHED) {
         vouchedTurn = Math.max(vouchedTurn, seen.turn());
@@ -171,7 +192,11 @@ final class Announcer {
   }
 
   synchronized boolean hasNews() {
-    return lacksTurn || owesName() || owedRun() != null || owesTraits();
+    return lacksTurn
+        || owesName()
+        || owedRun() != null
+        || owesTraits()
+        || !owedAttachments.isEmpty();
   }
 
   /** The epoch is asked for early even with nothing to say: a later one may not be the pack's. */
@@ -193,8 +218,9 @@ final class Announcer {
       notes.add(new Note(Note.Kind.NAME, run.name(), atS));
     }
     if (owesTraits()) {
-      notes.add(new Note(Note.Kind.TRAITS, traits.text(), 0));
+      notes.add(new Note(Note.Kind.TRAITS, traits.text(), savedCodeAtS));
     }
+    notes.addAll(owedAttachments);
     return notes;
   }
 
@@ -203,7 +229,7 @@ final class Announcer {
   }
 
   private boolean owesTraits() {
-    return savedCode && !traitsStored && !traits.isEmpty();
+    return savedCodeAtS != 0 && !traitsStored && !traits.isEmpty();
   }
 
   /** Null if the cache knows all. */

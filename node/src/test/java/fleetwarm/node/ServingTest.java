@@ -165,6 +165,12 @@ class ServingTest {
         assertThat(odd.publish("r", 1, "odd " + i).await(30_000))
             .isEqualTo(Publication.State.SAVED);
       }
+      // A node goes by the order in which it got them, and a slow one may still lack some.
+      for (int member = 0; member < 3; member++) {
+        try (CacheAdmin admin = cluster.admin(member)) {
+          assertThat(admin.fetch(BUILD, "r", "").entries()).hasSize(30);
+        }
+      }
       assertThat(ordinary.publish("r", 1, "plain").await(30_000))
           .isEqualTo(Publication.State.SAVED);
     }

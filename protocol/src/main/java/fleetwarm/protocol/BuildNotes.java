@@ -22,8 +22,11 @@ public record BuildNotes(List<Note> notes) {
 
   private static final int MAX_NAMES = 16;
 
-  /** A run has up to three notes, and a status has room for 126 in all. */
+  /** A run has up to three notes. */
   private static final int MAX_RUN_NOTES = 64;
+
+  /** All that a status has room for. */
+  private static final int MAX_NOTES = 126;
 
   public BuildNotes {
     Set<Note> sorted = new TreeSet<>(new HighestFirst());
@@ -33,6 +36,7 @@ public record BuildNotes(List<Note> notes) {
       Set<String> topics = new HashSet<>();
       for (Note note : sorted) {
         if (note.kind() == kind
+            && kept.size() < MAX_NOTES
             && topics.size() < mostOf(kind)
             && topics.add(topicOf(note))
             && (kind != Note.Kind.SEEDED
@@ -52,12 +56,15 @@ public record BuildNotes(List<Note> notes) {
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
       case PIN, REVOKED, MINORITY, SERVICE, PROGRAM -> 1;
       case RUN -> MAX_RUN_NOTES;
+      case ATTACHED -> MAX_NOTES;
       case TRAITS -> 0;
     };
   }
 
   private static String topicOf(Note note) {
-    return note.kind() == Note.Kind.NAME || note.kind() == Note.Kind.RUN
+    return note.kind() == Note.Kind.NAME
+            || note.kind() == Note.Kind.RUN
+            || note.kind() == Note.Kind.ATTACHED
         ? note.text()
         : note.subject();
   }
@@ -91,6 +98,19 @@ public record BuildNotes(List<Note> notes) {
   /** When the build got its latest name; 0 if it has none. */
   public long lastNamedAtS() {
     return names().isEmpty() ? 0 : namedAtS(names().get(0));
+  }
+
+  /** When its first code was saved; 0 if its publisher did not say, as in earlier releases. */
+  public long firstSavedAtS() {
+    return highest(Note.Kind.PROGRAM);
+  }
+
+  /** The builds that this one serves; none, unless it is an attachment. */
+  public List<Hash> attachedTo() {
+    return notes.stream()
+        .filter(note -> note.kind() == Note.Kind.ATTACHED && note.text().matches("[0-9a-f]{64}"))
+        .map(note -> Hash.parse(note.text()))
+        .toList();
   }
 
   /** The highest share under any name. */

@@ -29,18 +29,23 @@ public record Note(Kind kind, String text, long number) {
     PIN,
     /** An instance named no majority of the nodes, at that second of the epoch. */
     MINORITY,
-    /** The text is the {@link Traits} of an instance that saved code. */
+    /** The text is the {@link Traits} of an instance that saved code, at that second or 0. */
     TRAITS,
     /** See {@link Note#cannotSeed}. */
     CANNOT_SEED,
     /** The text names the service that owns the build. Only nodes write it. */
     SERVICE,
-    /** The text is the build's main class. A node takes it from the traits, for its status. */
+    /** The main class and the date of the build's first traits. A node adds it to its status. */
     PROGRAM,
     /** See {@link Run}. */
     RUN,
     /** The build's code is revoked while the number is odd. */
-    REVOKED;
+    REVOKED,
+    /**
+     * The build only serves another, as its AOT cache does. The text is that one's fingerprint, and
+     * the number the second of the epoch.
+     */
+    ATTACHED;
 
     /** Whether an operator sets and clears it; see {@link BuildNotes#set}. */
     public boolean isLatch() {

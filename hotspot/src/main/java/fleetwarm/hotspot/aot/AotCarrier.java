@@ -13,8 +13,8 @@ import java.util.List;
 
 /**
  * Publishes an AOT cache or fetches one, for the launcher. The cache is a build of its own, whose
- * entries are its {@link Pieces}. So it is sealed, kept and retired as any code is, and only a key
- * that may publish code can publish it.
+ * entries are its {@link Pieces}. So it is sealed and kept as any code is, and only a key that may
+ * publish code can publish it. Each seeder attaches it to its own build.
  */
 public final class AotCarrier {
   private static final long SAVE_MS = 60_000;
@@ -22,8 +22,9 @@ public final class AotCarrier {
   private AotCarrier() {}
 
   /**
-   * Takes "publish" or "fetch", "=" and the agent's words, the cache's name, "=" and its file, and
-   * to publish the file's sum. A fetch prints the sum that was published.
+   * Takes "publish" or "fetch", "=" and the agent's words, the cache's name, "=" and its file, the
+   * file's sum if it is to be published, and a seeder's fingerprint. Either of the last two may be
+   * empty. A fetch prints the sum that was published.
    */
   public static void main(String[] words) throws InterruptedException {
     boolean publishes = words[0].equals("publish");
@@ -31,9 +32,11 @@ public final class AotCarrier {
       CacheClient.Config config = config(words[1].substring(1), words[2]);
       Path file = Path.of(words[3].substring(1));
       if (publishes) {
+        attach(config, words[5]);
         publish(config, file, words[4]);
       } else {
         System.out.print(new Delivery().fetch(config, file));
+        attach(config, words[5]);
       }
     } catch (IOException | UsageException e) {
       String verb = publishes ? "published" : "fetched";
@@ -61,6 +64,16 @@ public final class AotCarrier {
     return new CacheClient.Config(
             cache.addresses(), cache.key(), Hash.of(("AOT " + name).getBytes(UTF_8)), "")
         .through(cache.approach());
+  }
+
+  private static void attach(CacheClient.Config config, String build)
+      throws IOException, InterruptedException {
+    if (!build.isEmpty()) {
+      try (CacheClient client = CacheClient.startWithoutReceiving(config)) {
+        client.attachTo(Hash.parse(build));
+        save(client);
+      }
+    }
   }
 
   /** The contents come last, so whoever gets them can get every piece. */

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.wire.Child;
+import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.cli.CannotSeed;
 import java.io.File;
 import java.io.IOException;
@@ -20,11 +21,13 @@ final class AotTraining {
   private static final String DRAFTS = "fleetwarm.drafts";
   private static final String ENDING = ".classes";
 
+  private final Supplier<Hash> build;
   private final PrintStream log;
   private @Nullable File classList = listOfTheLauncher();
   private @Nullable Child maker;
 
-  AotTraining(PrintStream log) {
+  AotTraining(Supplier<Hash> build, PrintStream log) {
+    this.build = build;
     this.log = log;
   }
 
@@ -44,7 +47,13 @@ final class AotTraining {
       try {
         maker =
             Child.beside(
-                List.of(launcher, "prepare", "--aot-from", classList.getPath()),
+                List.of(
+                    launcher,
+                    "prepare",
+                    "--aot-from",
+                    classList.getPath(),
+                    "--aot-for",
+                    build.get().toString()),
                 CannotSeed.VARIABLES);
       } catch (IOException e) {
         log.println("fleetwarm: cannot make an AOT cache: " + e.getMessage());

@@ -90,7 +90,7 @@ public final class Seeder implements Role {
     thread.setDaemon(true);
     thread.start();
     witness = new Witness(setup.evidence, setup.java, sharing);
-    aot = new AotTraining(setup.log);
+    aot = new AotTraining(setup.build, setup.log);
   }
 
   @Override

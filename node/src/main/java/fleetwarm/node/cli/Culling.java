@@ -5,29 +5,43 @@ import fleetwarm.client.RetireException;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Run;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 
-/** What {@code retire} and {@code expire} share: settling a choice of builds, and retiring one. */
+/** What {@code retire} and {@code expire} share: settling a choice of builds, and retiring them. */
 final class Culling {
-  private Culling() {}
+  private final CacheAdmin admin;
+  private final boolean isDryRun;
+  private final PrintWriter out;
+  private final List<Build> retired = new ArrayList<>();
+
+  Culling(CacheAdmin admin, boolean isDryRun, PrintWriter out) {
+    this.admin = admin;
+    this.isDryRun = isDryRun;
+    this.out = out;
+  }
 
   /**
-   * Those of all builds that pass the test and may go. It asks in turn about each that is neither
-   * pinned nor revoked.
+   * Those of all builds that pass the test and may go. It asks in turn about each that is not
+   * pinned, revoked or an {@linkplain Attachments attachment}.
    */
   static List<Build> choose(List<Build> builds, Predicate<Build> goes) {
     List<Build> chosen = new ArrayList<>();
     List<Build> left = new ArrayList<>();
     for (Build build : builds) {
-      boolean isHeld = build.notes().pinned() || build.notes().revoked();
-      (!isHeld && goes.test(build) && build.bytes() > 0 ? chosen : left).add(build);
+      boolean mayGo = !isHeld(build) && !Attachments.isAttachment(build);
+      (mayGo && goes.test(build) && build.bytes() > 0 ? chosen : left).add(build);
     }
     chosen.removeIf(build -> build.entries() == 0 && overrules(build, left));
     return chosen;
+  }
+
+  static boolean isHeld(Build build) {
+    return build.notes().pinned() || build.notes().revoked();
   }
 
   /** Without a failed seeder's note, {@code await} would pass for the name's earlier build. */
@@ -45,30 +59,43 @@ final class Culling {
         .max();
   }
 
-  static String wouldRetire(Build build) {
-    return "would retire " + Survey.title(build) + ", which holds " + Units.size(build.bytes());
-  }
-
   /**
-   * Retires a build unless it has changed since it was chosen, or been used after a time.
+   * Retires a build unless it has changed since it was chosen, or been used after a time, and says
+   * what became of it.
    *
    * @param mayBeSpared whether that is an answer, and no failure
-   * @return what became of the build
    */
-  static String retire(CacheAdmin admin, Build chosen, long cutoffMs, boolean mayBeSpared)
+  void retire(Build chosen, long cutoffMs, boolean mayBeSpared)
       throws IOException, InterruptedException {
     String title = Survey.title(chosen);
     try {
-      long epoch = admin.retire(chosen.fingerprint(), now -> objection(chosen, now, cutoffMs));
-      return "retired " + title + "; its epoch is now " + epoch;
+      if (isDryRun) {
+        out.println("would retire " + title + ", which holds " + Units.size(chosen.bytes()));
+      } else {
+        long epoch = admin.retire(chosen.fingerprint(), now -> objection(chosen, now, cutoffMs));
+        out.println("retired " + title + "; its epoch is now " + epoch);
+      }
+      retired.add(chosen);
     } catch (RetireException e) {
       if (e.fate() != RetireException.Fate.SPARED) {
         throw new IOException(title + ": " + e.getMessage(), e);
       } else if (!mayBeSpared) {
         throw new IOException(title + " " + e.getMessage(), e);
       }
-      return "kept " + title + ", which " + e.getMessage();
+      out.println("kept " + title + ", which " + e.getMessage());
     }
+  }
+
+  /** Retires each unless it has been used since it was chosen. */
+  void retireUnused(List<Build> chosen) throws IOException, InterruptedException {
+    for (Build build : chosen) {
+      retire(build, build.lastSeenInUseEpochMs(), /* mayBeSpared= */ true);
+    }
+  }
+
+  /** Call it last, so that a build which was spared keeps its attachments. */
+  void retireAttachments(List<Build> builds) throws IOException, InterruptedException {
+    retireUnused(Attachments.goingWith(retired, builds));
   }
 
   private static String objection(Build chosen, Build now, long cutoffMs) {
@@ -76,6 +103,8 @@ final class Culling {
       return "has been retired meanwhile";
     } else if (!chosen.notes().names().containsAll(now.notes().names())) {
       return "has got another name meanwhile";
+    } else if (!chosen.notes().attachedTo().containsAll(now.notes().attachedTo())) {
+      return "has been attached to another build meanwhile";
     }
     return now.lastSeenInUseEpochMs() > cutoffMs ? "has been used meanwhile" : "";
   }

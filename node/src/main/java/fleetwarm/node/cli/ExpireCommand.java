@@ -68,7 +68,8 @@ final class ExpireCommand implements Callable<Integer> {
                   .getErr()
                   .println("Warning: the policy names '" + service + "', which has no build."));
       Lineages.warnOfUnknown(builds, "", command.getErr());
-      retire(admin, chosen, command.getOut());
+      Expiry.warnOfUndated(builds, command.getErr());
+      retire(admin, chosen, builds, command.getOut());
       if (!unknown.isEmpty() && policy.hasLineForOthers()) {
         throw new IOException(
             "the line for * was not applied; mend or remove the lines of " + unknown);
@@ -89,15 +90,11 @@ final class ExpireCommand implements Callable<Integer> {
     return Fleet.of(censuses).stream().map(Fleet::fingerprint).collect(Collectors.toSet());
   }
 
-  private void retire(CacheAdmin admin, List<Build> chosen, PrintWriter out)
+  private void retire(CacheAdmin admin, List<Build> chosen, List<Build> builds, PrintWriter out)
       throws IOException, InterruptedException {
-    for (Build build : chosen) {
-      out.println(
-          dryRun
-              ? Culling.wouldRetire(build)
-              : Culling.retire(
-                  admin, build, build.lastSeenInUseEpochMs(), /* mayBeSpared= */ true));
-    }
+    Culling culling = new Culling(admin, dryRun, out);
+    culling.retireUnused(chosen);
+    culling.retireAttachments(builds);
     if (chosen.isEmpty()) {
       out.println("no build has expired");
     }

@@ -47,7 +47,10 @@ final class Lineages {
   /** {@code more} is another way to tell, or the empty string. */
   static void warnOfUnknown(List<Build> builds, String more, PrintWriter err) {
     long unknown =
-        builds.stream().filter(build -> build.entries() > 0 && servicesOf(build).isEmpty()).count();
+        builds.stream()
+            .filter(build -> build.entries() > 0 && servicesOf(build).isEmpty())
+            .filter(build -> !Attachments.isAttachment(build))
+            .count();
     if (unknown > 0) {
       err.printf(
           "Warning: builds that do not say which service they are of are kept (%d). Give services"

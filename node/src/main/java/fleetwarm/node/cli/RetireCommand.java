@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -82,15 +84,14 @@ final class RetireCommand implements Callable<Integer> {
           wanted == null
               ? choose(survey, cutoffMs, command)
               : List.of(checked(survey.find(wanted)));
+      Culling culling = new Culling(admin, dryRun, out);
       for (Build build : builds) {
         // A use since the choice is later than those for which other builds are kept.
         long spareAfterMs =
             places() > 0 ? Math.min(cutoffMs, build.lastSeenInUseEpochMs()) : cutoffMs;
-        out.println(
-            dryRun
-                ? Culling.wouldRetire(build)
-                : Culling.retire(admin, build, spareAfterMs, wanted == null));
+        culling.retire(build, spareAfterMs, wanted == null);
       }
+      culling.retireAttachments(survey.builds());
       if (builds.isEmpty()) {
         out.println("no build is to be retired");
       }
@@ -128,7 +129,12 @@ final class RetireCommand implements Callable<Integer> {
       Lineages.warnOfUnknown(builds, ", or add --one-service", command.getErr());
     }
     Lineages lineages = new Lineages(isOneService);
-    return Culling.choose(
-        builds, build -> !lineages.keeps(build, places()) && build.lastUsedEpochMs() <= cutoffMs);
+    Predicate<Build> isUnused = build -> build.lastUsedEpochMs() <= cutoffMs;
+    return Stream.concat(
+            Culling.choose(
+                builds, build -> !lineages.keeps(build, places()) && isUnused.test(build))
+                .stream(),
+            Attachments.orphans(builds, System.currentTimeMillis()).stream().filter(isUnused))
+        .toList();
   }
 }

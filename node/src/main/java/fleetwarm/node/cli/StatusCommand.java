@@ -129,8 +129,15 @@ final class StatusCommand implements Callable<Integer> {
           notes.names().isEmpty() ? "-" : notes.seededPercent() + "%",
           notes.pinned() ? "yes" : "-",
           build.service().isEmpty() ? "-" : build.service(),
-          notes.names().isEmpty() ? "-" : String.join(", ", notes.names()));
+          describe(notes));
     }
+  }
+
+  private static String describe(BuildNotes notes) {
+    if (!notes.attachedTo().isEmpty()) {
+      return "(attached to %.16s)".formatted(notes.attachedTo().get(0));
+    }
+    return notes.names().isEmpty() ? "-" : String.join(", ", notes.names());
   }
 
   private static void printFleets(List<Fleet> fleets, Survey survey, PrintWriter out) {
@@ -219,6 +226,9 @@ final class StatusCommand implements Callable<Integer> {
       json.addProperty("entries", build.entries());
       json.addProperty("bytes", build.bytes());
       json.add("names", new Gson().toJsonTree(build.notes().names()));
+      json.add(
+          "attached_to",
+          new Gson().toJsonTree(build.notes().attachedTo().stream().map(Hash::toString).toList()));
       json.addProperty("seeded_percent", build.notes().seededPercent());
       json.addProperty("pinned", build.notes().pinned());
       json.addProperty("revoked", build.notes().revoked());

@@ -54,9 +54,9 @@ final class Edition {
   final long from;
 
   final boolean hasPack;
+  final BuildId build;
 
   private final Workshop shop;
-  private final BuildId build;
   private final Scribe scribe;
   private final SegmentFiles files;
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();

@@ -78,10 +78,17 @@ final class NoteReader {
             .findFirst()
             .orElse(Traits.NONE);
     String program = traits.get(Traits.MAIN_CLASS);
-    if (program != null) {
-      notes.add(new Note(Note.Kind.PROGRAM, program, 0));
+    if (!traits.isEmpty()) {
+      notes.add(new Note(Note.Kind.PROGRAM, program == null ? "" : program, firstSavedAtS(build)));
     }
     return new Reading(build, count, new BuildNotes(notes), traits);
+  }
+
+  private long firstSavedAtS(Holding build) {
+    return shelf.listings(build.id(), Note.Kind.TRAITS.routine()).stream()
+        .mapToLong(Listing::hotness)
+        .min()
+        .orElse(0);
   }
 
   /** A note whose build is being retired is left out. */

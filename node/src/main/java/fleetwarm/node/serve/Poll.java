@@ -67,7 +67,7 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply, bool
     Stretch stretch = edition.hold(reply.key(), first, end);
     if (stretch != null) {
       byte[] position = end == state.segments() ? state.position() : Cursor.START.position();
-      reply.send(head(position, crowd, stretch.nonces()), stretch);
+      reply.sendOf(edition.build, head(position, crowd, stretch.nonces()), stretch);
     }
     return stretch != null;
   }

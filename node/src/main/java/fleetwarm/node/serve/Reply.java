@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Scope;
 import java.util.Map;
@@ -32,4 +33,9 @@ public interface Reply {
 
   /** Answers a follower with segments, and releases the stretch once it has gone out. */
   void send(Answer.Segments head, Stretch stretch);
+
+  /** The same, for segments of an epoch that may have ended since they were chosen. */
+  default void sendOf(BuildId build, Answer.Segments head, Stretch stretch) {
+    send(head, stretch);
+  }
 }

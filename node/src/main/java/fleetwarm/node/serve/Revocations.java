@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
@@ -20,6 +21,15 @@ import java.util.concurrent.atomic.AtomicInteger;
  * leaves: in the feed it would come after the code. Any thread may call it.
  */
 final class Revocations {
+  private static final Answer JUST_RETIRED =
+      new Answer.Refused(Answer.Reason.BUSY, "the build has just been retired");
+
+  private enum State {
+    ALLOWED,
+    REVOKED,
+    RETIRED
+  }
+
   private record Reading(Holding build, boolean isRevoked) {}
 
   private final Shelf shelf;
@@ -29,28 +39,34 @@ final class Revocations {
     this.shelf = shelf;
   }
 
-  /** It reads the store only if the build has changed. */
   boolean has(Hash fingerprint) {
-    Holding build = shelf.build(fingerprint);
-    if (build.entries() == 0) {
-      readings.remove(fingerprint);
-      return false;
+    return stateOf(shelf.build(fingerprint).id()) == State.REVOKED;
+  }
+
+  /** It reads the store only if the build has changed. */
+  private State stateOf(BuildId id) {
+    Holding build = shelf.build(id.fingerprint());
+    if (!build.id().equals(id)) {
+      return State.RETIRED;
+    } else if (build.entries() == 0) {
+      readings.remove(id.fingerprint());
+      return State.ALLOWED;
     }
-    Reading reading = readings.get(fingerprint);
+    Reading reading = readings.get(id.fingerprint());
     if (reading == null || !reading.build.equals(build)) {
       long highest =
-          shelf.listings(build.id(), Note.Kind.REVOKED.routine()).stream()
+          shelf.listings(id, Note.Kind.REVOKED.routine()).stream()
               .mapToLong(Listing::hotness)
               .max()
               .orElse(0);
       // A retire may have emptied the listings since the build was read.
-      if (!shelf.build(fingerprint).id().equals(build.id())) {
-        return true;
+      if (highest == 0 && !shelf.hasEntries(id)) {
+        return State.RETIRED;
       }
       reading = new Reading(build, highest % 2 == 1);
-      readings.put(fingerprint, reading);
+      readings.put(id.fingerprint(), reading);
     }
-    return reading.isRevoked;
+    return reading.isRevoked ? State.REVOKED : State.ALLOWED;
   }
 
   /** A tool may still look at the code. */
@@ -80,10 +96,21 @@ final class Revocations {
 
     @Override
     public void send(Answer.Segments head, Stretch stretch) {
-      if (endIfRevoked() || isEnded.getAndSet(true)) {
-        stretch.release().run();
-      } else {
+      sendOf(shelf.build(follow.fingerprint()).id(), head, stretch);
+    }
+
+    /** A purge takes the revocation with it, so the next epoch says nothing of this code. */
+    @Override
+    public void sendOf(BuildId build, Answer.Segments head, Stretch stretch) {
+      State state = stateOf(build);
+      if (state == State.ALLOWED && !isEnded.getAndSet(true)) {
         reply.send(head, stretch);
+        return;
+      }
+      stretch.release().run();
+      if (!isEnded.getAndSet(true)) {
+        reply.answer(
+            state == State.REVOKED ? Answer.Segments.revoked(follow.cursor()) : JUST_RETIRED);
       }
     }
 

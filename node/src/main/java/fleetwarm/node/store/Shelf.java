@@ -134,6 +134,19 @@ public final class Shelf {
     return listings;
   }
 
+  /** Whether the disk has an entry of it. A retire empties the disk before {@link #build} tells. */
+  public boolean hasEntries(BuildId build) {
+    boolean[] found = {false};
+    disk.scan(
+        Keys.listings(build),
+        Keys.listings(build),
+        (key, value) -> {
+          found[0] = true;
+          return false;
+        });
+    return found[0];
+  }
+
   /** Hands over the listings of one routine after another, in the same order on every node. */
   public void forEachRoutine(BuildId build, Consumer<List<Listing>> action) {
     class Routine {

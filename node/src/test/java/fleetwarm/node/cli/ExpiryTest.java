@@ -70,6 +70,41 @@ class ExpiryTest {
     assertThat(expired("\uFEFFpay unused-for 0s")).containsExactly("pay-6");
   }
 
+  @Test
+  void choose_unnamedBuildsAfterARollback_sparesTheOneThatWasSeededLast() throws IOException {
+    add("pay", 1, 0, "", firstSaved(20));
+    add("pay", 9, 0, "", firstSaved(30));
+    Hash oldest = add("pay", 10, 0, "", firstSaved(10));
+    add("shop", 1, 0, "");
+    add("shop", 9, 0, "");
+    assertThat(expired("* unused-for 2d")).containsExactly(oldest.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "pay"})
+  void choose_attachment_takesNoPlaceAndStaysWithAnyOfItsBuilds(String service) throws IOException {
+    Hash orphan = add(service, 2, 0, "", attachedTo(Hash.of(new byte[9])));
+    add(service, 0, 0, "", attachedTo(Hash.of(new byte[9])));
+    add(service, 3, 3, "pay-3");
+    Hash old = add(service, 4, 4, "pay-2");
+    Hash pinned = add(service, 5, 5, "pay-1", new Note(Note.Kind.PIN, "", 1));
+    Hash ofOld = add(service, 6, 0, "", attachedTo(old));
+    add(service, 7, 0, "", attachedTo(old), attachedTo(pinned));
+
+    assertThat(expired("* unused-for 0s")).containsExactly("pay-2", orphan.toString());
+    assertThat(Attachments.goingWith(List.of(builds.get(3)), builds))
+        .map(Build::fingerprint)
+        .containsExactly(ofOld);
+  }
+
+  private static Note attachedTo(Hash build) {
+    return new Note(Note.Kind.ATTACHED, build.toString(), 1);
+  }
+
+  private static Note firstSaved(long atS) {
+    return new Note(Note.Kind.PROGRAM, "Main", atS);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"pay", "pay 7d", "pay unused-for 7", "pay unused-for 7d keep-last 0", "a never"})
@@ -82,7 +117,9 @@ class ExpiryTest {
     Hash fingerprint = key.scope().place(Hash.of(new byte[] {(byte) builds.size()}));
     List<Note> notes = new ArrayList<>(List.of(more));
     notes.add(new Note(Note.Kind.SERVICE, service, 0));
-    notes.add(new Note(Note.Kind.NAME, name, (NOW_MS - namedDaysAgo * DAY_MS) / 1_000));
+    if (!name.isEmpty()) {
+      notes.add(new Note(Note.Kind.NAME, name, (NOW_MS - namedDaysAgo * DAY_MS) / 1_000));
+    }
     long usedMs = NOW_MS - usedDaysAgo * DAY_MS;
     builds.add(new Build(fingerprint, 0, 1, 1, usedMs, usedMs, new BuildNotes(notes)));
     return fingerprint;
@@ -91,6 +128,12 @@ class ExpiryTest {
   private List<String> expired(String text) throws IOException {
     Policy policy = Policy.read(Files.writeString(folder.resolve("policy"), text));
     return new Expiry(policy, running, NOW_MS)
-        .choose(builds).stream().map(build -> build.notes().names().get(0)).toList();
+        .choose(builds).stream()
+            .map(
+                build ->
+                    build.notes().names().stream()
+                        .findFirst()
+                        .orElse(build.fingerprint().toString()))
+            .toList();
   }
 }

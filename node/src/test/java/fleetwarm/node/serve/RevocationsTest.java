@@ -1,0 +1,70 @@
+package fleetwarm.node.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Request;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RevocationsTest {
+  private static final BuildId BUILD = new BuildId(Hash.of(new byte[] {1}), 0);
+
+  private final BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
+
+  @Test
+  void sendOf_codeThatWasChosenBeforeAPurge_neverLeaves(@TempDir Path folder) throws Exception {
+    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, line -> {})) {
+      Store store = new Store(disk);
+      save(store, new Note(Note.Kind.NAME, "shop", 1));
+      assertThat(endOfAPoll(store)).containsExactly("send");
+      save(store, new Note(Note.Kind.REVOKED, "", 1));
+      assertThat(endOfAPoll(store)).containsExactly("answer");
+
+      store.raiseEpoch(new BuildId(BUILD.fingerprint(), 1));
+      store.flush();
+      while (store.shelf().build(BUILD.fingerprint()).id().equals(BUILD)) {
+        Runnable afterTheWrite = replicaThread.take();
+        assertThat(endOfAPoll(store)).as("while only the disk knows").containsExactly("answer");
+        afterTheWrite.run();
+      }
+      assertThat(endOfAPoll(store)).containsExactly("answer");
+    }
+  }
+
+  private void save(Store store, Note note) throws InterruptedException {
+    long before = store.shelf().build(BUILD.fingerprint()).entries();
+    store.putChunk(BUILD, note.chunk());
+    store.putEntries(BUILD, List.of(note.entry(BUILD.fingerprint(), "")));
+    store.flush();
+    while (store.shelf().build(BUILD.fingerprint()).entries() == before) {
+      replicaThread.take().run();
+    }
+  }
+
+  /** The methods of the reply that are called. */
+  private static List<String> endOfAPoll(Store store) {
+    List<String> called = new ArrayList<>();
+    Reply reply =
+        (Reply)
+            Proxy.newProxyInstance(
+                Reply.class.getClassLoader(),
+                new Class<?>[] {Reply.class},
+                (proxy, method, arguments) -> called.add(method.getName()));
+    new Revocations(store.shelf())
+        .guard(new Request.Follow(BUILD.fingerprint(), "", Cursor.START, 0), reply)
+        .sendOf(BUILD, null, new Stretch(List.of(), null, 0, 0, () -> {}));
+    return called;
+  }
+}
