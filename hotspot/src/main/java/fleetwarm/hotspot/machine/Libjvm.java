@@ -11,8 +11,8 @@ public final class Libjvm {
   private static final int ELF_HEADER = 0x40;
   private static final int TELLING_BYTES = 128 << 10;
   private static final int LOAD = 1;
-  private static final int NOTE = 4;
-  private static final int BUILD_ID = 3;
+  static final int NOTE = 4;
+  static final int BUILD_ID = 3;
 
   /** Where it starts. Each of its parts lies at the same distance from here in every process. */
   public static final long BASE;

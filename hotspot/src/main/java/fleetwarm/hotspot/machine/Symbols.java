@@ -8,28 +8,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The symbol table in the file of {@link Libjvm}. It has 70,000 rows, too many for a cold
- * interpreter, so machine code chains them by their first eight letters, and searches a chain.
+ * The symbol table of {@link Libjvm}, in its {@link SymbolFile}. It has 70,000 rows, too many for a
+ * cold interpreter, so machine code chains them by their first eight letters, and searches a chain.
  */
 public final class Symbols {
   /** A function or static of the JVM. */
   public record Symbol(String name, long address, long size) {}
 
-  private static final int SECTIONS = 0x28;
-  private static final int SECTION_COUNT = 0x3C;
-  private static final int SECTION = 0x40;
-  private static final int SYMBOL_TABLE = 2;
   private static final int FUNCTION = 2;
   private static final int ROW = 24;
 
-  private static final int OPEN = 2;
-  private static final int CLOSE = 3;
-  private static final int SEEK = 8;
-  private static final int MAP = 9;
   private static final int ADVISE = 28;
-  private static final int CLOSE_ON_EXEC = 0x80000;
-  private static final int FROM_END = 2;
-  private static final int PRIVATE = 2;
   private static final int NOT_NEEDED = 4;
 
   private static final long FILE;
@@ -46,17 +35,19 @@ public final class Symbols {
   private static final int LINKS = Integer.BYTES << HASH_BITS;
 
   static {
-    long file = Native.syscall(OPEN, Libjvm.PATH, CLOSE_ON_EXEC, 0, 0, 0, 0);
-    LENGTH = Native.syscall(SEEK, file, 0, FROM_END, 0, 0, 0);
-    FILE = Native.syscall(MAP, 0, LENGTH, Native.READ, PRIVATE, file, 0);
-    Native.syscall(CLOSE, file, 0, 0, 0, 0, 0);
-    if (FILE < 0 || !Libjvm.buildIdOf(FILE).equals(Libjvm.buildId())) {
-      throw new UnsupportedJvm("its libjvm.so cannot be read, or has been replaced");
+    long found = Raw.allocate(SymbolFile.BYTES);
+    if (Native.call(new InThisProcess().write().finish(), Libjvm.PATH, Libjvm.BASE, found) == 0) {
+      throw whyThereAreNone();
     }
-    long table = symbolSection();
-    FIRST = FILE + Raw.word(table + 0x18);
-    END = FIRST + Raw.word(table + 0x20);
-    NAMES = FILE + Raw.word(section(Raw.i4(table + 0x28)) + 0x18);
+    FILE = Raw.word(found + SymbolFile.START);
+    LENGTH = Raw.word(found + SymbolFile.LENGTH);
+    if (!Libjvm.buildIdOf(FILE).equals(Libjvm.buildId())) {
+      throw new UnsupportedJvm("its libjvm.so has been replaced", "Start the JVM again");
+    }
+    FIRST = Raw.word(found + SymbolFile.ROWS);
+    END = Raw.word(found + SymbolFile.ROWS_END);
+    NAMES = Raw.word(found + SymbolFile.NAMES);
+    Raw.UNSAFE.freeMemory(found);
     CHAINS = Raw.allocate(LINKS + (END - FIRST) / ROW * Integer.BYTES);
     Native.call(chain(), FIRST, END, NAMES, CHAINS, 0, 0);
   }
@@ -138,17 +129,20 @@ public final class Symbols {
     return (folded + (folded >>> 17)) & ((1 << HASH_BITS) - 1);
   }
 
-  private static long symbolSection() {
-    for (int i = 0; i < Raw.u2(FILE + SECTION_COUNT); i++) {
-      if (Raw.i4(section(i) + 4) == SYMBOL_TABLE) {
-        return section(i);
-      }
-    }
-    throw new UnsupportedJvm("its libjvm.so has been stripped of its symbol table");
+  private static UnsupportedJvm whyThereAreNone() {
+    String id = Libjvm.buildId();
+    return new UnsupportedJvm(
+        "its libjvm.so cannot be read, or has been stripped and has no symbol file that fits",
+        "Install this JDK's debug symbols, as libjvm.debuginfo beside it or as "
+            + (SymbolFile.BY_BUILD_ID + id.substring(0, 2) + "/" + id.substring(2) + ".debug")
+            + ". A library without a build id must keep its own");
   }
 
-  private static long section(int index) {
-    return FILE + Raw.word(FILE + SECTIONS) + (long) index * SECTION;
+  private static final class InThisProcess extends SymbolFile {
+    @Override
+    protected Word call(Procedure p, String function, Word... values) {
+      return p.call(Native.function(function), values);
+    }
   }
 
   /** {@code (first, end, names, chains)}. The first row is empty, so its number ends a chain. */

@@ -6,8 +6,16 @@ import org.jspecify.annotations.Nullable;
 public final class UnsupportedJvm extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** What to change, for {@code fleetwarm doctor}. */
+  public final String remedy;
+
   public UnsupportedJvm(String why) {
+    this(why, "Use one of the JDKs that docs/jdks.md lists, or a later fleetwarm");
+  }
+
+  public UnsupportedJvm(String why, String remedy) {
     super(why);
+    this.remedy = remedy;
   }
 
   /** Finds one behind the failure of a class's initializer, or returns null. */

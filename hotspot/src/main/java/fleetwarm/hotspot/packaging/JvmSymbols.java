@@ -3,11 +3,11 @@ package fleetwarm.hotspot.packaging;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.SymbolFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -60,10 +60,19 @@ final class JvmSymbols {
 
   private final SharedObject library;
   private final int addresses;
+  private final int mapFile;
 
   JvmSymbols(SharedObject library) {
     this.library = library;
     addresses = library.variable(Needed.values().length);
+    SymbolFile file =
+        new SymbolFile() {
+          @Override
+          protected Word call(Procedure p, String function, Word... values) {
+            return library.call(p, function, values);
+          }
+        };
+    mapFile = library.addHidden(file.write());
   }
 
   /** For a procedure whose first argument is the {@code JavaVM}. It jumps unless it finds all. */
@@ -81,25 +90,12 @@ final class JvmSymbols {
     Label unmap = p.label();
     Word info = p.buffer(4 * Long.BYTES);
     p.jumpIfZero(p.low(library.call(p, "dladdr", p.argument(0), info), 4), failed);
-    Word open = library.call(p, "open", p.load(info, 0), Word.ZERO);
-    Word length = library.call(p, "lseek", open, Word.ZERO, Word.of(2)); // From the end.
-    Word file =
-        library.call(
-            p, "mmap", Word.ZERO, length, Word.of(Native.READ), Word.of(2), open, Word.ZERO);
-    library.call(p, "close", open);
-    p.jumpIf(file, Test.EQUAL, Word.of(-1), failed);
-
-    Word sections = p.add(file, p.load(file, 0x28)); // e_shoff
-    Word section = p.add(sections, p.shift(p.load(file, 0x3C, 2), 6)); // e_shnum, of 64 bytes each
-    Label nextSection = p.here();
-    p.jumpIf(section, Test.EQUAL, sections, unmap);
-    p.set(section, p.add(section, -64));
-    p.jumpIf(p.load(section, 4, 4), Test.UNEQUAL, Word.of(2), nextSection); // SHT_SYMTAB
-
-    Word ofNames = p.add(sections, p.shift(p.load(section, 0x28, 4), 6)); // sh_link
-    Word names = p.add(file, p.load(ofNames, 0x18)); // sh_offset
-    Word row = p.add(file, p.load(section, 0x18));
-    Word end = p.add(row, p.load(section, 0x20)); // sh_size
+    Word file = p.buffer(SymbolFile.BYTES);
+    p.jumpIfZero(
+        p.call(library.address(p, mapFile), p.load(info, 0), p.load(info, 8), file), failed);
+    Word names = p.load(file, SymbolFile.NAMES);
+    Word row = p.load(file, SymbolFile.ROWS);
+    Word end = p.load(file, SymbolFile.ROWS_END);
     Label nextRow = p.here();
     p.set(row, p.add(row, 24));
     p.jumpIf(row, Test.NOT_BELOW, end, unmap);
@@ -112,7 +108,7 @@ final class JvmSymbols {
     }
     p.jump(nextRow);
     p.mark(unmap);
-    library.call(p, "munmap", file, length);
+    library.call(p, "munmap", p.load(file, SymbolFile.START), p.load(file, SymbolFile.LENGTH));
   }
 
   /** Compares word by word, up to the closing zero. The last word overlaps the one before it. */

@@ -8,6 +8,8 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Writes procedures as an ELF library for x86-64. Its first page is writable, and has the tables
@@ -30,6 +32,7 @@ final class SharedObject {
   private final ByteBuffer symbols = part(SYMBOLS, NAMES).position(ROW);
   private final ByteBuffer names = part(NAMES, RELOCATIONS).position(1);
   private final ByteBuffer relocations = part(RELOCATIONS, VARIABLES);
+  private final Map<String, Integer> imports = new HashMap<>();
   private int variablesEnd = VARIABLES;
   private int end = Native.PAGE;
 
@@ -54,10 +57,14 @@ final class SharedObject {
 
   /** Calls a function that the process already has. */
   Word call(Procedure p, String function, Word... values) {
+    return p.call(load(p, imports.computeIfAbsent(function, this::addImport)), values);
+  }
+
+  private int addImport(String function) {
     int slot = variable(1);
     int symbol = addSymbol(function, 0);
     relocations.putLong(slot).putInt(SET_TO_ADDRESS).putInt(symbol).putLong(0);
-    return p.call(load(p, slot), values);
+    return slot;
   }
 
   /** Adds and exports a procedure, and returns its place. */

@@ -1,0 +1,155 @@
+package fleetwarm.hotspot.machine;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+
+/**
+ * Writes the code that maps the file with libjvm.so's symbol table, for the agent and for {@code
+ * heap.so}. That is the library itself, or else a file with its build id in one of the places where
+ * debuggers look. A file that is cut short counts as none.
+ */
+public abstract class SymbolFile {
+  // What the procedure finds: the mapped file, the rows of its table, and their names.
+  public static final int START = 0;
+  public static final int LENGTH = 8;
+  public static final int ROWS = 16;
+  public static final int ROWS_END = 24;
+  public static final int NAMES = 32;
+  public static final int BYTES = 40;
+
+  /** Here two digits of the build id name a folder, and the others the file. */
+  static final String BY_BUILD_ID = "/usr/lib/debug/.build-id/";
+
+  private static final int PATH_BYTES = 4096;
+  private static final int NEVER_BLOCK_OR_INHERIT = 0x80800;
+  private static final int NOTE_HEADER = 16;
+  private static final int LONGEST_ID = 64;
+
+  private final Procedure p = new Procedure();
+  private final Word found = p.argument(2);
+
+  /** Calls a function of the C library's. */
+  protected abstract Word call(Procedure p, String function, Word... values);
+
+  /** {@code (path, base, found)} of the library as it is loaded. Gives whether it has found one. */
+  public final Procedure write() {
+    Label next = p.label();
+    Label last = p.label();
+    Label none = p.label();
+    Word path = p.variable(p.argument(0));
+    Word note = p.variable(Word.ZERO);
+    Word tries = p.variable(Word.ZERO);
+    Word other = p.buffer(PATH_BYTES);
+    Label open = p.here();
+    map(path, note, next);
+    p.give(Word.ONE);
+
+    p.mark(next);
+    p.set(tries, p.add(tries, 1));
+    p.jumpIf(tries, Test.UNEQUAL, Word.ONE, last);
+    findBuildId(p.argument(1), note, none);
+    Word stem = p.add(call(p, "strlen", path), -".so".length());
+    call(p, "snprintf", other, Word.of(PATH_BYTES), text("%.*s.debuginfo"), stem, path);
+    p.set(path, other);
+    p.jump(open);
+
+    p.mark(last);
+    p.jumpIf(tries, Test.UNEQUAL, Word.of(2), none);
+    spellByBuildId(other, note);
+    p.jump(open);
+    p.mark(none);
+    p.give(Word.ZERO);
+    return p;
+  }
+
+  /** Unless the note is 0, the file's first page must have it. */
+  private void map(Word path, Word note, Label failed) {
+    Label unmap = p.label();
+    Label fits = p.label();
+    Label done = p.label();
+    Word open = call(p, "open", path, Word.of(NEVER_BLOCK_OR_INHERIT));
+    Word length = call(p, "lseek", open, Word.ZERO, Word.of(2)); // From the end.
+    Word file =
+        call(p, "mmap", Word.ZERO, length, Word.of(Native.READ), Word.of(2), open, Word.ZERO);
+    call(p, "close", open);
+    p.jumpIf(file, Test.EQUAL, Word.of(-1), failed);
+    p.jumpIf(length, Test.BELOW, Word.of(Native.PAGE), unmap);
+    p.jumpIfZero(note, fits);
+    Word noteBytes = p.add(p.load(note, 4, 4), NOTE_HEADER);
+    p.jumpIfZero(call(p, "memmem", file, Word.of(Native.PAGE), note, noteBytes), unmap);
+    p.mark(fits);
+
+    // Linkers and objcopy put the list of sections behind all of them.
+    Word sections = p.add(file, p.load(file, 0x28)); // e_shoff
+    Word section = p.add(sections, p.shift(p.load(file, 0x3C, 2), 6)); // e_shnum, of 64 bytes each
+    p.jumpIf(length, Test.BELOW, p.subtract(section, file), unmap);
+    Label next = p.here();
+    p.jumpIf(section, Test.EQUAL, sections, unmap);
+    p.set(section, p.add(section, -64));
+    p.jumpIf(p.load(section, 4, 4), Test.UNEQUAL, Word.of(2), next); // SHT_SYMTAB
+    Word rows = p.add(file, p.load(section, 0x18)); // sh_offset
+    Word ofNames = p.add(sections, p.shift(p.load(section, 0x28, 4), 6)); // sh_link
+    p.store(found, START, file);
+    p.store(found, LENGTH, length);
+    p.store(found, ROWS, rows);
+    p.store(found, ROWS_END, p.add(rows, p.load(section, 0x20))); // sh_size
+    p.store(found, NAMES, p.add(file, p.load(ofNames, 0x18)));
+    p.jump(done);
+    p.mark(unmap);
+    call(p, "munmap", file, length);
+    p.jump(failed);
+    p.mark(done);
+  }
+
+  /** A note is the sizes of its name and its content, its type, and those two. */
+  private void findBuildId(Word base, Word note, Label none) {
+    Label done = p.label();
+    Word segments = p.add(base, p.load(base, 0x20)); // e_phoff
+    Word count = p.load(base, 0x38, 2); // e_phnum, of 56 bytes each
+    Word segment = p.add(segments, p.subtract(p.shift(count, 6), p.shift(count, 3)));
+    Label nextSegment = p.here();
+    p.jumpIf(segment, Test.EQUAL, segments, none);
+    p.set(segment, p.add(segment, -56));
+    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, Word.of(Libjvm.NOTE), nextSegment);
+    p.set(note, p.add(base, p.load(segment, 0x10))); // p_vaddr
+    Word end = p.add(note, p.load(segment, 0x28)); // p_memsz
+    Label nextNote = p.here();
+    p.jumpIf(note, Test.NOT_BELOW, end, nextSegment);
+    p.jumpIf(p.load(note, 8, 4), Test.EQUAL, Word.of(Libjvm.BUILD_ID), done);
+    Word content = p.and(p.add(p.add(note, p.load(note, 0, 4)), 12 + 3), ~3);
+    p.set(note, p.and(p.add(p.add(content, p.load(note, 4, 4)), 3), ~3));
+    p.jump(nextNote);
+    p.mark(done);
+    p.jumpIf(p.add(p.load(note, 4, 4), -1), Test.NOT_BELOW, Word.of(LONGEST_ID), none);
+  }
+
+  private void spellByBuildId(Word path, Word note) {
+    Label done = p.label();
+    Word at = p.add(note, NOTE_HEADER);
+    Word end = p.add(at, p.load(note, 4, 4));
+    Word to = p.variable(path);
+    Word format = text(BY_BUILD_ID + "%02x/");
+    Label loop = p.here();
+    Word room = p.subtract(p.add(path, PATH_BYTES), to);
+    p.jumpIf(at, Test.EQUAL, end, done);
+    p.set(to, p.add(to, p.low(call(p, "snprintf", to, room, format, p.load(at, 0, 1)), 4)));
+    p.set(format, text("%02x"));
+    p.set(at, p.add(at, 1));
+    p.jump(loop);
+    p.mark(done);
+    call(p, "snprintf", to, room, text(".debug"));
+  }
+
+  /** A string in C's form, in the frame. */
+  private Word text(String text) {
+    byte[] bytes = text.concat("\0\0\0\0\0\0\0\0").getBytes(US_ASCII);
+    Word buffer = p.buffer(bytes.length);
+    for (int at = 0; at <= text.length(); at += Long.BYTES) {
+      p.store(buffer, at, Word.of(Raw.UNSAFE.getLong(bytes, Raw.BYTES + at)));
+    }
+    return buffer;
+  }
+}
