@@ -40,8 +40,8 @@ become() {
 }
 
 case $launcher:${1-}:${2-} in
-*:java:--help) ;;
-compiled:java:* | compiled:--stand-in:?* | compiled:prepare:--aot* | compiled:prepare:--while*)
+*:java:--help | *:doctor:--help) ;;
+compiled:java:* | compiled:doctor:* | compiled:--stand-in:?* | compiled:prepare:--aot* | compiled:prepare:--while*)
   case $1 in *:*) ;; *) become_launcher "$home/fleetwarm" "$@" ;; esac
   ;;
 esac
@@ -206,6 +206,10 @@ java)
   [ $# -gt 1 ] || fail "give the JVM's arguments after --."
   shift
   run_plain "$@"
+  ;;
+doctor)
+  [ "${2-}" != --help ] || run_instance -cp "$home/lib/instance.jar" fleetwarm.app.Main doctor
+  fail "no JVM gets code: fleetwarm was built without Linux and a C compiler. Build it with them."
   ;;
 --stand-in)
   shift 2

@@ -8,6 +8,9 @@
 #include "processes.h"
 
 #define LOG_ARGUMENTS "-Xlog:arguments::none"
+#define USE_ANOTHER_JDK "Name a HotSpot JDK 25 in JAVA_HOME, such as Temurin's or Debian's"
+#define MOVE "Move fleetwarm to a folder with a plain name"
+#define REINSTALL "Install fleetwarm again"
 
 // What follows the label on its line, or NULL if the text has no such label.
 static const char *line_after(const char *text, const char *label) {
@@ -42,7 +45,9 @@ const char *agent_in(const char *home) { return format("%s/lib/hotspot/agent.jar
 static void note_built_in_options(const Jdk *jdk, JvmOptions *jvm) {
   Answer told = ask(ITEMS(jdk->java, LOG_ARGUMENTS, "-agentpath:/dev/null"), ERRORS_IN_OUTPUT);
   const char *line = line_after(told.output, "jvm_args: ");
-  if (!line) jvm->obstacle = OBSTACLE("the JVM does not tell its built-in options");
+  if (!line)
+    jvm->obstacle = OBSTACLE("the JVM does not tell its built-in options",
+                             .remedy = "Link the runtime without --add-options");
   List options = split(line ? line : "", ' ');
   for (size_t i = 0; i < options.count && !equal(options.items[i], LOG_ARGUMENTS); i++) {
     note_option(jvm, options.items[i]);
@@ -54,13 +59,16 @@ static Obstacle obstacle_in_jdk(const Jdk *jdk) {
   uname(&system);
   if (!MATCHES(jdk->version, "25", "25.*")) {
     return OBSTACLE(format("shared code needs JDK 25, and this is %s",
-                           *jdk->version ? jdk->version : "one with no release file"));
+                           *jdk->version ? jdk->version : "one with no release file"),
+                    .remedy = USE_ANOTHER_JDK);
   } else if (!equal(system.machine, "x86_64")) {
-    return OBSTACLE(format("shared code needs Linux x86_64, and this is Linux %s", system.machine));
+    return OBSTACLE(format("shared code needs Linux x86_64, and this is Linux %s", system.machine),
+                    .remedy = "Run the service on an x86-64 machine");
   } else if (!has(jdk, "lib/server/libjvm.so") || has(jdk, "lib/j9vm")) {
-    return OBSTACLE("shared code needs HotSpot's server VM");
+    return OBSTACLE("shared code needs HotSpot's server VM", .remedy = USE_ANOTHER_JDK);
   } else if (!has(jdk, "lib/libinstrument.so")) {
-    return OBSTACLE("this JDK lacks the module java.instrument");
+    return OBSTACLE("this JDK lacks the module java.instrument",
+                    .remedy = "Add it to jlink's --add-modules");
   }
   return NO_OBSTACLE;
 }
@@ -71,14 +79,15 @@ static bool locale_is_utf8(void) {
 
 static Obstacle obstacle_in_path(const char *agent) {
   if (!is_readable_file(agent)) {
-    return OBSTACLE("fleetwarm was not built, or was built without a JDK 25");
+    return OBSTACLE("fleetwarm was not built, or was built without a JDK 25",
+                    .remedy = "Build it with one in JAVA25_HOME");
   } else if (strpbrk(agent, "=:")) {
-    return OBSTACLE("the JVM takes no agent from a path with '=' or ':'", agent);
+    return OBSTACLE("the JVM takes no agent from a path with '=' or ':'", agent, .remedy = MOVE);
   } else if (!is_utf8(agent, 3)) {  // The JVM reads it as modified UTF-8.
     return OBSTACLE("the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path",
-                    agent);
+                    agent, .remedy = MOVE);
   } else if (!is_utf8(agent, 1) && !locale_is_utf8()) {
-    return OBSTACLE("the JVM needs a UTF-8 locale to read the agent's path", agent);
+    return OBSTACLE("the JVM needs a UTF-8 locale to read the agent's path", agent, .remedy = MOVE);
   }
   return NO_OBSTACLE;
 }
@@ -89,7 +98,8 @@ static Obstacle missing_file(const char *home) {
                                   "conf/seeder.options", "lib/hotspot/lengths");
   for (; *name; name++) {
     const char *path = format("%s/%s", home, *name);
-    if (!is_readable_file(path)) return OBSTACLE("the installation lacks a file", path);
+    if (!is_readable_file(path))
+      return OBSTACLE("the installation lacks a file", path, .remedy = REINSTALL);
   }
   List lengths = split(read_file(format("%s/lib/hotspot/lengths", home), NULL), '\n');
   for (size_t i = 0; i < lengths.count; i++) {
@@ -97,7 +107,8 @@ static Obstacle missing_file(const char *home) {
     size_t length;
     read_file(path, &length);
     if (length != strtoul(lengths.items[i], NULL, 10))
-      return OBSTACLE("a file of the installation is missing or cut short", path);
+      return OBSTACLE("a file of the installation is missing or cut short", path,
+                      .remedy = REINSTALL);
   }
   return NO_OBSTACLE;
 }

@@ -23,7 +23,8 @@ static void note_file(JvmOptions *jvm, const char *path, Syntax syntax, Note *no
     note_each(jvm, split_words(read_file(path, NULL), syntax), note);
     jvm->open_files--;
   } else if (!equal(path, "/dev/null")) {
-    jvm->obstacle = OBSTACLE("the launcher cannot read the options in a file", path);
+    jvm->obstacle = OBSTACLE("the launcher cannot read the options in a file", path,
+                             .remedy = "Name a regular file that it can read");
   }
 }
 
@@ -64,13 +65,15 @@ static void note_for_agent(JvmOptions *jvm, const char *option, const char *valu
   } else if (MATCHES(option, "-XX:ReservedCodeCacheSize=*")) {
     jvm->code_cache_is_small = bytes_in(value) < LEAST_CODE_CACHE;
   } else if (MATCHES(option, "-minimal", "-zero", "-XXaltjvm=*", "--disable-@files")) {
-    jvm->obstacle = OBSTACLE(format("the agent cannot start with %s", before(option, '=')));
+    jvm->obstacle = OBSTACLE(format("the agent cannot start with %s", before(option, '=')),
+                             .remedy = "Leave that out");
   } else if (MATCHES(option, "-XX:ArchiveClassesAtExit=*", "-XX:+AutoCreateSharedArchive",
                      "-XX:+RecordDynamicDumpInfo", "-Xshare:dump", "-XX:DumpLoadedClassList=*",
                      "-XX:AOTCacheOutput=*", "-XX:AOTMode=record", "-XX:AOTMode=create")) {
     jvm->obstacle = OBSTACLE(
         format("with %s the JVM may write an archive of classes, which it cannot beside an agent",
-               before(option, '=')));
+               before(option, '=')),
+        .remedy = "Make the archive in a run of its own, and leave that option out here");
   }
 }
 
@@ -196,14 +199,18 @@ bool lacks_agents_module(const JvmOptions *jvm) {
 
 Obstacle obstacle_in(const JvmOptions *jvm) {
   if (lacks_agents_module(jvm) && jvm->limit_bars_agent) {
-    return OBSTACLE("the agent needs java.instrument, which --limit-modules does not name");
+    return OBSTACLE("the agent needs java.instrument, which --limit-modules does not name",
+                    .remedy = "Add it there");
   } else if (lacks_agents_module(jvm) && jvm->has_archive) {
     return OBSTACLE("the agent needs " ADD_AGENTS_MODULE
-                    ", and its archive of classes was made without");
+                    ", and its archive of classes was made without",
+                    .remedy = "Give that option both when you make the archive and here");
   } else if (jvm->has_loader && !jvm->has_agent) {
-    return OBSTACLE("the JVM would stop if its own system class loader cannot take an agent");
+    return OBSTACLE("the JVM would stop if its own system class loader cannot take an agent",
+                    .remedy = "Leave out -Djava.system.class.loader");
   } else if (jvm->code_cache_is_small) {
-    return OBSTACLE("a code cache of under 16 MB has no room for the agent");
+    return OBSTACLE("a code cache of under 16 MB has no room for the agent",
+                    .remedy = "Raise -XX:ReservedCodeCacheSize");
   }
   return jvm->obstacle;
 }

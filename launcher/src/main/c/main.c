@@ -3,6 +3,7 @@
 #include <stdlib.h>
 #include <sys/auxv.h>
 
+#include "doctor.h"
 #include "environment.h"
 #include "files.h"
 #include "messages.h"
@@ -30,18 +31,20 @@ _Noreturn static void run_tool(const char *home, const char *const *words) {
   become(SHELL, command.items);
 }
 
+// The first word is "java" or "doctor".
 _Noreturn static void run_java(const char *home, const char *const *words) {
   List options = {0}, command = {0};
   const char *java = find_java(NULL);
   ADD(&command, java);
-  divide(words, &options, &command);
+  divide(words + 1, &options, &command);
   OwnOptions own = take_own_options(home, options);
-  if (own.wants_help) run_tool(home, ITEMS("java", "--help"));
+  if (own.wants_help) run_tool(home, ITEMS(words[0], "--help"));
   if (own.wrong || command.count == 1) {
-    say(format("%s\nTry 'fleetwarm java --help'.",
-               own.wrong ? own.wrong : "give the JVM's arguments after --"));
+    say(format("%s\nTry 'fleetwarm %s --help'.",
+               own.wrong ? own.wrong : "give the JVM's arguments after --", words[0]));
     exit(2);
   }
+  if (equal(words[0], "doctor")) examine(home, java, command, own);
   start_service(home, java, command, &own);
 }
 
@@ -72,7 +75,7 @@ int main(int count, char **given) {
   if (count > 2 && equal(words[0], "--stand-in")) stand_in(home, find_java(words[1]), words + 1);
 
   if (count > 3 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 2);
-  if (count > 1 && equal(words[0], "java")) run_java(home, words + 1);
+  if (count > 1 && MATCHES(words[0], "java", "doctor")) run_java(home, words);
   const char *prepared = count > 2 && equal(words[0], "prepare") ? words[1] : "";
   if (!MATCHES(prepared, "--aot*", "--while*")) run_tool(home, words);
   List options = {0}, arguments = {0};

@@ -7,6 +7,8 @@
 typedef struct {
   const char *why;
   const char *culprit;
+  // What to change, for "fleetwarm doctor".
+  const char *remedy;
 } Obstacle;
 
 #define NO_OBSTACLE ((Obstacle){0})

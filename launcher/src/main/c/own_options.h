@@ -8,6 +8,9 @@ typedef struct {
   const char *aot;    // The folder, or the empty text.
   const char *wrong;  // What is wrong with them, or NULL.
   bool seeds, may_seed, wants_help;
+
+  // For "fleetwarm doctor", which runs no service and leaves nothing behind.
+  bool examines;
 } OwnOptions;
 
 // Reads those in FLEETWARM_OPTIONS, and then these. That variable is for one JVM and not for those

@@ -4,6 +4,7 @@
 
 #include "aot_key.h"
 #include "aot_recipe.h"
+#include "doctor.h"
 #include "files.h"
 #include "messages.h"
 #include "processes.h"
@@ -16,6 +17,7 @@ enum { VISIBLE_BYTES = 4096 };
 static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
                          const OwnOptions *own) {
   if (!own->seeds || jvm->unfit_option || strchr(own->aot, '%')) return false;
+  if (own->examines) return true;
   const char *class_list = keep_recipe(own->aot, recipe_for(jdk, jvm, agent_words(own)));
   if (class_list) ADD(command, format("-XX:DumpLoadedClassList=%s", class_list));
   return class_list;
@@ -76,9 +78,13 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
 // Returns only if the agent must stay out.
 static Obstacle start_with_agent(const char *home, const char *java, List given, JvmOptions *jvm,
                                  const OwnOptions *own) {
-  if (own->wrong) return OBSTACLE("FLEETWARM_OPTIONS is wrong", own->wrong);
+  if (own->wrong)
+    return OBSTACLE("FLEETWARM_OPTIONS is wrong", own->wrong,
+                    .remedy = "See 'fleetwarm java --help'");
   const char *options = join(own->for_agent, " ");
-  if (!is_utf8(options, 4)) return OBSTACLE("fleetwarm's options are not UTF-8", options);
+  if (!is_utf8(options, 4))
+    return OBSTACLE("fleetwarm's options are not UTF-8", options,
+                    .remedy = "Rename what they name");
   Jdk jdk = jdk_of(java);
   Obstacle obstacle = obstacle_to_agent(home, &jdk, jvm);
   if (obstacle.why) return obstacle;
@@ -92,16 +98,19 @@ static Obstacle start_with_agent(const char *home, const char *java, List given,
   if (strlen(join(given, " ")) < VISIBLE_BYTES && strlen(join(command, " ")) + 1 >= VISIBLE_BYTES) {
     return OBSTACLE(
         "our options would take the command line past the 4 KiB that ProcessHandle reads; put some "
-        "of yours in an @file");
+        "of yours in an @file",
+        .remedy = "Shorten the command line");
   }
   return OBSTACLE("the system does not start java with our options",
-                  try_to_become(java, command.items));
+                  try_to_become(java, (own->examines ? for_examination(command) : command).items),
+                  .remedy = "See whether that java runs by itself");
 }
 
 void start_service(const char *home, const char *java, List command, const OwnOptions *own) {
   JvmOptions jvm = read_jvm_options(command.items + 1);
   if (!jvm.runs_nothing) {
     Obstacle obstacle = start_with_agent(home, java, command, &jvm, own);
+    if (own->examines) refuse(obstacle);
     say(format("running as plain java: %s", in_words(obstacle)));
     if (own->seeds) {
       List teller = {0};

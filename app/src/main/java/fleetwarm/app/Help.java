@@ -10,6 +10,7 @@ final class Help {
 
       Instances
         java      Start any Java service on JDK 25, with shared machine code.
+        doctor    Say whether a java command line will get code, and what to change.
         run       Run a program.
         replay    Answer each line of standard input with a service.
         serve     Answer HTTP requests with a service.
@@ -216,6 +217,20 @@ final class Help {
         fleetwarm inspect --cache 127.0.0.1:7400 --name shop-1.4.2 Cart.add
       """;
 
+  private static final String DOCTOR =
+      """
+      Usage: fleetwarm doctor [OPTIONS] -- JAVA_ARGUMENT...
+
+      Says whether 'fleetwarm java' with the same words, here and now, would get shared code or
+      seed. If not, it names the cause and what to change, and exits with 1.
+
+      It starts that very JVM, with any other agents, and ends it before main. It changes nothing
+      in the cache. The options are those of 'fleetwarm java'.
+
+      Example:
+        fleetwarm doctor --auto-seed -- -XX:+UseG1GC -jar shop.jar
+      """;
+
   private static final String PREPARE =
       """
       Usage: fleetwarm prepare [-cp PATH]
@@ -252,6 +267,7 @@ final class Help {
       case "serve" -> SERVE.replace("%s", INSTANCE_OPTIONS);
       case "explain" -> EXPLAIN.replace("%s", KEY_OPTION);
       case "inspect" -> INSPECT.replace("%s", KEY_OPTION);
+      case "doctor" -> DOCTOR;
       case "check" -> CHECK;
       case "prepare" -> PREPARE;
       default -> OVERVIEW;

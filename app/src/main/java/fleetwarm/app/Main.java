@@ -45,8 +45,8 @@ public final class Main {
         System.exit(report.passed() ? 0 : 1);
       }
       case "prepare" -> print(PrepareCommand.run(arguments));
-      // The launcher runs "java" itself, and comes here only for its help.
-      case "java", "--help", "-h", "help" -> throw new UsageException.HelpWanted();
+      // The launcher runs these two itself, and comes here only for their help.
+      case "java", "doctor", "--help", "-h", "help" -> throw new UsageException.HelpWanted();
       default -> {
         System.err.println("fleetwarm: no command '" + command + "'. See 'fleetwarm --help'.");
         System.exit(USAGE_STATUS);

@@ -9,6 +9,7 @@ import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +71,13 @@ public final class CacheAdmin implements AutoCloseable {
       throws IOException, InterruptedException {
     return find(
         new Request.FetchRoutine(place(fingerprint), routine, cohort, Limits.MESSAGE_ENTRIES));
+  }
+
+  /** In words, how a build with these traits differs from the nearest one that is seeded. */
+  public String compare(Hash fingerprint, Traits traits) throws IOException, InterruptedException {
+    Request request = new Request.Nearest(place(fingerprint), traits);
+    return Comparison.inWords(
+        traits, fetcher.fetch(request, Answer.Nearest.class, Clock.after(timeoutMs)));
   }
 
   /** Asks every address, and returns the answers in their order. */

@@ -52,28 +52,29 @@ final class Comparison implements Runnable {
   }
 
   private void tell(Answer.Nearest nearest) {
-    if (nearest.traits().isEmpty()) {
-      desk.inbox.unseeded("no other build is seeded");
-      return;
-    }
-    String digits = nearest.fingerprint().toString().substring(0, FINGERPRINT_DIGITS);
-    String name = nearest.name().isEmpty() ? digits : "'" + Phrase.of(nearest.name()) + "'";
     List<String> differing = config.traits().differences(nearest.traits());
-    if (!differing.isEmpty()) {
+    if (!nearest.traits().isEmpty() && !differing.isEmpty()) {
       desk.warmth.explainUnseeded(
-          "no entries; differs from " + name + " in " + String.join(", ", differing));
+          "no entries; differs from " + nameOf(nearest) + " in " + String.join(", ", differing));
     }
-    String title = nearest.name().isEmpty() ? name : name + " (" + digits + ")";
-    desk.inbox.unseeded(
-        "the nearest seeded build, " + title + ", differs" + inWords(differing, nearest.traits()));
+    desk.inbox.unseeded(inWords(config.traits(), nearest));
   }
 
-  private String inWords(List<String> differing, Traits theirs) {
+  static String inWords(Traits ours, Answer.Nearest nearest) {
+    if (nearest.traits().isEmpty()) {
+      return "no other build is seeded";
+    }
+    String title =
+        nameOf(nearest) + (nearest.name().isEmpty() ? "" : " (" + digitsOf(nearest) + ")");
+    return "the nearest seeded build, " + title + ", differs" + inWords(ours, nearest.traits());
+  }
+
+  private static String inWords(Traits ours, Traits theirs) {
+    List<String> differing = ours.differences(theirs);
     List<String> clauses = new ArrayList<>();
     for (String name : differing.subList(0, Math.min(differing.size(), MOST_SHOWN))) {
       clauses.add(
-          (name + " is " + shown(config.traits(), name) + " here and ")
-              + (shown(theirs, name) + " there"));
+          (name + " is " + shown(ours, name) + " here and ") + (shown(theirs, name) + " there"));
     }
     if (differing.size() > MOST_SHOWN) {
       clauses.add("and " + (differing.size() - MOST_SHOWN) + " more");
@@ -81,6 +82,14 @@ final class Comparison implements Runnable {
     return clauses.isEmpty()
         ? " in something that is not public"
         : ": " + String.join("; ", clauses);
+  }
+
+  private static String nameOf(Answer.Nearest nearest) {
+    return nearest.name().isEmpty() ? digitsOf(nearest) : "'" + Phrase.of(nearest.name()) + "'";
+  }
+
+  private static String digitsOf(Answer.Nearest nearest) {
+    return nearest.fingerprint().toString().substring(0, FINGERPRINT_DIGITS);
   }
 
   private static String shown(Traits traits, String name) {

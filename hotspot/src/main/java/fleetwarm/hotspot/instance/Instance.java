@@ -69,6 +69,9 @@ public final class Instance implements Runnable {
   /** As they were before the service could change them. */
   private final Properties properties = (Properties) System.getProperties().clone();
 
+  /** Whether this start is for the {@link Doctor}, which ends the JVM before main. */
+  private final boolean isExamined = properties.containsKey("fleetwarm.doctor");
+
   private final long startedAtMs = System.currentTimeMillis();
   private final OwnThreads threads = new OwnThreads(log);
   private final Thread gate = threads.newThread("gate", this);
@@ -127,6 +130,9 @@ public final class Instance implements Runnable {
       }
       throw e;
     }
+    if (isExamined) {
+      Doctor.await(gate);
+    }
     Runtime.getRuntime()
         .addShutdownHook(
             Options.maySeed(words)
@@ -151,6 +157,9 @@ public final class Instance implements Runnable {
         exit();
       }
     } catch (UsageException e) {
+      if (isExamined) {
+        Doctor.refuse(String.valueOf(e.getMessage()), "See 'fleetwarm java --help'");
+      }
       // The message quotes options, which are not for the cache's readers.
       log.println("fleetwarm: running as plain java: " + e.getMessage());
       tellAwait("fleetwarm's options are wrong, as its standard error tells");
@@ -176,17 +185,18 @@ public final class Instance implements Runnable {
 
   private void live(Options options) throws InterruptedException {
     given = options;
-    if (options.metrics != null) {
+    if (options.metrics != null && !isExamined) {
       MetricsPort port = new MetricsPort(options.metrics, options.cache.name(), monitor, log);
       threads.newThread("metrics", port).start();
     }
     Launch launch = launch(options);
     // A seeder must see the first compiles, whatever the cache does.
-    boolean sharing = options.cache.namesACache() && (options.seed || awaitNode(options));
+    boolean sharing =
+        isExamined || (options.cache.namesACache() && (options.seed || awaitNode(options)));
     if (!sharing && options.statsFile == null) {
       return;
     }
-    String obstacle = openVm();
+    UnsupportedJvm obstacle = VmSettings.obstacle();
     if (obstacle != null) {
       runPlain(obstacle);
       return;
@@ -195,6 +205,9 @@ public final class Instance implements Runnable {
     Wire.useCrypto(instrumentation);
     Fingerprint build = new Fingerprint(launch, engine, VmSettings.traits(), options.seed);
     fingerprint = build;
+    if (isExamined) {
+      new Doctor(this, options, build).examine();
+    }
     options.seedOnlyIfAble(log);
     if (sharing) {
       new Comeback(this, monitor).share(options, build);
@@ -217,12 +230,16 @@ public final class Instance implements Runnable {
   private boolean runsPlainFor(Throwable failure) {
     UnsupportedJvm unsupported = UnsupportedJvm.behind(failure);
     if (unsupported != null) {
-      runPlain(String.valueOf(unsupported.getMessage()));
+      runPlain(unsupported);
     }
     return unsupported != null;
   }
 
-  void runPlain(String why) {
+  void runPlain(UnsupportedJvm obstacle) {
+    String why = String.valueOf(obstacle.getMessage());
+    if (isExamined) {
+      Doctor.refuse("this JVM would run as plain java: " + why, obstacle.remedy);
+    }
     log.println("fleetwarm: running as plain java: " + why);
     tellAwait(why);
   }
@@ -275,11 +292,6 @@ public final class Instance implements Runnable {
     boolean isAlive = !exiting && life.await();
     options.cache.prefer(life.first());
     return isAlive && room.await(0);
-  }
-
-  /** Returns why this JVM can take no shared code, or null if it can. */
-  private @Nullable String openVm() {
-    return VmSettings.obstacle();
   }
 
   /** Lets a seeder save its work, and writes the statistics. */

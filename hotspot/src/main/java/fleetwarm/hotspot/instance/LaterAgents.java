@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
@@ -45,7 +46,7 @@ final class LaterAgents implements ClassFileTransformer {
       try {
         instance.begin();
       } catch (RuntimeException | LinkageError e) {
-        instance.runPlain(e.getClass().getName());
+        instance.runPlain(new UnsupportedJvm(e.getClass().getName()));
       }
     }
     return null;

@@ -52,18 +52,25 @@ final class Work implements Monitor.Source {
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
     Division division = new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
     transport.tell(division);
-    return new Seeder(
-        new Seeder.Setup(
-            instance.instrumentation,
-            options.publicPatterns,
-            build,
-            options.evidence,
-            !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
-            division,
-            instance.java(),
-            instance.log,
-            new Unable()),
-        wiring);
+    return new Seeder(setup(instance, options, build, division, new Unable()), wiring);
+  }
+
+  static Seeder.Setup setup(
+      Instance instance,
+      Options options,
+      Fingerprint build,
+      Division division,
+      Consumer<String> unable) {
+    return new Seeder.Setup(
+        instance.instrumentation,
+        options.publicPatterns,
+        build,
+        options.evidence,
+        !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
+        division,
+        instance.java(),
+        instance.log,
+        unable);
   }
 
   void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {

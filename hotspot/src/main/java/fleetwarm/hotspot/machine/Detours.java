@@ -44,7 +44,8 @@ public final class Detours {
   public static void protect(long at, int bytes, int access) {
     long start = at & -Native.PAGE;
     if (Native.syscall(PROTECT, start, at + bytes - start, access, 0, 0, 0) < 0) {
-      throw new UnsupportedJvm("the system refuses to let its memory be changed");
+      throw new UnsupportedJvm(
+          "the system refuses to let its memory be changed", Native.ALLOW_CODE);
     }
   }
 

@@ -18,6 +18,8 @@ public final class Native {
   public static final int READ = 1;
   public static final int WRITE = 2;
   public static final int EXECUTE = 4;
+  static final String ALLOW_CODE =
+      "Allow memory that is both writable and executable, in SELinux, systemd or the sandbox";
   private static final int ONLY_IF_LOADED = 5;
 
   private Native() {}
@@ -116,7 +118,9 @@ public final class Native {
               Raw.bytes(symbol + textAt, Raw.u2(symbol + lengthAt)), StandardCharsets.ISO_8859_1);
       if (found.equals(name) || found.equals(marked)) {
         if (!Modifier.isNative(Raw.u2(method + VmTables.offset("Method::_access_flags")))) {
-          throw new UnsupportedJvm("another agent has wrapped a native method that we bind");
+          throw new UnsupportedJvm(
+              "another agent has wrapped a native method that we bind",
+              "Have that agent skip the package fleetwarm");
         }
         Raw.UNSAFE.putLongVolatile(null, method + VmTables.sizeOf("Method"), code);
       }
@@ -175,7 +179,7 @@ public final class Native {
         long region =
             call(function("mmap"), 0, size, READ | WRITE | EXECUTE, PRIVATE_ANONYMOUS, -1, 0);
         if (region == -1) {
-          throw new UnsupportedJvm("the system refuses executable memory");
+          throw new UnsupportedJvm("the system refuses executable memory", ALLOW_CODE);
         }
         free = region;
         end = region + size;
@@ -193,7 +197,9 @@ public final class Native {
       long spare = blob + Raw.i4(blob + VmTables.offset("CodeBlob::_data_offset")) - FIRST_BYTES;
       for (int at = -FIRST_BYTES; at < FIRST_BYTES; at += Long.BYTES) {
         if (Raw.word(spare + at) != 0) {
-          throw new UnsupportedJvm("its stubs leave no room, or fleetwarm's agent is given twice");
+          throw new UnsupportedJvm(
+              "its stubs leave no room, or fleetwarm's agent is given twice",
+              "Give the agent once, also in JAVA_TOOL_OPTIONS");
         }
       }
       return spare;

@@ -67,7 +67,7 @@ public final class VmFlags {
    * The flags that the user has set, by name. A text may be private, and a digest of one can be
    * guessed. So only those that bear on code count, which list the VM's intrinsics.
    */
-  static Map<String, String> given() {
+  public static Map<String, String> given() {
     Map<String, String> given = new TreeMap<>();
     for (long row = TABLE; row < TABLE + COUNT * ROW; row += ROW) {
       if (isGivenAt(row)) {

@@ -74,36 +74,45 @@ public final class VmSettings {
   private VmSettings() {}
 
   /** Why this JVM can neither take nor give shared code, or null. Call it before all else here. */
-  public static @Nullable String obstacle() {
+  public static @Nullable UnsupportedJvm obstacle() {
     try {
       Conformance.checkLayouts();
       for (long ability : debuggingAbilities()) {
         if (Raw.u1(ability) != 0) {
-          return "a debugger or agent may look into frames, which shared code does not allow";
+          return new UnsupportedJvm(
+              "a debugger or agent may look into frames, which shared code does not allow",
+              "Leave out -agentlib:jdwp, or that agent");
         }
       }
       if (!VmFlags.isOn("UseSerialGC")
           && !VmFlags.isOn("UseParallelGC")
           && !VmFlags.isOn("UseG1GC")) {
-        return "only G1 and the serial and parallel collectors are supported";
+        return new UnsupportedJvm(
+            "only G1 and the serial and parallel collectors are supported",
+            "Give -XX:+UseG1GC in place of your collector");
       }
       if (VmFlags.get("ReservedCodeCacheSize") < LEAST_CODE_CACHE_BYTES) {
-        return "a code cache of under 16 MB has no room for the agent";
+        return new UnsupportedJvm(
+            "a code cache of under 16 MB has no room for the agent",
+            "Raise -XX:ReservedCodeCacheSize");
       }
       for (String flag : NEEDED) {
         if (!VmFlags.isOn(flag)) {
-          return "shared code needs -XX:+".concat(flag);
+          return new UnsupportedJvm(
+              "shared code needs -XX:+".concat(flag), "Leave out -XX:-".concat(flag));
         }
       }
       return optimizingCompiler() == 0 || VmFlags.get("TieredStopAtLevel") < 4
-          ? "its optimizing compiler, C2, is turned off"
+          ? new UnsupportedJvm(
+              "its optimizing compiler, C2, is turned off",
+              "Leave out -XX:TieredStopAtLevel, -Xint and their like; on GraalVM give -XX:-UseJVMCICompiler")
           : null;
     } catch (RuntimeException | LinkageError e) {
       UnsupportedJvm cause = UnsupportedJvm.behind(e);
       if (cause == null) {
         throw e;
       }
-      return cause.getMessage();
+      return cause;
     }
   }
 

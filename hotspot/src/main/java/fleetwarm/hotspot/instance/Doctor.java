@@ -1,0 +1,162 @@
+package fleetwarm.hotspot.instance;
+
+import fleetwarm.client.CacheAdmin;
+import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.install.Tripwires;
+import fleetwarm.hotspot.seeder.Rehearsal;
+import fleetwarm.hotspot.vm.Conformance;
+import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Traits;
+import fleetwarm.sharing.Division;
+import fleetwarm.sharing.cli.UsageException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The agent's part of {@code fleetwarm doctor}. The start goes as any other until the build is
+ * known. Then this asks the cache as a tool would, prints the verdict, and ends the JVM.
+ */
+final class Doctor {
+  // The launcher has the same numbers.
+  private static final int SHARES = 70;
+  private static final int DOES_NOT_SHARE = 71;
+
+  private static final List<String> COLLECTORS = List.of("UseG1GC", "UseSerialGC", "UseParallelGC");
+
+  private final Instance instance;
+  private final Options options;
+  private final Fingerprint build;
+
+  Doctor(Instance instance, Options options, Fingerprint build) {
+    this.instance = instance;
+    this.options = options;
+    this.build = build;
+  }
+
+  /** Starts the thread that examines, and never returns. */
+  static void await(Thread gate) {
+    gate.start();
+    try {
+      gate.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Runtime.getRuntime().halt(1);
+  }
+
+  /** Never returns. */
+  static void refuse(String why, String remedy) {
+    end("No: " + why + ".\n" + remedy + ".", DOES_NOT_SHARE);
+  }
+
+  private static void end(String verdict, int status) {
+    System.out.println(verdict);
+    System.out.flush();
+    Runtime.getRuntime().halt(status);
+  }
+
+  /** Never returns. */
+  void examine() throws InterruptedException {
+    try {
+      examineJvm();
+      if (!options.cache.namesACache()) {
+        refuse("this JVM is fit, but no cache is named", "Give --cache, or set FLEETWARM_CACHE");
+      }
+      try (CacheAdmin admin = options.cache.admin()) {
+        examineCache(admin);
+      }
+    } catch (IOException | UncheckedIOException | UsageException e) {
+      end("No: " + e.getMessage(), DOES_NOT_SHARE);
+    }
+  }
+
+  private void examineJvm() {
+    System.out.println("JDK: " + build.traits().get("JDK"));
+    for (String fault : Conformance.faults()) {
+      note("this JDK may share less code, or none: " + fault);
+    }
+    Tripwires.lay();
+    if (Collections.disjoint(VmFlags.given().keySet(), COLLECTORS)) {
+      note(
+          "the JVM picks its collector by the machine's size, and each makes another build."
+              + " Name one, such as -XX:+UseG1GC");
+    }
+    if (build.changedFile() != null) {
+      refuse(
+          build.changedFile() + " changed as the JVM started, so no other has its build",
+          "If it is no part of the code, give --not-code");
+    }
+  }
+
+  private void examineCache(CacheAdmin admin) throws IOException, InterruptedException {
+    Hash fingerprint = admin.place(build.get());
+    System.out.println("Build: " + fingerprint);
+    Optional<NodeStatus.Build> held = find(admin, fingerprint);
+    long entries = held.isPresent() ? held.get().entries() : 0;
+    if (held.isPresent() && held.get().notes().revoked()) {
+      refuse("its build is revoked", "Lift that with 'fleetwarm revoke --lift'");
+    }
+    if (entries > 0 && !options.seed) {
+      end("Yes: the cache has " + entries + " entries for this JVM.", SHARES);
+    }
+    String lack = "the cache has no code for this build";
+    if (entries == 0) {
+      lack += "; " + admin.compare(fingerprint, Traits.of(build.traits()));
+    }
+    if (!options.seed && !options.autoSeed) {
+      refuse(lack, "Give --auto-seed, or start a seeder with the same code, JDK and JVM options");
+    } else if (entries == 0) {
+      note(lack);
+    }
+    rehearse();
+    end("Yes: this JVM can seed its build, and later ones then get its code.", SHARES);
+  }
+
+  private static Optional<NodeStatus.Build> find(CacheAdmin admin, Hash fingerprint)
+      throws InterruptedException {
+    List<NodeStatus> ready = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (CacheAdmin.NodeAnswer answer : admin.status()) {
+      NodeStatus status = answer.status();
+      if (status != null && status.ready()) {
+        ready.add(status);
+      } else {
+        problems.add(status == null ? answer.problem() : answer.address() + ": " + status.state());
+      }
+    }
+    if (ready.isEmpty()) {
+      refuse(
+          "no node serves this JVM (" + String.join("; ", problems) + ")",
+          "Check the addresses and the key, and that 'fleetwarm status' shows the nodes");
+    }
+    return NodeStatus.ofOneCluster(ready).stream()
+        .flatMap(status -> status.builds().stream())
+        .filter(held -> held.fingerprint().equals(fingerprint))
+        .reduce(NodeStatus.Build::and);
+  }
+
+  private void rehearse() throws IOException {
+    if (!options.cache.key().mayPublish()) {
+      refuse("this JVM cannot seed with a reader's key", "Give it one that may publish");
+    }
+    Division alone = new Division(options.cache.cohort(), /* divides= */ false);
+    Rehearsal.run(
+        Work.setup(
+            instance,
+            options,
+            build.withCoverage(),
+            alone,
+            why -> refuse("this JVM cannot seed: " + why, "Change that, or let another JVM seed")),
+        new Work.Wake(instance));
+  }
+
+  private static void note(String text) {
+    System.out.println("Note: " + text + ".");
+  }
+}
