@@ -31,13 +31,22 @@ def main() -> bool:
         description="Runs the formatters, linters, tests and fault cases.",
         epilog="LOGS names the folder for logs. JOBS fixes how many run at once; each takes 400 ports from FIRST_PORT on.",
     )
-    parser.add_argument("names", nargs="*", metavar="NAME", help="lint, unit, integration, or a folder in faults/")
+    parser.add_argument(
+        "names", nargs="*", metavar="NAME", help="lint, unit, integration, jdks, or a folder in faults/"
+    )
     parser.add_argument("--launcher", type=Path, help="run only fault cases, against this launcher")
+    parser.add_argument("--jdk", type=Path, help="run on the JDK in this folder, and on no other")
     arguments = parser.parse_args()
+    if arguments.jdk:
+        if not (arguments.jdk / "bin/javac").exists():
+            parser.error(f"there is no JDK in {arguments.jdk}")
+        os.environ.update(JAVA25_HOME=str(arguments.jdk.resolve()), OTHER_JDKS="")
     launcher = arguments.launcher or ROOT / "fleetwarm"
     suites = [] if arguments.launcher else catalog.suites()
     try:
-        jobs = catalog.select(suites + catalog.cases(launcher), arguments.names)
+        cases = catalog.cases(launcher)
+        others = [] if arguments.launcher else catalog.on_other_jdks(cases)
+        jobs = catalog.select(suites + cases + others, arguments.names)
     except LookupError as unknown:
         parser.error(str(unknown))
     # A checkout builds itself at its first command.

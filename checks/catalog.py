@@ -1,4 +1,5 @@
 """Every job that there is."""
+import dataclasses
 import os
 from pathlib import Path
 
@@ -25,10 +26,26 @@ def cases(launcher: Path) -> list[Job]:
     ]
 
 
-def suites() -> list[Job]:
-    def maven(name: str, *arguments: str) -> Job:
-        return Job("maven", name, [str(ROOT / "checks/maven-in-a-copy"), *arguments], limit_s=MAVEN_LIMIT_S)
+def maven(name: str, *arguments: str) -> Job:
+    return Job("maven", name, [str(ROOT / "checks/maven-in-a-copy"), *arguments], limit_s=MAVEN_LIMIT_S)
 
+
+def on_other_jdks(jobs: list[Job]) -> list[Job]:
+    """Those jobs that depend on how the JVM was built, once more for each of OTHER_JDKS: NAME@1, NAME@2 and so on."""
+    names = [line for line in (ROOT / "checks/on-every-jdk.txt").read_text().splitlines() if not line.startswith("#")]
+    only = "-Dtest=ConformanceTest,UnrecordedWaysTest,CleanValuesTest", "-Dsurefire.failIfNoSpecifiedTests=false"
+    conformance = maven("conformance", "-Dquick", "--projects=hotspot", "--also-make", *only, "test")
+    homes = [home for home in os.environ.get("OTHER_JDKS", "").split(":") if home]
+    return [
+        dataclasses.replace(
+            job, area="jdks", name=f"{job.name}@{number}", environment={"JAVA_HOME": home, "JAVA25_HOME": home}
+        )
+        for number, home in enumerate(homes, 1)
+        for job in [conformance, *select(jobs, names)]
+    ]
+
+
+def suites() -> list[Job]:
     return [
         Job("scripts", "lint", [str(ROOT / "checks/lint")]),
         Job("scripts", "runner", ["python3", "-B", "-m", "unittest", "checks.test_runner"]),

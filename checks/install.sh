@@ -1,5 +1,5 @@
 # shellcheck shell=sh
-# Installs the programs that the checks need, and exports JAVA25_HOME, OTHER_JDK and KUBERNETES_BIN.
+# Installs the programs that the checks need, and exports JAVA25_HOME, OTHER_JDK, OTHER_JDKS and KUBERNETES_BIN.
 
 missing=
 for tool in shellcheck shfmt black flake8 mypy curl git python3 gcc gdb openssl busybox clang-format musl-gcc:musl-tools mvn:maven ip:iproute2 \
@@ -37,14 +37,17 @@ from_conda() {
   micromamba create --quiet --yes --prefix "$folder" --channel conda-forge "$@"
 }
 
-# A second build of JDK 25, whose C++ compiler has inlined other functions.
-if [ -z "${OTHER_JDK-}" ]; then
-  from_conda OTHER_JDK conda-jdk-25.0.2 lib/jvm/bin/java openjdk=25.0.2=h1602c4f_26
-  OTHER_JDK=$cache/conda-jdk-25.0.2/lib/jvm
+# Further builds of JDK 25: earlier updates, from C++ compilers that have inlined other functions.
+if [ -z "${OTHER_JDKS=${OTHER_JDK-}}" ]; then
+  for build in 25.0.2=h1602c4f_26 25.0.2=ha668962_0 25.0.1=h5755bd7_0; do
+    from_conda OTHER_JDKS "conda-jdk-${build%=*}-${build#*=}" lib/jvm/bin/java "openjdk=$build"
+    OTHER_JDKS=${OTHER_JDKS:+$OTHER_JDKS:}$folder/lib/jvm
+  done
 fi
+OTHER_JDK=${OTHER_JDKS%%:*}
 
 if [ -z "${KUBERNETES_BIN-}" ]; then
   from_conda KUBERNETES_BIN kubernetes-1.34.3 bin/helm kubernetes-server=1.34.3 kubernetes-client=1.34.3 kubernetes-helm=4.2.0 etcd=3.4.16
   KUBERNETES_BIN=$cache/kubernetes-1.34.3/bin
 fi
-export OTHER_JDK KUBERNETES_BIN
+export OTHER_JDK OTHER_JDKS KUBERNETES_BIN

@@ -27,7 +27,7 @@ def run(jobs: list[Job], costs: dict[str, Cost], room: Room, logs: Path) -> Gene
     """Yields each job as it ends. Closing it stops those that still run."""
 
     def cost(job: Job) -> Cost:
-        return costs.get(job.name, UNMEASURED)
+        return costs.get(job.name, costs.get(job.name.partition("@")[0], UNMEASURED))
 
     waiting = sorted(jobs, key=lambda job: cost(job).wall_s)
     ports = [room.first_port + PORTS_PER_JOB * slot for slot in range(room.slots)]

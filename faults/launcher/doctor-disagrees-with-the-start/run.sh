@@ -31,7 +31,10 @@ says 2 'jar or main class' -- -version
 says 0 'Usage: fleetwarm doctor' --help
 "$launcher" status >status.txt || broken "$(cat status.txt)"
 : >expected
-{ grep -w v1 status.txt; ls doctor.json traffic 2>/dev/null; } >got
+{
+  grep -w v1 status.txt
+  ls doctor.json traffic 2>/dev/null
+} >got
 compare "what those have left behind"
 
 seed -jar Main.jar
