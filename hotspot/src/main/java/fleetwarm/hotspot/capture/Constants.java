@@ -68,6 +68,7 @@ final class Constants {
   private final Naming naming;
   private final Privacy privacy;
   private final LongMap<Object> metadata;
+  private final List<Compilation.Parsed> code;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Constant, Node> byConstant = new HashMap<>();
   private final ArrayDeque<Node> unread = new ArrayDeque<>();
@@ -80,6 +81,7 @@ final class Constants {
     this.naming = naming;
     this.privacy = privacy;
     metadata = compilation.metadata();
+    code = compilation.parsed();
     for (Constant constant : compilation.constants()) {
       nodes.add(new Node(constant));
       byConstant.put(constant, nodes.getLast());
@@ -363,7 +365,7 @@ final class Constants {
     if (field.isStatic()) {
       foldedFrom.add(naming.of(type));
     }
-    Level level = privacy.of(field, object, holder.level, read, recipes);
+    Level level = privacy.of(field, object, holder.level, read, recipes, code);
     // Hiding a field of the JDK's would cost every other object of its class too.
     VmField culprit =
         field.isStatic()

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation.Constant;
+import fleetwarm.hotspot.record.Compilation.Parsed;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.secrets.CleanValues;
@@ -84,10 +85,11 @@ final class Privacy {
   }
 
   /** How much may be published of a value that C2 has read from a field of an object or class. */
-  Level of(VmField field, Object holder, Level ofHolder, Read read, Recipes recipes) {
+  Level of(
+      VmField field, Object holder, Level ofHolder, Read read, Recipes recipes, List<Parsed> code) {
     Class<?> type = field.holder.mirror();
     if (field.isStatic()) {
-      return ofStatic(field, ofHolder, read);
+      return ofStatic(field, ofHolder, read, code);
     }
     if (ofHolder == Level.DEEP && type != Class.class) {
       // Frameworks fill the finals of ordinary classes and enums through reflection.
@@ -115,7 +117,7 @@ final class Privacy {
     return ofHolder == Level.LINKED ? Level.LINKED : shownIf(saysWhatIsCalled(type, value));
   }
 
-  private Level ofStatic(VmField field, Level ofHolder, Read read) {
+  private Level ofStatic(VmField field, Level ofHolder, Read read, List<Parsed> code) {
     Class<?> type = field.holder.mirror();
     Object value = objectOf(read);
     if (publicity.isDeclared(type, field.name())) {
@@ -128,7 +130,7 @@ final class Privacy {
           : shownIf(value instanceof Class || isHandle(value));
     }
     return read.isReference()
-        ? statics.ofReference(field, value, read.value() != null && !read.value().reads.isEmpty())
+        ? statics.ofReference(field, value, code)
         : statics.ofNumber(field, read.bits());
   }
 

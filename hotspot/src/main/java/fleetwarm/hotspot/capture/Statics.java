@@ -1,13 +1,18 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.record.Compilation.Parsed;
 import fleetwarm.hotspot.secrets.CleanValues;
 import fleetwarm.hotspot.secrets.Making;
 import fleetwarm.hotspot.secrets.Publicity;
+import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
 import fleetwarm.hotspot.vm.VmStatics;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +36,8 @@ final class Statics {
         Level.VALUE);
   }
 
-  /** Code that calls through a handle shows by its branches that there was one. */
-  Level ofReference(VmField field, @Nullable Object value, boolean isCalled) {
+  /** Takes the methods of the compile that has read it. */
+  Level ofReference(VmField field, @Nullable Object value, List<Parsed> code) {
     if (value == null) {
       return Level.PRIVATE;
     }
@@ -41,7 +46,7 @@ final class Statics {
     if (clean != null) {
       return ifTrusted(field, CleanValues.hasObject(clean, value), Level.VALUE);
     }
-    if (publicity.isEnumConstant(holder, field.name(), value) || isMeans(field, value, isCalled)) {
+    if (publicity.isEnumConstant(holder, field.name(), value) || isMeans(field, value, code)) {
       return ifTrusted(field, true, Level.VALUE);
     }
     return ifTrusted(field, makingOf(field).fixesShapeOf(value), Level.SHAPE);
@@ -75,23 +80,52 @@ final class Statics {
   }
 
   /** The objects through which code reaches members and memory, and the JDK its other packages. */
-  private boolean isMeans(VmField field, Object value, boolean isCalled) {
+  private boolean isMeans(VmField field, Object value, List<Parsed> code) {
     Class<?> holder = field.holder.mirror();
     if (!Origins.isOfTheJdk(value.getClass())) {
       return false;
     }
     String kind = value.getClass().getName();
+    boolean isUnsafe =
+        kind.endsWith(".misc.Unsafe") && field.descriptor().endsWith("/misc/Unsafe;");
     if (!Origins.isOfTheJdk(holder)) {
-      return isAccessor(value)
-          && (isCalled || !makingOf(field).mayBeNull())
-          && layouts.reachesWhatIsNamed(value, makingOf(field));
+      return isUnsafe
+          ? isOnlyCalled(field, code)
+          : isAccessor(value)
+              && layouts.reachesWhatIsNamed(value, makingOf(field))
+              && (!makingOf(field).mayBeNull() || isOnlyCalled(field, code));
     }
     return isAccessor(value)
-        || (kind.endsWith(".misc.Unsafe") && field.descriptor().endsWith("/misc/Unsafe;"))
+        || isUnsafe
         || value instanceof MethodType
         || kind.equals("jdk.internal.misc.ScopedMemoryAccess")
         || (field.descriptor().startsWith("Ljdk/internal/access/") && !value.getClass().isArray())
         || (value instanceof Class<?> type && type.isPrimitive() && field.name().equals("TYPE"));
+  }
+
+  /** Such code has a branch that shows whether the static was null, even if it loads it. */
+  private boolean isOnlyCalled(VmField field, List<Parsed> code) {
+    String name = field.name();
+    boolean isLoaded = false;
+    for (Parsed parsed : code) {
+      VmMethod user = parsed.method();
+      if (loads(user, name)) {
+        if (!publicity.onlyCalls(user.holder.mirror(), user.name(), user.descriptor(), name)) {
+          return false;
+        }
+        isLoaded = true;
+      }
+    }
+    return isLoaded;
+  }
+
+  private static boolean loads(VmMethod method, String name) {
+    for (VmSite site : method.bytecode().sites()) {
+      if (site.opcode == Bytecode.GETSTATIC && site.memberName().equals(name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Making makingOf(VmField field) {

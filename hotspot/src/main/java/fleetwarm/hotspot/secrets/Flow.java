@@ -36,6 +36,9 @@ final class Flow extends SourceInterpreter {
   private final MethodNode code;
   private final Frame<SourceValue>[] frames;
 
+  /** The sources of all that is used otherwise than as a receiver or in a test for null. */
+  private final Set<AbstractInsnNode> passedOn = new HashSet<>();
+
   private Flow(Class<?> holder, MethodNode code) throws AnalyzerException {
     super(ASM9);
     this.holder = holder;
@@ -115,8 +118,60 @@ final class Flow extends SourceInterpreter {
     return switch (instruction.getOpcode()) {
       case CHECKCAST -> value;
       case I2L -> new SourceValue(2, value.insns);
-      default -> super.unaryOperation(instruction, value);
+      case IFNULL, IFNONNULL -> super.unaryOperation(instruction, value);
+      default -> super.unaryOperation(instruction, passOn(value));
     };
+  }
+
+  @Override
+  public SourceValue binaryOperation(AbstractInsnNode user, SourceValue one, SourceValue other) {
+    return super.binaryOperation(user, passOn(one), passOn(other));
+  }
+
+  @Override
+  public SourceValue ternaryOperation(
+      AbstractInsnNode store, SourceValue array, SourceValue index, SourceValue element) {
+    return super.ternaryOperation(store, array, index, passOn(element));
+  }
+
+  @Override
+  public SourceValue naryOperation(AbstractInsnNode call, List<? extends SourceValue> operands) {
+    for (int i = call.getOpcode() == INVOKEVIRTUAL ? 1 : 0; i < operands.size(); i++) {
+      passOn(operands.get(i));
+    }
+    return super.naryOperation(call, operands);
+  }
+
+  private SourceValue passOn(SourceValue value) {
+    passedOn.addAll(value.insns);
+    return value;
+  }
+
+  /** Tells whether it does more with a static of this name than to call it and test it for null. */
+  boolean passesOn(String name) {
+    for (AbstractInsnNode source : passedOn) {
+      if (source instanceof FieldInsnNode load && load.name.equals(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The sources of each operand that decides a branch. A handler's is a null. */
+  List<Set<AbstractInsnNode>> conditions() {
+    List<Set<AbstractInsnNode>> conditions = new ArrayList<>();
+    for (AbstractInsnNode next : code.instructions.toArray()) {
+      int opcode = next.getOpcode();
+      if (next instanceof JumpInsnNode
+          ? opcode != GOTO
+          : opcode == TABLESWITCH || opcode == LOOKUPSWITCH) {
+        conditions.add(sourcesOf(next, 0));
+      }
+      if (opcode >= IF_ICMPEQ && opcode <= IF_ACMPNE) {
+        conditions.add(sourcesOf(next, 1));
+      }
+    }
+    return conditions;
   }
 
   /** Of all that the method stores in a static of its own class. */

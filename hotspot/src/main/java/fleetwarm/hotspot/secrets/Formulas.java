@@ -86,13 +86,31 @@ final class Formulas {
         makers.add(source);
       }
     }
-    if (makers.size() != 1 || ++steps > MOST_STEPS || depth == MOST_DEPTH) {
+    if (makers.isEmpty() || ++steps > MOST_STEPS || depth == MOST_DEPTH) {
       return null;
     }
     depth++;
-    Formula formula = madeBy(in, makers.getFirst());
+    Formula formula = makers.size() == 1 ? madeBy(in, makers.getFirst()) : ofNumbers(in, makers);
     depth--;
     return formula == null || sources.size() == 1 ? formula : formula.orNull();
+  }
+
+  /** A choice among literal numbers is fixed if all the method's branches are. */
+  private @Nullable Formula ofNumbers(Call in, List<AbstractInsnNode> makers) {
+    for (AbstractInsnNode maker : makers) {
+      if (Flow.countOf(maker) < 0) {
+        return null;
+      }
+    }
+    List<Formula> conditions = new ArrayList<>();
+    for (Set<AbstractInsnNode> sources : in.flow.conditions()) {
+      Formula condition = ofOneOf(in, sources);
+      if (condition == null) {
+        return null;
+      }
+      conditions.add(condition);
+    }
+    return ofCertain("", conditions);
   }
 
   private @Nullable Formula madeBy(Call in, AbstractInsnNode maker) {

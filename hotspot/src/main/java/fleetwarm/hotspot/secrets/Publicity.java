@@ -69,6 +69,12 @@ public final class Publicity {
     return known.getOrDefault(field + descriptor, Making.UNKNOWN);
   }
 
+  /** Tells whether a method does nothing with a static but to call it and to test it for null. */
+  public boolean onlyCalls(Class<?> user, String method, String descriptor, String field) {
+    Flow flow = Flow.of(user, method, descriptor, provenance);
+    return flow != null && !flow.passesOn(field);
+  }
+
   /** Shares this one's class files, and lets the classes travel that the operator has named. */
   public Provenance provenance() {
     return provenance;

@@ -170,7 +170,7 @@ class PrivacyTest {
   }
 
   private boolean isShown(Object holder, VmField field, Level ofHolder, Object value) {
-    Level level = privacy.of(field, holder, ofHolder, readOf(value), recipes);
+    Level level = privacy.of(field, holder, ofHolder, readOf(value), recipes, List.of());
     return value instanceof VmField.Bits
         ? level.isShown()
         : Privacy.mayBeConstant(value, level, recipes);
@@ -178,7 +178,7 @@ class PrivacyTest {
 
   private Level levelOfStatic(Class<?> holder, String name) {
     VmField field = vm.classOf(holder).field(name);
-    return privacy.of(field, holder, Level.VALUE, readOf(field.read(holder)), recipes);
+    return privacy.of(field, holder, Level.VALUE, readOf(field.read(holder)), recipes, List.of());
   }
 
   private VmField fieldOf(Class<?> type, String name) {

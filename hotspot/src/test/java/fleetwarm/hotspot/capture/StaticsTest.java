@@ -3,6 +3,7 @@ package fleetwarm.hotspot.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.record.Compilation.Parsed;
 import fleetwarm.hotspot.secrets.KnownFiles;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.Loaders;
@@ -14,12 +15,13 @@ import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.IntSupplier;
+import jdk.internal.misc.Unsafe;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +71,9 @@ class StaticsTest {
     static final long OFFSET = Raw.UNSAFE.objectFieldOffset(Library.class, "first");
     static final long OTHER_OFFSET = Raw.UNSAFE.objectFieldOffset(Library.class, "second");
     static final long BASE = Raw.UNSAFE.arrayBaseOffset(Object[].class);
+    static final int SHIFT = shift();
+    static final int SHIFT_IF_SET = SETTING ? 3 : 2;
+    static final Unsafe UNSAFE_IF_SET = SETTING ? null : Raw.UNSAFE;
     static final long PASSED_ON = offsetOf(Library.class, "first");
     static final long LIKE_AN_OFFSET = read(Library.class, "first");
     static final long OFFSET_IF_SET = SETTING ? -1 : offsetOf(Library.class, "first");
@@ -145,6 +150,27 @@ class StaticsTest {
     volatile Object first;
     volatile Object second;
 
+    Object call() {
+      return IF_OFFERED != null ? IF_OFFERED.get(this) : UNSAFE_IF_SET.getReference(this, OFFSET);
+    }
+
+    Object callAndStore() {
+      VarHandle handle = IF_OFFERED;
+      second = UNSAFE_IF_SET;
+      return new Object[] {handle.get(this), handle, UNSAFE_IF_SET.pageSize()};
+    }
+
+    Object callAndPass() {
+      Unsafe unsafe = UNSAFE_IF_SET;
+      IF_OFFERED.set(this, IF_OFFERED);
+      unsafe.fullFence();
+      return unsafe;
+    }
+
+    static int shift() {
+      return Raw.UNSAFE.arrayIndexScale(Object[].class) == 4 ? 2 : 3;
+    }
+
     static <T> T pick(T one, T other) {
       return SETTING ? one : other;
     }
@@ -215,7 +241,7 @@ class StaticsTest {
   @ParameterizedTest
   @CsvSource({
     "FIELD, VALUE, OTHER_FIELD",
-    "IF_OFFERED, VALUE, OTHER_FIELD",
+    "SHIFT, VALUE, OFFSET",
     "EXACT, VALUE, OTHER_FIELD",
     "ELEMENT, VALUE, OTHER_ELEMENT",
     "OTHER_ELEMENT, VALUE, VIEW",
@@ -255,6 +281,8 @@ class StaticsTest {
         "PICKED_HANDLE",
         "PICKED_ORDER",
         "BOUND",
+        "IF_OFFERED",
+        "SHIFT_IF_SET",
         "LIKE_AN_OFFSET",
         "OFFSET_IF_SET",
         "DEFAULT_INSIDE",
@@ -277,10 +305,23 @@ class StaticsTest {
     assertThat(levelOf(name, name)).isEqualTo(Level.PRIVATE);
   }
 
-  @Test
-  void handleThatMayBeNull_isPrivate_inCodeThatDoesNotCallIt() {
-    VmField field = vm.classOf(Library.class).field("IF_OFFERED");
-    assertThat(statics.ofReference(field, Library.IF_OFFERED, false)).isEqualTo(Level.PRIVATE);
+  @ParameterizedTest
+  @CsvSource({
+    "IF_OFFERED, call, VALUE",
+    "IF_OFFERED, callAndStore, PRIVATE",
+    "IF_OFFERED, callAndPass, PRIVATE",
+    "UNSAFE_IF_SET, call, VALUE",
+    "UNSAFE_IF_SET, callAndStore, PRIVATE",
+    "UNSAFE_IF_SET, callAndPass, PRIVATE",
+  })
+  void meansThatMayBeNull_isShown_onlyIfItIsJustCalled(String name, String user, Level level) {
+    VmField field = vm.classOf(Library.class).field(name);
+    var code =
+        new Parsed(vm.classOf(Library.class).method(user, "()Ljava/lang/Object;"), new BitSet());
+    assertThat(statics.ofReference(field, field.read(Library.class), List.of(code)))
+        .isEqualTo(level);
+    assertThat(statics.ofReference(field, Library.OTHER_FIELD, List.of(code)))
+        .isEqualTo(Level.PRIVATE);
   }
 
   private Level levelOf(String name, String withValueOf) {
@@ -288,6 +329,6 @@ class StaticsTest {
     Object value = vm.classOf(Library.class).field(withValueOf).read(Library.class);
     return value instanceof VmField.Bits bits
         ? statics.ofNumber(field, bits.value())
-        : statics.ofReference(field, value, true);
+        : statics.ofReference(field, value, List.of());
   }
 }
