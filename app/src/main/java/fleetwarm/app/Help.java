@@ -22,6 +22,7 @@ final class Help {
         cluster   Run a whole cache on this machine.
         relay     Download each pack once for a host or a zone.
         status    Show the nodes and the builds that they hold.
+        members   Show the cache's members, or add or remove some.
         await     Wait until a named build is seeded.
         vouch     Say that a running seeder has had its traffic.
         inspect   Print a cached entry's code and claims.

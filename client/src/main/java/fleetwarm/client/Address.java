@@ -53,6 +53,33 @@ public record Address(String host, int port) {
     return new Address(host, port);
   }
 
+  /**
+   * The domain that this host adds to a node's own name, or to that name's domain; else the empty
+   * string. It is ".eu" for both a.cache.eu and cache.eu, if the node calls itself a.cache.
+   */
+  public String domainAddedTo(Address own) {
+    String parent = own.host.substring(own.host.indexOf('.') + 1);
+    if (host.startsWith(own.host + ".")) {
+      return host.substring(own.host.length());
+    }
+    boolean isOfParent = !Resolver.isLiteral(host) && host.startsWith(parent + ".");
+    return isOfParent ? host.substring(parent.length()) : "";
+  }
+
+  public Address in(String domain) {
+    return Resolver.isLiteral(host) ? this : new Address(host + domain, port);
+  }
+
+  /** Or -1. A record's equals would take a cold JVM tens of milliseconds. */
+  int placeIn(List<Address> addresses) {
+    for (int i = 0; i < addresses.size(); i++) {
+      if (addresses.get(i).port == port && addresses.get(i).host.equals(host)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
   @Override
   public String toString() {
     return host + ":" + port;

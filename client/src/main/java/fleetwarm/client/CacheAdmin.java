@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +35,28 @@ public final class CacheAdmin implements AutoCloseable {
   private final List<Address> addresses;
   private final FleetKey key;
   private final Network network;
-  private final List<Link> links;
+  private final Links links;
   private final long timeoutMs;
   private final Fetcher fetcher;
 
+  /** Talks to these addresses and to no others. */
   public CacheAdmin(List<Address> addresses, FleetKey key, Duration timeout) {
+    this(addresses, key, timeout.toMillis());
+    network.approach = Approach.FIXED;
+  }
+
+  /** Talks to all members of the cache that these addresses lead to. */
+  public static CacheAdmin ofMembers(List<Address> addresses, FleetKey key, Duration timeout) {
+    return new CacheAdmin(addresses, key, timeout.toMillis());
+  }
+
+  private CacheAdmin(List<Address> addresses, FleetKey key, long timeoutMs) {
     this.addresses = addresses;
     this.key = key;
     network = new Network(addresses, key, new Resolver(), new Meters());
     network.sealer();
-    links = network.newLinks();
-    timeoutMs = timeout.toMillis();
+    links = Links.inOrder(network);
+    this.timeoutMs = timeoutMs;
     fetcher = new Fetcher(links, Chance.RANDOM.nextInt(links.size()));
   }
 
@@ -91,8 +103,18 @@ public final class CacheAdmin implements AutoCloseable {
   }
 
   private List<NodeAnswer> status(boolean hurries) throws InterruptedException {
+    links.renew();
+    List<NodeAnswer> answers = statusOfEach(hurries);
+    if (answers.stream().allMatch(answer -> answer.status() == null)) {
+      network.directory.noteFailure();
+    }
+    network.directory.learnIfDue();
+    return links.renew() ? statusOfEach(hurries) : answers;
+  }
+
+  private List<NodeAnswer> statusOfEach(boolean hurries) throws InterruptedException {
     NodeAnswer[] answers = new NodeAnswer[links.size()];
-    List<Link> left = links;
+    List<Link> left = links.all();
     for (int round = 0; round < MOST_HUNG_HOSTS && !left.isEmpty(); round++) {
       if (askForStatus(left, answers, hurries)) {
         break;
@@ -141,7 +163,7 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Asks these addresses who follows there. Those that do not answer are left out. */
   public List<Census> census(List<Address> asked) throws InterruptedException {
-    List<Link> chosen = links.stream().filter(link -> asked.contains(link.address)).toList();
+    List<Link> chosen = links.all().stream().filter(link -> asked.contains(link.address)).toList();
     Broadcast broadcast = new Broadcast(chosen, new Request.TakeCensus(), Clock.after(timeoutMs));
     List<Census> censuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
@@ -231,6 +253,13 @@ public final class CacheAdmin implements AutoCloseable {
     }
   }
 
+  /**
+   * Shows and changes the members. It tells {@code progress} of each step, and of what it awaits.
+   */
+  public MembersAdmin members(Consumer<String> progress) {
+    return new MembersAdmin(network, timeoutMs, progress);
+  }
+
   private void checkTimeLeft(long deadlineNs) throws IOException {
     if (Clock.msUntil(deadlineNs) == 0) {
       throw new IOException(
@@ -268,6 +297,9 @@ public final class CacheAdmin implements AutoCloseable {
         if (e instanceof MalformedException) {
           fetcher.moveOn();
         }
+        if (links.lookForOthers()) {
+          continue;
+        }
         // The last try may have had too little time to learn the cause again.
         String latest = String.valueOf(e.getMessage());
         boolean wasCutShort = Clock.msUntil(deadlineNs) == 0 && !problem.isEmpty();
@@ -277,7 +309,7 @@ public final class CacheAdmin implements AutoCloseable {
           boolean hangs = network.unansweredMs() > 0;
           if (!hangs
               || round++ == MOST_HUNG_HOSTS
-              || links.stream().noneMatch(Link::hasOtherHost)) {
+              || links.all().stream().noneMatch(Link::hasOtherHost)) {
             throw new IOException("no node could answer (" + problem + ")", e);
           }
           deadlineNs = Clock.after(timeoutMs);

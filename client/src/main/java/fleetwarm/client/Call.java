@@ -212,6 +212,11 @@ final class Call implements Runnable {
     return link.address + ": " + (lookingUp ? "the name lookup hangs" : problem);
   }
 
+  /** A node that has opened a request says 400 only to one that it cannot read. */
+  static boolean isOfAnEarlierRelease(String problem) {
+    return problem.endsWith("HTTP status 400");
+  }
+
   /** Whether it waits for something that has no timeout, so that its owner must keep the time. */
   boolean stalled() {
     return lookingUp || queued;
@@ -293,8 +298,9 @@ final class Call implements Runnable {
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
         link.answered(link.network.meters.nowNs() - sentNs);
+        link.network.directory.hint(current.generation(), current.clusterSize());
         if (silenceMs != UNRACED) { // The others' answers name their member.
-          link.network.strays.check(link.address, current.clusterSize());
+          link.network.directory.strays().check(link.address, current.clusterSize());
         }
         frames = new Frames(current);
         readAnswerUnlessLarge();

@@ -93,7 +93,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
       return; // The cache's client has the same trouble, and says so.
     }
     Network opened = new Network(known.addresses(), known.key(), new Resolver(), meters);
-    List<Link> links = opened.newShuffledLinks();
+    Links links = Links.shuffled(opened);
     boolean maySeed = known.key().mayPublish();
     Bidder own = new Bidder(known.fingerprint(), known.cohort(), maySeed, Chance.RANDOM, delayMs);
     network = opened;
@@ -111,14 +111,15 @@ public final class Candidacy implements Runnable, AutoCloseable {
     }
   }
 
-  private void speak(Bidder own, Network opened, List<Link> links) {
+  private void speak(Bidder own, Network opened, Links links) {
+    links.renew();
     List<Casting> answers = new ArrayList<>();
     Bid bid = own.speak(nowMs());
     try {
       opened.sealer(); // Slow to set up, which is no silence of the nodes.
       long deadlineNs = Clock.after(own.patienceMs());
       if (own.isForAll()) {
-        askAll(bid, links, deadlineNs, answers);
+        askAll(bid, links.all(), deadlineNs, answers);
       } else {
         answers.add(
             new Fetcher(links, silences % links.size()).fetch(bid, Casting.class, deadlineNs));
@@ -132,10 +133,14 @@ public final class Candidacy implements Runnable, AutoCloseable {
       listener.warn("not seeding for now, as no node says whether to: " + meters.problem);
     }
     if (!own.stance().holdsAPlace()) {
-      for (Link link : links) {
+      for (Link link : links.all()) {
         link.closeIdle();
       }
     }
+    if (answers.isEmpty()) {
+      opened.directory.noteFailure();
+    }
+    opened.directory.learnSoonIfDue();
     listener.heard(own.stance());
   }
 

@@ -15,12 +15,12 @@ final class Comparison implements Runnable {
   private static final int FINGERPRINT_DIGITS = 16;
 
   private final CacheClient.Config config;
-  private final List<Link> links;
+  private final Links links;
   private final Desk desk;
 
   Comparison(CacheClient.Config config, Network network, Desk desk) {
     this.config = config;
-    this.links = network.newShuffledLinks();
+    this.links = Links.shuffled(network);
     this.desk = desk;
   }
 
@@ -34,9 +34,7 @@ final class Comparison implements Runnable {
     } catch (RuntimeException | Error e) {
       desk.inbox.failed("finding the nearest build", e);
     } finally {
-      for (Link link : links) {
-        link.close();
-      }
+      links.close();
     }
   }
 

@@ -7,6 +7,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Sealer;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -28,6 +29,7 @@ final class Connection {
   private static final String STATUS_LINE = "HTTP/1.1 ";
   private static final String CONTENT_LENGTH = "content-length:";
   private static final String CLUSTER_SIZE = Member.SIZE_HEADER + ":";
+  private static final String GENERATION = Roster.GENERATION_HEADER + ":";
 
   private final Socket socket;
   private final DeadlineInput timed;
@@ -35,6 +37,7 @@ final class Connection {
   private int headLeft;
   private long bodyLeft;
   private int clusterSize;
+  private int generation;
 
   Connection(Socket socket) {
     this.socket = socket;
@@ -93,6 +96,7 @@ final class Connection {
     headLeft = MAX_HEAD_BYTES;
     bodyLeft = 0;
     clusterSize = 0;
+    generation = -1;
     String first = readLine();
     if (!first.startsWith(STATUS_LINE) || first.length() < STATUS_LINE.length() + 3) {
       throw new MalformedException("the answer is not HTTP/1.1");
@@ -102,6 +106,8 @@ final class Connection {
         bodyLeft = number(line.substring(CONTENT_LENGTH.length()));
       } else if (line.regionMatches(true, 0, CLUSTER_SIZE, 0, CLUSTER_SIZE.length())) {
         clusterSize = (int) number(line.substring(CLUSTER_SIZE.length()));
+      } else if (line.regionMatches(true, 0, GENERATION, 0, GENERATION.length())) {
+        generation = (int) number(line.substring(GENERATION.length()));
       }
     }
     return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
@@ -133,6 +139,11 @@ final class Connection {
   /** What the last head said, or 0. */
   int clusterSize() {
     return clusterSize;
+  }
+
+  /** What the last head said, or -1. */
+  int generation() {
+    return generation;
   }
 
   Socket socket() {

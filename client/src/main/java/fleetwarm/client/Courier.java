@@ -34,7 +34,8 @@ final class Courier {
   private static final int ASKS_ONE_IN = 16;
 
   private final CacheClient.Config config;
-  private final List<Link> links;
+  private final Links links;
+  private final Directory directory;
   private final Diagnosis diagnosis;
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
   private long epoch;
@@ -42,7 +43,8 @@ final class Courier {
 
   Courier(CacheClient.Config config, Network network, Consumer<String> warnings) {
     this.config = config;
-    links = network.newLinks();
+    links = Links.inOrder(network);
+    directory = network.directory;
     diagnosis = new Diagnosis(links.size(), network.meters, warnings);
   }
 
@@ -89,9 +91,10 @@ final class Courier {
    * Returns whether a majority answered.
    */
   boolean report(List<Request.Outcome> outcomes) throws InterruptedException {
+    followMembers();
     Request report = new Request.Report(config.fingerprint(), config.cohort(), outcomes);
-    Broadcast broadcast = new Broadcast(links, report, patience.begin());
-    Set<Integer> heard = new HashSet<>();
+    Broadcast broadcast = new Broadcast(links.all(), report, patience.begin());
+    List<Member> heard = new ArrayList<>();
     Member[] members = new Member[links.size()];
     long highest = 0;
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
@@ -102,15 +105,16 @@ final class Courier {
         if (!PublishAttempt.isTheCluster(ack.member(), members)) {
           continue;
         }
-        heard.add(ack.member().index());
+
         highest = Math.max(highest, ack.epoch());
-        if (heard.size() >= ack.member().majority()) {
+        if (completesAMajority(ack.member(), heard)) {
           epoch = highest;
           return true;
         }
       }
     }
     patience.end();
+    lookForOthers();
     tellOfMinority();
     return false;
   }
@@ -122,8 +126,9 @@ final class Courier {
 
   /** Nodes that are cut off from each other are not ready, but they still save. */
   List<NodeStatus> survey(boolean onlyReady) throws InterruptedException {
-    Broadcast broadcast = new Broadcast(links, new Request.Status(), patience.begin());
-    Set<Integer> heard = new HashSet<>();
+    followMembers();
+    Broadcast broadcast = new Broadcast(links.all(), new Request.Status(), patience.begin());
+    List<Member> heard = new ArrayList<>();
     Member[] members = new Member[links.size()];
     List<NodeStatus> statuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
@@ -135,26 +140,51 @@ final class Courier {
           continue;
         }
         statuses.add(status);
-        heard.add(status.member().index());
-        if (heard.size() >= status.member().majority()) {
+        if (completesAMajority(status.member(), heard)) {
           return statuses;
         }
       }
     }
     patience.end();
+    lookForOthers();
     return List.of();
+  }
+
+  private static boolean completesAMajority(Member member, List<Member> heard) {
+    heard.add(member);
+    Set<Integer> seats = new HashSet<>();
+    for (Member other : heard) {
+      if (Quorum.isSameCluster(other, member)) {
+        seats.add(other.index());
+      }
+    }
+    return seats.size() >= member.majority();
+  }
+
+  private void followMembers() {
+    if (links.renew()) {
+      diagnosis.startOver(links.size());
+    }
+  }
+
+  private boolean lookForOthers() throws InterruptedException {
+    boolean found = links.lookForOthers();
+    if (found) {
+      diagnosis.startOver(links.size());
+    }
+    return found;
   }
 
   /** Ends calls that are stuck in a write. */
   void abortOverdue() {
-    for (Link link : links) {
+    for (Link link : links.all()) {
       link.abortIfOverdue();
     }
   }
 
   /** Whether this process is busy with a request. Any thread may ask this, and the next. */
   boolean isWorking() {
-    for (Link link : links) {
+    for (Link link : links.all()) {
       if (link.isWorking()) {
         return true;
       }
@@ -164,7 +194,7 @@ final class Courier {
 
   int promptAnswers() {
     int count = 0;
-    for (Link link : links) {
+    for (Link link : links.all()) {
       count += link.promptAnswers();
     }
     return count;
@@ -172,13 +202,23 @@ final class Courier {
 
   /** The note is never saved, but the nodes that do get it pass it on for {@code status}. */
   private void tellOfMinority() throws InterruptedException {
-    if (diagnosis.takeMinority() && config.key().mayPublish()) {
+    if (!directory.mayLearn() && diagnosis.takeMinority() && config.key().mayPublish()) {
       long minute = System.currentTimeMillis() / 60_000;
       deliver(List.of(new Note(Note.Kind.MINORITY, "", 60 * minute)));
     }
   }
 
   private PublishAttempt.State attempt(Parcel parcel) throws InterruptedException {
+    followMembers();
+    PublishAttempt.State state = attemptOnce(parcel);
+    if (state == PublishAttempt.State.SAVED || state == PublishAttempt.State.OTHER_EPOCH) {
+      directory.learnSoonIfDue();
+      return state;
+    }
+    return lookForOthers() ? attemptOnce(parcel) : state;
+  }
+
+  private PublishAttempt.State attemptOnce(Parcel parcel) throws InterruptedException {
     diagnosis.begin();
     PublishAttempt attempt = new PublishAttempt(parcel.entries, parcel.chunks, links.size(), epoch);
     boolean bringsParts = lackingInARow >= LACKING_IN_A_ROW && lackingInARow % ASKS_ONE_IN != 0;
@@ -187,7 +227,7 @@ final class Courier {
             ? attempt.bareRequest()
             : bringsParts ? attempt.wholeRequest() : attempt.request();
     Broadcast broadcast =
-        new Broadcast(links, first, patience.begin() + parcel.extraMs * 1_000_000);
+        new Broadcast(links.all(), first, patience.begin() + parcel.extraMs * 1_000_000);
     while (attempt.state() == PublishAttempt.State.PENDING) {
       Call.Event event = broadcast.next();
       if (event == null) {
@@ -209,7 +249,7 @@ final class Courier {
         broadcast.send(call.link, more);
       }
     }
-    for (Link link : links) {
+    for (Link link : links.all()) {
       if (attempt.state() != PublishAttempt.State.SAVED && attempt.isReplaced(link.index)) {
         link.closeIdle(); // Its name may lead to the new process.
       }

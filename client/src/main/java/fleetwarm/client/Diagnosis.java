@@ -16,15 +16,21 @@ final class Diagnosis {
   private final Consumer<String> warnings;
 
   /** Who last answered at each address. */
-  private final @Nullable Member[] members;
+  private @Nullable Member[] members;
 
   private String noRoom = "";
-  private boolean minorityIsNews;
+  private @Nullable Member latest;
 
   Diagnosis(int addresses, Meters meters, Consumer<String> warnings) {
     this.meters = meters;
     this.warnings = warnings;
     members = new Member[addresses];
+  }
+
+  /** The addresses are others now. */
+  void startOver(int addresses) {
+    members = new Member[addresses];
+    latest = null;
   }
 
   /** Call before each attempt. */
@@ -78,16 +84,17 @@ final class Diagnosis {
     }
   }
 
-  /** Returns true once each time that the addresses are found to name a minority. */
-  boolean takeMinority() {
-    boolean news = minorityIsNews;
-    minorityIsNews = false;
-    return news;
-  }
-
-  /** An address that has not answered yet may be any member. */
   private void met(Link link, Member member) {
     members[link.index] = member;
+    latest = member;
+  }
+
+  /**
+   * Returns true once each time that the addresses are found to name a minority. One that has not
+   * answered yet may be any member.
+   */
+  boolean takeMinority() {
+    Member member = latest;
     Set<Integer> known = new HashSet<>();
     int unknown = 0;
     for (Member other : members) {
@@ -98,12 +105,13 @@ final class Diagnosis {
       }
     }
     int most = known.size() + unknown;
-    if (most < member.majority() && meters.minority.isEmpty()) {
+    if (member != null && most < member.majority() && meters.minority.isEmpty()) {
       meters.minority =
           ("the cache's addresses name only " + most + " of its " + member.clusterSize())
               + " nodes, and no publish is saved without a majority; name them all in --cache";
-      minorityIsNews = true;
       warnings.accept(meters.minority);
+      return true;
     }
+    return false;
   }
 }

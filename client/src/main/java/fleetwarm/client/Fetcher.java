@@ -13,12 +13,14 @@ import java.util.List;
  * to one thread at a time.
  */
 final class Fetcher {
-  private final List<Link> links;
-  private final Pace pace;
+  private final Links links;
+  private List<Link> paced;
+  private Pace pace;
   private int node;
 
-  Fetcher(List<Link> links, int first) {
+  Fetcher(Links links, int first) {
     this.links = links;
+    paced = links.all();
     pace = new Pace(links.size());
     node = first;
   }
@@ -26,11 +28,17 @@ final class Fetcher {
   /** Throws if every node has failed or refused, or the time is up. */
   <T extends Answer> T fetch(Request request, Class<T> wanted, long deadlineNs)
       throws IOException, InterruptedException {
-    for (List<Link> left = new ArrayList<>(links); ; ) {
-      while (!left.contains(links.get(node))) {
+    links.renew();
+    if (!links.all().equals(paced)) {
+      paced = links.all();
+      pace = new Pace(links.size());
+      node = 0;
+    }
+    for (List<Link> left = new ArrayList<>(links.all()); ; ) {
+      while (!left.contains(links.all().get(node))) {
         moveOn();
       }
-      Race race = new Race(left, left.indexOf(links.get(node)), left.size(), deadlineNs);
+      Race race = new Race(left, left.indexOf(links.all().get(node)), left.size(), deadlineNs);
       moveOn(); // For the case that nobody answers.
       Call call = race.run(request, wanted);
       node = call.link.index;

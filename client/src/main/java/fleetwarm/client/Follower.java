@@ -50,15 +50,16 @@ final class Follower implements Runnable {
   private final Desk desk;
   private final Inbox inbox;
   private final Reports reports;
-  private final List<Link> links;
+  private final Links links;
   private final SegmentReader reader;
   private final boolean lends;
   private final Backoff backoff = new Backoff();
   private final Patience patience = new Patience(ANSWER_MS);
-  private final Pace pace;
+
   private final @Nullable RelayLink relay;
   private final long sinceNs = System.nanoTime();
   private @Nullable SideFeed sideFeed;
+  private Pace pace;
   private byte[] position = Cursor.START.position();
   private String toldState = "";
   private int node;
@@ -77,7 +78,7 @@ final class Follower implements Runnable {
     this.inbox = desk.inbox;
     this.reports = desk.reports;
     this.lends = desk.lends;
-    this.links = network.newShuffledLinks();
+    this.links = Links.shuffled(network);
     this.pace = new Pace(links.size());
     Address relayAt = config.approach().relay();
     this.relay = relayAt == null ? null : new RelayLink(relayAt, network.resolver);
@@ -86,9 +87,7 @@ final class Follower implements Runnable {
 
   void close() {
     closed = true;
-    for (Link link : links) {
-      link.close();
-    }
+    links.close();
     if (relay != null) {
       relay.close();
     }
@@ -122,6 +121,7 @@ final class Follower implements Runnable {
 
   /** Makes one request, and returns how long to pause before the next. */
   private int step() throws InterruptedException {
+    followMembers();
     chooseWay();
     long startNs = System.nanoTime();
     Call call;
@@ -129,6 +129,7 @@ final class Follower implements Runnable {
       call = ask();
     } catch (IOException nobodyAnswered) {
       network.meters.problem = String.valueOf(nobodyAnswered.getMessage());
+      network.directory.noteFailure();
       inbox.reachable(false);
       return moveOn(PROBE_WIDTH);
     }
@@ -199,9 +200,22 @@ final class Follower implements Runnable {
     return toldState.equals(desk.warmth.state()) && desk.warmth.isRevoked() ? REVOKED_POLL_MS : 0;
   }
 
+  /** A start that goes well asks for the members only once it has its pack. */
+  private void followMembers() {
+    if (hasCaughtUp || failures > 0 || desk.warmth.isRevoked()) {
+      network.directory.learnSoonIfDue();
+    }
+    if (links.renew(connected ? links.all().get(node).address : null)) {
+      pace = new Pace(links.size());
+      node = 0;
+      failures = 0;
+      connected = false;
+    }
+  }
+
   private void chooseWay() {
     String query = relay != null && relay.isUsable() ? Relaying.QUERY : "";
-    for (Link link : links) {
+    for (Link link : links.all()) {
       link.query = query;
     }
   }
@@ -214,12 +228,12 @@ final class Follower implements Runnable {
   }
 
   /** How many nodes a round asks. */
-  static int widthAfter(int failures, List<Link> links) {
+  static int widthAfter(int failures, Links links) {
     return failures < FAILURES_UNTIL_PROBING ? links.size() : PROBE_WIDTH;
   }
 
   private Call ask() throws IOException, InterruptedException {
-    Race race = new Race(links, node, widthAfter(failures, links), patience.begin());
+    Race race = new Race(links.all(), node, widthAfter(failures, links), patience.begin());
     try {
       if (connected) {
         // A pack may be partial, or have taken long, so the poll after one is not a long poll.

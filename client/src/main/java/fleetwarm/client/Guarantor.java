@@ -37,7 +37,7 @@ final class Guarantor {
     this.borrowed = borrowed;
     this.courier = courier;
     meters = network.meters;
-    fetcher = new Fetcher(network.newShuffledLinks(), 0);
+    fetcher = new Fetcher(Links.shuffled(network), 0);
   }
 
   /** Returns false if some entry of the batch was not found, or not saved. */

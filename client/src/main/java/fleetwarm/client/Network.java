@@ -3,7 +3,6 @@ package fleetwarm.client;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Sealer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +16,11 @@ final class Network {
 
   final Meters meters;
   final Resolver resolver;
-  final Strays strays;
+  final Directory directory;
 
   /** Set it before any link is made. */
   Approach approach = Approach.ANY;
 
-  private final List<Address> addresses;
   private final FleetKey key;
   private final List<Link> all = new CopyOnWriteArrayList<>();
   private @Nullable Sealer sealer;
@@ -31,6 +29,7 @@ final class Network {
   private volatile long askedNs;
 
   private volatile boolean unanswered;
+  private volatile boolean closed;
 
   Network(List<Address> addresses, FleetKey key, Resolver resolver, Meters meters) {
     this(addresses, key, resolver, meters, FIRST_SILENCE_MS);
@@ -42,8 +41,7 @@ final class Network {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("the cache needs at least one address");
     }
-    this.addresses = List.copyOf(addresses);
-    strays = new Strays(this.addresses);
+    directory = new Directory(this, List.copyOf(addresses));
     this.key = key;
     this.resolver = resolver;
     this.meters = meters;
@@ -59,31 +57,26 @@ final class Network {
 
   /** A new link to every address. Each job has its own, so that none waits behind another. */
   List<Link> newLinks() {
-    return linksTo(addresses);
+    return linksTo(directory.addresses());
   }
 
-  /** The nearest, and the rest in an order of their own, so that a dead node's clients spread. */
-  List<Link> newShuffledLinks() {
-    List<Address> shuffled = new ArrayList<>(addresses);
-    Collections.shuffle(shuffled, Chance.RANDOM);
-    Address nearest = approach.nearest();
-    for (int i = 0; nearest != null && i < shuffled.size(); i++) {
-      // A record's equals would take a cold JVM tens of milliseconds.
-      if (shuffled.get(i).port() == nearest.port()
-          && shuffled.get(i).host().equals(nearest.host())) {
-        Collections.swap(shuffled, 0, i);
-      }
-    }
-    return linksTo(shuffled);
-  }
-
-  private List<Link> linksTo(List<Address> ordered) {
+  List<Link> linksTo(List<Address> ordered) {
     List<Link> links = new ArrayList<>();
     for (Address address : ordered) {
       links.add(new Link(this, address, links.size()));
     }
     all.addAll(links);
+    if (closed) {
+      discard(links);
+    }
     return links;
+  }
+
+  void discard(List<Link> links) {
+    for (Link link : links) {
+      link.close();
+      all.remove(link);
+    }
   }
 
   /** Notes that this process has done its part, and waits for a name service or a node. */
@@ -105,10 +98,12 @@ final class Network {
 
   /** Whether every node has had its chance and none has reacted, so that an exit need not wait. */
   boolean isKnownSilent() {
-    return !meters.reachable && unansweredMs() >= 2L * firstSilenceMs * addresses.size();
+    return !meters.reachable
+        && unansweredMs() >= 2L * firstSilenceMs * directory.addresses().size();
   }
 
   void close() {
+    closed = true;
     resolver.close();
     for (Link link : all) {
       link.close();

@@ -22,15 +22,15 @@ final class Retirer {
   private static final int VOTE_INTERVAL_MS = 25;
   private static final int RELEASE_MS = 1_000;
 
-  private final List<Link> links;
+  private final Links links;
   private final long timeoutMs;
 
   /** Who has last answered at each address. */
-  private final @Nullable Member[] members;
+  private @Nullable Member[] members;
 
   private String problem = "";
 
-  Retirer(List<Link> links, long timeoutMs) {
+  Retirer(Links links, long timeoutMs) {
     this.links = links;
     this.timeoutMs = timeoutMs;
     members = new Member[links.size()];
@@ -65,6 +65,8 @@ final class Retirer {
             "the build stays, as retiring needs every member, in touch with all others ("
                 + problem
                 + ")");
+      } else if (links.lookForOthers()) {
+        members = new Member[links.size()];
       }
     }
   }
@@ -88,7 +90,7 @@ final class Retirer {
 
   private void send(RetireAttempt attempt, long deadlineNs) throws InterruptedException {
     Retire request = attempt.request();
-    Broadcast broadcast = new Broadcast(links, request, deadlineNs);
+    Broadcast broadcast = new Broadcast(links.all(), request, deadlineNs);
     List<Call> others = new ArrayList<>(broadcast.calls());
     while (isAt(attempt, request.step())) {
       Call.Event event = broadcast.next();
@@ -112,14 +114,13 @@ final class Retirer {
     problem = "a member did not hold the build until its vote";
   }
 
-  /** A node that has opened a request says 400 only to one that it cannot read. */
   private String problemOf(Call call) {
     Member member = members[call.link.index];
     if (member != null && !PublishAttempt.isTheCluster(member, members)) {
       return call.link.address + ": " + Strays.describe(member.clusterSize(), members.length);
     }
     String problem = call.problem();
-    return problem.endsWith("HTTP status 400")
+    return Call.isOfAnEarlierRelease(problem)
         ? problem + ", as a node of an earlier release does: upgrade every node first"
         : problem;
   }
@@ -131,7 +132,7 @@ final class Retirer {
   /** A hold that this misses ends by itself. */
   private void release(RetireAttempt attempt) throws InterruptedException {
     if (attempt.step() != Step.ASK) {
-      Broadcast broadcast = new Broadcast(links, attempt.release(), Clock.after(RELEASE_MS));
+      Broadcast broadcast = new Broadcast(links.all(), attempt.release(), Clock.after(RELEASE_MS));
       while (broadcast.next() != null) {
         // Only its arrival matters.
       }

@@ -25,7 +25,7 @@ final class SideFeed implements Runnable {
   private final Meters meters;
   private final Inbox inbox;
   private final long sinceNs;
-  private final List<Link> links;
+  private final Links links;
   private final SegmentReader reader;
   private final Pace pace;
   private final Lock turn = new ReentrantLock(/* fair= */ true);
@@ -40,16 +40,14 @@ final class SideFeed implements Runnable {
     this.meters = network.meters;
     this.inbox = desk.inbox;
     this.sinceNs = sinceNs;
-    this.links = network.newShuffledLinks();
+    this.links = Links.shuffled(network);
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
     this.pace = new Pace(links.size());
   }
 
   void close() {
     closed = true;
-    for (Link link : links) {
-      link.close();
-    }
+    links.close();
   }
 
   /** For the follower too, which could else keep the receiver to itself for the whole pack. */
@@ -84,7 +82,8 @@ final class SideFeed implements Runnable {
   private void poll() throws IOException, InterruptedException {
     Cursor cursor = Cursor.lookingBack(reader.chain(), Clock.msSince(sinceNs));
     Request request = new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0);
-    Race race = new Race(links, node, Follower.widthAfter(failures, links), Clock.after(ANSWER_MS));
+    Race race =
+        new Race(links.all(), node, Follower.widthAfter(failures, links), Clock.after(ANSWER_MS));
     Call call;
     try {
       call = race.run(request, Answer.Segments.class);

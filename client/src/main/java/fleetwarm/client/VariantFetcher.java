@@ -7,7 +7,6 @@ import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SegmentReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ final class VariantFetcher implements Runnable {
   private final Meters meters;
   private final Inbox inbox;
   private final SegmentReader reader;
-  private final List<Link> links;
+  private final Links links;
   private final Fetcher fetcher;
   private final Queue<String> routines = new ArrayDeque<>();
   private boolean hasThread;
@@ -34,7 +33,7 @@ final class VariantFetcher implements Runnable {
     this.meters = network.meters;
     this.inbox = desk.inbox;
     this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.budgetBytes);
-    this.links = network.newShuffledLinks();
+    this.links = Links.shuffled(network);
     this.fetcher = new Fetcher(links, 0);
   }
 
@@ -58,9 +57,7 @@ final class VariantFetcher implements Runnable {
 
   synchronized void close() {
     closed = true;
-    for (Link link : links) {
-      link.close();
-    }
+    links.close();
   }
 
   @Override

@@ -5,9 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AddressTest {
+  @ParameterizedTest
+  @CsvSource({
+    "a.eu, a, .eu",
+    "a.cache.eu, a.cache, .eu",
+    "cache.cache.svc, cache-0.cache, .cache.svc",
+    "cache.eu, a.eu, ''",
+    "1.1.1.1, 2.1.1.1, ''"
+  })
+  void domainAddedTo_aNodesOwnName_isWhatCompletesIt(String given, String own, String domain) {
+    assertThat(new Address(given, 1).domainAddedTo(new Address(own, 1))).isEqualTo(domain);
+  }
+
   @Test
   void parseList_spacesIpv6AndATrailingComma_areFine() {
     assertThat(Address.parseList("a.invalid:1, [::1]:65535,"))

@@ -139,7 +139,7 @@ class SlowNodesTest extends Fixture {
     Request request = new Request.FetchName(BUILD, entry.name());
 
     Answer.Found found =
-        new Fetcher(network.newLinks(), 0)
+        new Fetcher(Links.inOrder(network), 0)
             .fetch(request, Answer.Found.class, Clock.after(PATIENCE_MS));
 
     assertThat(found.entries()).containsExactly(entry);

@@ -74,12 +74,7 @@ public final class Node implements AutoCloseable {
     Store store = new Store(disk);
     PeerNetwork network =
         new PeerNetwork(
-            settings.members(),
-            sealer,
-            threads.peerLoop.next(),
-            threads.lookups,
-            threads.replica,
-            log::warn);
+            sealer, threads.peerLoop.next(), threads.lookups, threads.replica, log::warn);
     Host host =
         new Host(
             Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log::warn);
@@ -108,8 +103,7 @@ public final class Node implements AutoCloseable {
             log);
     Service service = new Service(shop, this::standing, InstantSource.system());
     listener =
-        new Server(
-                service, shop, settings.members().count(), descriptors.connections(), this::onBug)
+        new Server(service, shop, replica::roster, descriptors.connections(), this::onBug)
             .listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
     threads.every(Service.BEAT_MS, service::beat);

@@ -17,6 +17,7 @@ import fleetwarm.node.replica.Standing;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Roster.Seat;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -90,10 +91,10 @@ class ReleasedFolderTest {
     return new RocksDisk(folder.resolve(port), replicaThread::add, log::add);
   }
 
-  private Runnable send(int member, PeerMessage request, Network.Listener listener) {
+  private Runnable send(Seat member, PeerMessage request, Network.Listener listener) {
     replicaThread.add(
         () -> {
-          PeerMessage reply = replicas.get(member).answer(request);
+          PeerMessage reply = replicas.get(member.index()).answer(request);
           if (reply == null) {
             listener.onFailure();
           } else {

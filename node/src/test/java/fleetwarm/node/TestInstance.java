@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.Approach;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
 import fleetwarm.client.Receiver;
@@ -26,8 +27,13 @@ public final class TestInstance implements Receiver, AutoCloseable {
   public volatile boolean isRevoked;
   private volatile boolean booted;
 
+  /** It talks to these nodes, and to no others. */
   public TestInstance(List<Address> nodes, FleetKey key, Hash build, String cohort) {
-    client = CacheClient.start(new CacheClient.Config(nodes, key, build, cohort), this);
+    this(new CacheClient.Config(nodes, key, build, cohort).through(Approach.FIXED));
+  }
+
+  public TestInstance(CacheClient.Config config) {
+    client = CacheClient.start(config, this);
   }
 
   public TestInstance(LocalCluster cluster) {

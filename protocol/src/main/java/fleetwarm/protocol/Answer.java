@@ -21,6 +21,7 @@ public sealed interface Answer
         Answer.Casting,
         Census,
         Answer.Retiring,
+        Seating,
         NodeStatus {
   void write(ByteWriter out);
 
@@ -46,6 +47,7 @@ public sealed interface Answer
           case Nearest.KIND -> new Nearest(Hash.read(in), in.string(), Traits.parse(in.string()));
           case Casting.KIND -> Casting.read(in);
           case Census.KIND -> Census.read(in);
+          case Seating.KIND -> Seating.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
     in.expectEnd();

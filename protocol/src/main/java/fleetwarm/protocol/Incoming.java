@@ -67,6 +67,8 @@ public final class Incoming {
         || request instanceof Request.Report
         || request instanceof Request.Nearest
         || (request instanceof Request.Bid bid && bid.stance() == Stance.WATCHING)
+        || (request instanceof Request.Members members
+            && members.step() == Request.Members.Move.ASK)
         || request instanceof Request.TakeCensus
         || request instanceof Request.Status;
   }

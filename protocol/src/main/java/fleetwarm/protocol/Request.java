@@ -5,6 +5,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client asks of a node. Any request may get {@link Answer.Refused}. None does harm if it is
@@ -39,6 +40,7 @@ public sealed interface Request {
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
           case Bid.KIND -> Bid.read(in);
+          case Members.KIND -> Members.read(in);
           default -> throw new MalformedException("no request is of kind " + kind);
         };
     in.expectEnd();
@@ -190,6 +192,51 @@ public sealed interface Request {
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
       out.string(cohort).unsigned(id).unsigned(stance.ordinal()).unsigned(lacking);
+    }
+  }
+
+  /**
+   * Asks for the members, or takes a step in changing them; answered by {@link Seating}. All but
+   * {@link Move#ASK} need the fleet key, and are only for the named cluster.
+   *
+   * @param number a ballot's, or the run of the process that is invited
+   */
+  record Members(Move step, long cluster, int generation, long number, @Nullable Roster roster)
+      implements Request {
+    static final int KIND = 30;
+
+    /** The order is part of the format. */
+    public enum Move {
+      /** Changes nothing, and is answered also by a node that is not ready, or no member. */
+      ASK,
+      /** Has a node with no cluster copy the entries of the roster's members. */
+      INVITE,
+      /** Stores a {@link Ballot}, if the node has caught up in that generation. */
+      CAST,
+      /** Reads the ballots as a fetch reads entries. */
+      COUNT,
+      /** Tells of a roster that has been chosen. The nodes pass it on. */
+      ENACT
+    }
+
+    public static Members ask() {
+      return new Members(Move.ASK, 0, 0, 0, null);
+    }
+
+    static Members read(ByteReader in) {
+      Move[] steps = Move.values();
+      return new Members(
+          steps[in.below(steps.length)],
+          in.unsigned(),
+          Fields.readInt(in),
+          in.unsigned(),
+          Roster.readIfAny(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND).unsigned(step.ordinal()).unsigned(cluster).unsigned(generation);
+      Roster.writeIfAny(roster, out.unsigned(number));
     }
   }
 

@@ -1,6 +1,7 @@
 package fleetwarm.lab.faults;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.Approach;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
@@ -142,7 +143,8 @@ final class Clients {
   }
 
   private CacheClient.Config config(int node, int build) {
-    return new CacheClient.Config(addressesOf(node), key, entries.fingerprint(build), COHORT);
+    return new CacheClient.Config(addressesOf(node), key, entries.fingerprint(build), COHORT)
+        .through(node == Event.ANY_NODE ? Approach.ANY : Approach.FIXED);
   }
 
   private List<Address> addressesOf(int node) {

@@ -28,7 +28,9 @@ class MinorityCacheIT {
     String status = "status --key-file key --cache " + all;
     Sandbox.await(() -> box.run(status).status() == 0);
 
-    String options = " --listen 127.0.0.1:0 --key-file key --cache " + nodes.get(0);
+    // With fewer addresses than members it would ask for the others.
+    String options =
+        " --listen 127.0.0.1:0 --key-file key --cache %1$s,%1$s,%1$s".formatted(nodes.get(0));
     Running instance = box.start("serve -cp classes" + options + " Prices");
     String address = instance.address();
     Sandbox.await(

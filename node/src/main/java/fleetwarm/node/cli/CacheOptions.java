@@ -19,7 +19,7 @@ final class CacheOptions {
       paramLabel = "HOST:PORT,...",
       required = true,
       defaultValue = "${env:FLEETWARM_CACHE}",
-      description = "The nodes. Default: FLEETWARM_CACHE.")
+      description = "Some or all of the nodes. Default: FLEETWARM_CACHE.")
   String cache = "";
 
   @Mixin KeyOption key = new KeyOption();
@@ -33,6 +33,6 @@ final class CacheOptions {
   CacheAdmin connect() throws IOException {
     List<Address> addresses = Address.parseList(cache);
     FleetKey used = service == null ? key.read() : key.read().forService(service);
-    return new CacheAdmin(addresses, used, TIMEOUT);
+    return CacheAdmin.ofMembers(addresses, used, TIMEOUT);
   }
 }

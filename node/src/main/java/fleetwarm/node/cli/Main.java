@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       RelayCommand.class,
       StatusCommand.class,
+      MembersCommand.class,
       AwaitCommand.class,
       VouchCommand.class,
       RetireCommand.class,

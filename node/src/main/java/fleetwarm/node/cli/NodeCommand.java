@@ -49,7 +49,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--peers",
       paramLabel = "HOST:PORT,...",
       required = true,
-      description = "Every member, this one included: 3, 5 or 7, or 1 for a trial.")
+      description =
+          "Every member, this one included: 3, 5 or 7, or 1 for a trial. Once the cluster has formed, only 'fleetwarm members' changes them.")
   String peers = "";
 
   @Option(

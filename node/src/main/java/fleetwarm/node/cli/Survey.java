@@ -38,8 +38,7 @@ record Survey(List<NodeAnswer> answers) {
   static Survey ofMajority(List<NodeAnswer> answers) throws IOException {
     Survey survey = toChange(answers);
     if (!survey.has(Member::majority, NodeStatus::ready)) {
-      throw new IOException(
-          "no majority of the cluster answered as ready; name all nodes, and see 'fleetwarm status'");
+      throw new IOException("no majority of the cluster answered as ready; see 'fleetwarm status'");
     } else if (!survey.has(Member::majority, NodeStatus::confirmed)) {
       throw new IOException(
           "the nodes that answered cannot rule out an old disk, and so may not know of a pin; "
@@ -53,7 +52,7 @@ record Survey(List<NodeAnswer> answers) {
     Survey survey = toChange(admin.status());
     if (!survey.has(Member::clusterSize, any -> true)) {
       throw new IOException(
-          "retiring needs every member; name all nodes, and start or replace"
+          "retiring needs every member; start, replace or remove"
               + (" those that are missing (" + survey.states() + ")"));
     }
     return survey;
@@ -120,7 +119,8 @@ record Survey(List<NodeAnswer> answers) {
   private List<NodeStatus> foreign() {
     List<NodeStatus> cluster = NodeStatus.ofOneCluster(statuses());
     return statuses().stream()
-        .filter(status -> status.member().cluster() != 0 && !cluster.contains(status))
+        .filter(status -> status.member().cluster() != 0)
+        .filter(status -> !status.member().isOfAnyGenerationOf(cluster.get(0).member()))
         .toList();
   }
 

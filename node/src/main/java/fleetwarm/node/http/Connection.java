@@ -11,6 +11,7 @@ import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Roster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -250,7 +251,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
     if (type.equals(BYTES)) {
-      response.headers().setInt(Member.SIZE_HEADER, routes.clusterSize);
+      Roster roster = routes.roster.get();
+      response.headers().setInt(Member.SIZE_HEADER, roster.size());
+      response.headers().setInt(Roster.GENERATION_HEADER, roster.generation());
     }
     HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);

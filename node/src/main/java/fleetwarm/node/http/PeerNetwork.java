@@ -2,16 +2,17 @@ package fleetwarm.node.http;
 
 import fleetwarm.client.Address;
 import fleetwarm.codec.MalformedException;
-import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.Network;
 import fleetwarm.node.replica.PeerMessage;
+import fleetwarm.protocol.Roster.Seat;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Sealer;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,12 @@ public final class PeerNetwork implements Network {
   private final PeerFrames frames;
   private final EventLoop loop;
   private final Executor replicaThread;
-  private final List<Links> links = new ArrayList<>();
+  private final PeerLink.Lookups names;
+  private final Consumer<String> log;
+  private final Map<Seat, Links> links = new HashMap<>();
 
   /** {@code lookups} needs a thread for each member, or one slow name holds up the others. */
   public PeerNetwork(
-      Members members,
       Sealer sealer,
       EventLoop loop,
       Executor lookups,
@@ -40,13 +42,14 @@ public final class PeerNetwork implements Network {
     this.loop = loop;
     this.replicaThread = replicaThread;
     frames = new PeerFrames(sealer);
-    PeerLink.Lookups names = (host, then) -> lookups.execute(() -> then.accept(lookUp(host)));
-    for (String name : members.names()) {
-      Address address = Address.parseList(name).get(0);
-      PeerLink gossip = new PeerLink(address, loop, names, complaint -> {}, this::stop, () -> {});
-      links.add(
-          new Links(new PeerLink(address, loop, names, log, this::stop, gossip::drop), gossip));
-    }
+    this.log = log;
+    names = (host, then) -> lookups.execute(() -> then.accept(lookUp(host)));
+  }
+
+  private Links linksTo(Seat member) {
+    Address address = Address.parseOne(member.name());
+    PeerLink gossip = new PeerLink(address, loop, names, complaint -> {}, this::stop, () -> {});
+    return new Links(new PeerLink(address, loop, names, log, this::stop, gossip::drop), gossip);
   }
 
   private static List<InetAddress> lookUp(String host) {
@@ -65,17 +68,26 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public Runnable send(int member, PeerMessage request, Listener listener) {
-    Links both = links.get(member);
+  public Runnable send(Seat member, PeerMessage request, Listener listener) {
+    Links both = links.computeIfAbsent(member, this::linksTo);
     PeerLink link = request.body() instanceof PeerMessage.TellUses ? both.gossip() : both.pulls();
-    Sending sending = new Sending(member, request, listener);
+    Sending sending = new Sending(member.index(), request, listener);
     loop.execute(() -> link.post(sending));
     return () -> loop.execute(() -> link.giveUp(sending));
   }
 
   @Override
-  public void lookUpAgain(int member) {
-    loop.execute(links.get(member).pulls()::lookUpAgain);
+  public void lookUpAgain(Seat member) {
+    loop.execute(links.computeIfAbsent(member, this::linksTo).pulls()::lookUpAgain);
+  }
+
+  @Override
+  public void hangUp(Seat member) {
+    Links both = links.remove(member);
+    if (both != null) {
+      loop.execute(both.pulls()::drop);
+      loop.execute(both.gossip()::drop);
+    }
   }
 
   /** Seals and opens on the links' loop, and tells the replica on its own thread. */

@@ -17,9 +17,11 @@ import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Relaying;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.SealException;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.function.Supplier;
 
 /** Opens each request, and takes it to the service or the replica. */
 final class Routes {
@@ -27,15 +29,15 @@ final class Routes {
       new Answer.Refused(
           Answer.Reason.INVALID, "the build and the key are not of the same service");
 
-  final int clusterSize;
+  final Supplier<Roster> roster;
 
   private final Service service;
   private final Workshop shop;
   private final Metrics metrics;
   private final PeerFrames peerFrames;
 
-  Routes(Service service, Workshop shop, Metrics metrics, int clusterSize) {
-    this.clusterSize = clusterSize;
+  Routes(Service service, Workshop shop, Metrics metrics, Supplier<Roster> roster) {
+    this.roster = roster;
     this.service = service;
     this.shop = shop;
     this.metrics = metrics;
@@ -57,6 +59,8 @@ final class Routes {
             serveClient(new Incoming(shop.sealer(), body), isRelayed, responder);
         case "POST " + PeerFrames.PATH -> servePeer(body, responder);
         case "GET /live" -> responder.text(OK, "live\n");
+        case "GET " + Roster.PATH ->
+            responder.text(OK, String.join("\n", roster.get().names()) + "\n");
         case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" -> service.status(Scope.ALL, status -> tellMetrics(status, responder));
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");

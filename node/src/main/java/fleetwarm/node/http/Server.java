@@ -2,6 +2,7 @@ package fleetwarm.node.http;
 
 import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Workshop;
+import fleetwarm.protocol.Roster;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Accepts connections, until its event loops are shut down. */
 public final class Server extends ChannelInitializer<SocketChannel> {
@@ -34,12 +36,12 @@ public final class Server extends ChannelInitializer<SocketChannel> {
   public Server(
       Service service,
       Workshop shop,
-      int clusterSize,
+      Supplier<Roster> roster,
       int maxConnections,
       Consumer<Throwable> onBug) {
     admission = new Admission(maxConnections, metrics.connections, shop.log());
     this.onBug = onBug;
-    routes = new Routes(service, shop, metrics, clusterSize);
+    routes = new Routes(service, shop, metrics, roster);
   }
 
   /** Close the result before the loops, or they complain of connections that come meanwhile. */

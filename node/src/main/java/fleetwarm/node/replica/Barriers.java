@@ -65,6 +65,11 @@ final class Barriers {
     enqueue(Peer::lastListing, (outcome, ticket) -> then.accept(outcome, lagging(ticket, outcome)));
   }
 
+  /** Whether it has had all entries of one at some time in this generation. */
+  boolean hasHeardAConfirmedMajority() {
+    return hasHeard(0, peer -> peer.lastRound, Standing.READY::equals);
+  }
+
   private void enqueue(Function<Peer, @Nullable Round> roundOf, Listener then) {
     waiters.add(new Waiter(rounds.drawTicket(), host.nowMs(), roundOf, then));
   }

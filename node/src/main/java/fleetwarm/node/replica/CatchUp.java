@@ -40,12 +40,12 @@ final class CatchUp {
   }
 
   void advance() {
-    if (!self.isSettled() || self.standing() == Standing.READY) {
+    if (!self.isSettled() || self.standing() == Standing.READY || self.members().isGuest()) {
       return;
     }
     if (!self.identity().isFormed()) {
       formation.advance();
-    } else if (witnesses(round -> round.standing() == Standing.READY) >= self.members().majority()
+    } else if (witnesses(round -> round.standing() == Standing.READY) >= self.witnessesNeeded()
         || hasHeardAllAtOnce()) {
       self.confirm();
     } else if (self.mayServeUnconfirmed() && hasHeardAllInTouch()) {
@@ -81,11 +81,11 @@ final class CatchUp {
         heard.stream().filter(round -> round.standing().hasLostData()).count()
             + (self.standing().hasLostData() ? 1 : 0);
     boolean heardAll = heard.size() == rounds.peers().size();
-    isMajorityLost = heardAll && lost >= self.members().majority() && !acceptLoss;
+    isMajorityLost = heardAll && lost >= self.members().fewestCopies() && !acceptLoss;
     if (!heardAll || isMajorityLost) {
       return false;
     }
-    List<Long> rollCall = new ArrayList<>(List.of(self.register().own()));
+    List<Long> rollCall = new ArrayList<>(List.of(self.members().digest(), self.register().own()));
     heard.forEach(round -> rollCall.add(round.greeting().incarnations().own()));
     if (rollCall.equals(lastRollCall)) {
       return true;

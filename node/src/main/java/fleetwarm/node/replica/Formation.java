@@ -18,6 +18,7 @@ final class Formation {
   private final Host host;
   private final boolean acceptLoss;
   private boolean needsOperator;
+  private boolean hasExplained;
 
   Formation(Self self, List<Peer> peers, Host host, boolean acceptLoss) {
     this.self = self;
@@ -28,13 +29,19 @@ final class Formation {
 
   void advance() {
     List<Greeting> heard =
-        peers.stream().map(peer -> peer.greeting).filter(Objects::nonNull).toList();
+        peers.stream()
+            .map(peer -> peer.greeting)
+            .filter(Objects::nonNull)
+            .filter(self::hasSameMembers)
+            .toList();
     List<Long> clusters =
         heard.stream().map(Greeting::cluster).filter(id -> id != Identity.NONE).toList();
     boolean heardAll = heard.size() == peers.size();
     boolean mayFound = acceptLoss || !self.wasDamaged();
     if (!clusters.isEmpty()) {
       join(clusters, heardAll);
+    } else if (self.members().generation() > 0 || self.members().count() % 2 == 0) {
+      explainOnce(heardAll);
     } else if (mayFound && heardAll && isProposer()) {
       propose(heard);
     } else if (mayFound && heardAll) {
@@ -46,6 +53,15 @@ final class Formation {
   /** Whether its store was damaged, and all members have shown that no majority has one left. */
   boolean needsOperator() {
     return needsOperator && !self.identity().isFormed();
+  }
+
+  private void explainOnce(boolean heardAll) {
+    if (heardAll && !hasExplained) {
+      hasExplained = true;
+      host.log()
+          .accept(
+              "no member has a cluster; to found one, restart all with the same 1, 3, 5 or 7 --peers");
+    }
   }
 
   private void join(List<Long> clusters, boolean heardAll) {

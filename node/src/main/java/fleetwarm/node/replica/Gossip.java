@@ -1,7 +1,9 @@
 package fleetwarm.node.replica;
 
 import fleetwarm.node.replica.PeerMessage.TellUses;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tells every peer of each build's last use, so that this outlasts the node that served it. A peer
@@ -16,17 +18,19 @@ final class Gossip {
   private final Uses uses;
   private final Self self;
   private final Host host;
-  private final List<Teller> tellers;
+  private final List<Peer> peers;
+  private final Map<Peer, Teller> tellers = new HashMap<>();
 
   Gossip(Uses uses, Self self, List<Peer> peers, Host host) {
     this.uses = uses;
     this.self = self;
     this.host = host;
-    tellers = peers.stream().map(Teller::new).toList();
+    this.peers = peers;
   }
 
   void tick() {
-    tellers.forEach(Teller::tick);
+    tellers.keySet().retainAll(peers);
+    peers.forEach(peer -> tellers.computeIfAbsent(peer, Teller::new).tick());
   }
 
   void hear(TellUses told) {
@@ -62,7 +66,7 @@ final class Gossip {
       giveUp.run();
       dueMs = host.nowMs() + GIVE_UP_MS;
       PeerMessage message = new PeerMessage(self.greeting(List.of()), new TellUses(news));
-      giveUp = host.network().send(peer.member, message, new Telling(incarnation, version));
+      giveUp = host.network().send(peer.seat, message, new Telling(incarnation, version));
     }
 
     private final class Telling implements Network.Listener {

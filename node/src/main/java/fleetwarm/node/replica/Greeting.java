@@ -3,7 +3,9 @@ package fleetwarm.node.replica;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
+import fleetwarm.protocol.Roster;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node says of itself in every message to a peer.
@@ -12,6 +14,7 @@ import java.util.List;
  * @param pledge the cluster that it last agreed to found, or 0
  * @param sightings how far it has read in each run of the receiver, oldest first
  * @param stakes its holds and votes, which {@link PeerMessage} puts after the body
+ * @param roster its members unless they are the founders, after those
  */
 public record Greeting(
     long membersDigest,
@@ -21,14 +24,19 @@ public record Greeting(
     Standing standing,
     Incarnations incarnations,
     List<Position> sightings,
-    List<Stake> stakes) {
+    List<Stake> stakes,
+    @Nullable Roster roster) {
   /** Whether the sender is that member of the caller's cluster, as far as either has one. */
   public boolean isFrom(int called, Greeting caller) {
-    return member == called
-        && membersDigest == caller.membersDigest
+    boolean isInItsSeat = member == called && membersDigest == caller.membersDigest;
+    return (isInItsSeat || generation() != caller.generation())
         && (cluster == caller.cluster
             || cluster == Identity.NONE
             || caller.cluster == Identity.NONE);
+  }
+
+  int generation() {
+    return roster == null ? 0 : roster.generation();
   }
 
   /** Whether this is the latest incarnation of the member that the sender knows. */
@@ -40,21 +48,30 @@ public record Greeting(
     return knows(other.member, other.incarnations.own());
   }
 
-  Greeting with(List<Stake> its) {
+  Greeting with(List<Stake> itsStakes, @Nullable Roster itsRoster) {
     return new Greeting(
-        membersDigest, member, cluster, pledge, standing, incarnations, sightings, its);
+        membersDigest,
+        member,
+        cluster,
+        pledge,
+        standing,
+        incarnations,
+        sightings,
+        itsStakes,
+        itsRoster);
   }
 
   static Greeting read(ByteReader in) {
     return new Greeting(
         in.unsigned(),
-        in.below(Members.MAX_COUNT),
+        in.below(Members.NO_SEAT + 1),
         in.unsigned(),
         in.unsigned(),
         Standing.values()[in.below(Standing.values().length)],
         Incarnations.read(in),
         Lists.read(in, Position::read),
-        List.of());
+        List.of(),
+        null);
   }
 
   void write(ByteWriter out) {

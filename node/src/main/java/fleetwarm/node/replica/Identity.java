@@ -3,8 +3,10 @@ package fleetwarm.node.replica;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
+import fleetwarm.protocol.Roster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a disk says about the node that owns it.
@@ -38,6 +40,13 @@ record Identity(Members members, long cluster, List<Long> pledges, boolean lostD
     return new Identity(members, id, List.of(), lostData, runs);
   }
 
+  /** A node that leaves a seat, or comes to one, has nothing yet that it could vouch for there. */
+  Identity among(Roster roster) {
+    Members next = new Members(roster, members.selfName());
+    boolean keepsItsSeat = Objects.equals(next.seat(), members.seat());
+    return new Identity(next, cluster, List.of(), lostData || !keepsItsSeat, runs);
+  }
+
   Identity withLostData(boolean lost) {
     return new Identity(members, cluster, pledges, lost, runs);
   }
@@ -48,15 +57,15 @@ record Identity(Members members, long cluster, List<Long> pledges, boolean lostD
 
   static Identity decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    Members members = new Members(Lists.read(in, ByteReader::string), in.below(Members.MAX_COUNT));
+    Members members = Members.read(in);
     return new Identity(
         members, in.unsigned(), Lists.read(in, ByteReader::unsigned), in.u8() != 0, Runs.read(in));
   }
 
   byte[] encode() {
     ByteWriter out = new ByteWriter();
-    Lists.write(out, members.names(), (name, to) -> to.string(name));
-    out.unsigned(members.self()).unsigned(cluster);
+    members.write(out);
+    out.unsigned(cluster);
     Lists.write(out, pledges, (pledge, to) -> to.unsigned(pledge));
     runs.write(out.u8(lostData ? 1 : 0));
     return out.toByteArray();

@@ -3,10 +3,12 @@ package fleetwarm.node.replica;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
+import fleetwarm.protocol.Roster.Seat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the processes that have run under each member's name in order. An incarnation is a count of
@@ -27,6 +29,18 @@ public record Incarnations(long own, List<Long> known) {
     return member < known.size() ? known.get(member) : 0;
   }
 
+  /**
+   * That of the process which was invited to a seat. It is above those of the seat's earlier
+   * members, and below those of all other processes of this one.
+   */
+  static long firstIn(@Nullable Seat seat) {
+    return seat == null ? 0 : (long) seat.since() << (Integer.SIZE + Short.SIZE);
+  }
+
+  Incarnations atLeast(long incarnation) {
+    return new Incarnations(Math.max(own, incarnation), known);
+  }
+
   /** Claims an incarnation above all that the member is known to have had. */
   Incarnations next(int self, RandomGenerator random) {
     long starts = Math.max(own, of(self)) >>> Integer.SIZE;
@@ -39,13 +53,16 @@ public record Incarnations(long own, List<Long> known) {
       return this;
     }
     List<Long> raised = new ArrayList<>(known);
+    while (raised.size() <= member) {
+      raised.add(0L);
+    }
     raised.set(member, incarnation);
     return new Incarnations(own, raised);
   }
 
   Incarnations withAllKnownTo(Incarnations other) {
     Incarnations merged = this;
-    for (int member = 0; member < known.size(); member++) {
+    for (int member = 0; member < other.known.size(); member++) {
       merged = merged.with(member, other.of(member));
     }
     return merged;

@@ -33,6 +33,11 @@ final class Line {
 
   private void receive(PeerMessage reply, BiConsumer<Greeting, PeerMessage.Body> onReply) {
     Greeting greeting = reply.greeting();
+    self.adopt(greeting.cluster(), greeting.roster());
+    if (isOfAnotherGeneration(greeting) || !self.members().roster().seats().contains(peer.seat)) {
+      fail(); // Whichever is behind has now been told.
+      return;
+    }
     complain(objectionTo(greeting));
     if (!complaint.isEmpty()) {
       fail();
@@ -46,24 +51,31 @@ final class Line {
     onReply.accept(greeting, reply.body());
   }
 
-  private String objectionTo(Greeting greeting) {
+  private boolean isOfAnotherGeneration(Greeting greeting) {
+    return greeting.generation() != self.members().generation() && !isForeign(greeting);
+  }
+
+  private boolean isForeign(Greeting greeting) {
     Identity identity = self.identity();
+    boolean bothFormed = identity.isFormed() && greeting.cluster() != Identity.NONE;
+    return bothFormed && greeting.cluster() != identity.cluster();
+  }
+
+  private String objectionTo(Greeting greeting) {
     if (!self.hasSameMembers(greeting)) {
-      return "was given other --peers than this node";
+      return greeting.cluster() != Identity.NONE && !self.identity().isFormed()
+          ? "was given other --peers than this node, which 'fleetwarm members' has not added"
+          : "was given other --peers than this node";
     }
     if (greeting.member() != peer.member) {
-      return "is the same node as " + self.members().names().get(greeting.member());
+      return "is the same node as " + self.members().nameAt(greeting.member());
     }
-    boolean bothFormed = identity.isFormed() && greeting.cluster() != Identity.NONE;
-    return bothFormed && greeting.cluster() != identity.cluster()
-        ? "has the data folder of another cluster than this node"
-        : "";
+    return isForeign(greeting) ? "has the data folder of another cluster than this node" : "";
   }
 
   private void complain(String objection) {
     if (!objection.isEmpty() && !objection.equals(complaint)) {
-      host.log()
-          .accept(self.members().names().get(peer.member) + " " + objection + "; ignoring it");
+      host.log().accept(peer.seat.name() + " " + objection + "; ignoring it");
     }
     complaint = objection;
   }

@@ -1,24 +1,44 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.store.Lists;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Roster;
+import fleetwarm.protocol.Roster.Seat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a cluster, and which of them this node is.
  *
- * @param names their addresses, sorted, so that every node numbers them alike
+ * @param seat null for a <em>guest</em>: a node that is not a member yet, or no longer
+ * @param digest equal for nodes that have the same roster
  */
-public record Members(List<String> names, int self) {
-  public static final int MAX_COUNT = 7;
+public record Members(Roster roster, String selfName, @Nullable Seat seat, long digest) {
+  public static final int MAX_COUNT = Roster.MOST_MEMBERS;
 
-  /** Takes the names in any order. */
+  /** What a guest has in place of its seat's index. */
+  static final int NO_SEAT = MAX_COUNT;
+
+  /** Founders, whose names must be sorted, so that every node numbers them alike. */
+  public Members(List<String> names, int self) {
+    this(Roster.ofFounders(names), names.get(self));
+  }
+
+  Members(Roster roster, String selfName) {
+    this(roster, selfName, roster.seatOf(selfName), digestOf(roster));
+  }
+
+  /** Takes the names in any order. A cluster that has formed may have come to four or six. */
   public static Members of(List<String> names, String self) {
     List<String> sorted = names.stream().distinct().sorted().toList();
     if (sorted.size() != names.size()) {
       throw new IllegalArgumentException("a member is listed twice in " + names);
     }
-    checkCount(sorted.size());
+    if (sorted.size() < Roster.FEWEST_TO_CHANGE || sorted.size() > MAX_COUNT) {
+      checkCount(sorted.size());
+    }
     if (!sorted.contains(self)) {
       throw new IllegalArgumentException(
           self + " is not among the members " + sorted + "; name this node with --advertise");
@@ -33,22 +53,72 @@ public record Members(List<String> names, int self) {
     }
   }
 
+  public List<String> names() {
+    return roster.names();
+  }
+
+  /** The index of this node's seat. */
+  public int self() {
+    return seat == null ? NO_SEAT : seat.index();
+  }
+
   public int count() {
-    return names.size();
+    return roster.size();
   }
 
   public int majority() {
-    return count() / 2 + 1;
+    return roster.majority();
   }
 
-  public String selfName() {
-    return names.get(self);
+  int generation() {
+    return roster.generation();
   }
 
-  /** Equal for nodes that were given the same members. */
-  long digest() {
+  boolean isGuest() {
+    return seat == null;
+  }
+
+  /** Whether releases that know no changes of members can read them. */
+  boolean areFounders() {
+    return generation() == 0 && !isGuest();
+  }
+
+  /** How many members have each saved entry. One of its majority may just have been removed. */
+  int fewestCopies() {
+    return generation() > 0 && roster.newcomer() == null ? (count() + 1) / 2 : majority();
+  }
+
+  String nameAt(int index) {
+    return roster.seats().stream()
+        .filter(each -> each.index() == index)
+        .map(Seat::name)
+        .findAny()
+        .orElse("one that is no member");
+  }
+
+  private static long digestOf(Roster roster) {
     ByteWriter out = new ByteWriter();
-    names.forEach(out::string);
+    roster.names().forEach(out::string);
+    if (roster.generation() > 0) {
+      roster.write(out);
+    }
     return Hash.of(out.toByteArray()).prefix();
+  }
+
+  static Members read(ByteReader in) {
+    List<String> founders = Lists.read(in, ByteReader::string);
+    return founders.isEmpty()
+        ? new Members(Roster.read(in), in.string())
+        : new Members(founders, in.below(MAX_COUNT));
+  }
+
+  void write(ByteWriter out) {
+    if (areFounders()) {
+      Lists.write(out, names(), (name, to) -> to.string(name));
+      out.unsigned(self());
+    } else {
+      roster.write(out.unsigned(0));
+      out.string(selfName);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.protocol.Roster.Seat;
+
 /** How a replica reaches its peers. It may lose or delay anything. */
 public interface Network {
   /** Hears of one request, later and on the replica thread. */
@@ -14,8 +16,11 @@ public interface Network {
   }
 
   /** Sends a request to whatever has the member's name, and returns what gives it up. */
-  Runnable send(int member, PeerMessage request, Listener listener);
+  Runnable send(Seat member, PeerMessage request, Listener listener);
 
   /** The member's name may lead to another machine by now than the last requests went to. */
-  default void lookUpAgain(int member) {}
+  default void lookUpAgain(Seat member) {}
+
+  /** It is a member no longer. */
+  default void hangUp(Seat member) {}
 }

@@ -5,6 +5,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Lists;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Roster.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
   static final long NEVER = Long.MIN_VALUE;
 
+  final Seat seat;
   final int member;
   final Backlog backlog;
 
@@ -35,8 +37,9 @@ final class Peer {
   private final Store store;
   private List<Position> sightings;
 
-  Peer(int member, Store store) {
-    this.member = member;
+  Peer(Seat seat, Store store) {
+    this.seat = seat;
+    member = seat.index();
     this.store = store;
     backlog = new Backlog(store);
     byte[] saved = store.shelf().note(note());

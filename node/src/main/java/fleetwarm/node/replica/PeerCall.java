@@ -68,7 +68,7 @@ final class PeerCall {
   private void send() {
     nextTryMs = host.nowMs() + Math.max(TRY_INTERVAL_MS, lateMs());
     Try next = new Try();
-    next.giveUp = host.network().send(peer.member, request, next);
+    next.giveUp = host.network().send(peer.seat, request, next);
     tries.add(next);
   }
 

@@ -7,6 +7,7 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Lists;
 import fleetwarm.node.store.LogRecord;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Roster;
 import java.util.List;
 
 /** A request or a reply between two nodes. */
@@ -81,8 +82,9 @@ public record PeerMessage(Greeting greeting, Body body) {
     Greeting greeting = Greeting.read(in);
     Body body = readBody(in);
     List<Stake> stakes = in.remaining() == 0 ? List.of() : Lists.read(in, Stake::read);
+    Roster roster = in.remaining() == 0 ? null : Roster.read(in);
     in.expectEnd();
-    return new PeerMessage(greeting.with(stakes), body);
+    return new PeerMessage(greeting.with(stakes, roster), body);
   }
 
   private static Body readBody(ByteReader in) {
@@ -103,9 +105,13 @@ public record PeerMessage(Greeting greeting, Body body) {
     ByteWriter out = new ByteWriter();
     greeting.write(out);
     body.write(out);
+    Roster roster = greeting.roster();
     // A node has none before all members have answered a retire, so no earlier release meets any.
-    if (!greeting.stakes().isEmpty()) {
+    if (!greeting.stakes().isEmpty() || roster != null) {
       Lists.write(out, greeting.stakes(), Stake::write);
+    }
+    if (roster != null) {
+      roster.write(out);
     }
     return out.toByteArray();
   }

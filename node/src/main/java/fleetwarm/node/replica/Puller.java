@@ -40,7 +40,8 @@ final class Puller {
    */
   private static final long TRANSFER_MS = 1_000;
 
-  private final Peer peer;
+  final Peer peer;
+
   private final Self self;
   private final Store store;
   private final Origins origins;

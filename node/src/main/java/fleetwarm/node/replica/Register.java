@@ -9,10 +9,10 @@ import java.util.random.RandomGenerator;
 final class Register {
   private static final String NOTE = "incarnations";
 
-  private final int self;
   private final Store store;
   private final RandomGenerator random;
   private final long lastOnDisk;
+  private int self;
   private Incarnations latest;
   private Incarnations durable;
 
@@ -27,9 +27,16 @@ final class Register {
             ? Incarnations.none(members.count())
             : Incarnations.read(new ByteReader(saved));
     lastOnDisk = before.own();
-    latest = before.next(self, random);
+    latest = before.atLeast(Incarnations.firstIn(members.seat())).next(self, random);
     durable = latest;
     write();
+  }
+
+  /** Takes this node's seat among other members, or leaves its seat. */
+  void move(Members members, long run) {
+    self = members.self();
+    Incarnations first = latest.atLeast(Incarnations.firstIn(members.seat()));
+    change(run == members.roster().newcomerRun() ? first : first.next(self, random));
   }
 
   long own() {

@@ -5,6 +5,7 @@ import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.Ballot;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
@@ -12,12 +13,17 @@ import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Request.Members.Move;
+import fleetwarm.protocol.Roster;
+import fleetwarm.protocol.Seating;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a cluster. Call {@link #tick} every {@link #TICK_MS}. */
@@ -34,6 +40,8 @@ public final class Replica {
   private final Pulse pulse;
   private final Intake intake;
   private final Retirements retirements;
+  private final BallotBox ballots;
+  private volatile Roster roster;
   private @Nullable Gossip gossip;
 
   /**
@@ -43,7 +51,7 @@ public final class Replica {
   public Replica(Members members, Store store, Host host, boolean acceptLoss, Quotas quotas) {
     this.store = store;
     this.host = host;
-    self = new Self(members, store, host);
+    self = new Self(members, store, host, this::onOtherMembers);
     origins = new Origins();
     rounds = new Rounds(self, store, origins, host, this::advance);
     catchUp = new CatchUp(self, rounds, host, acceptLoss);
@@ -51,6 +59,25 @@ public final class Replica {
     pulse = new Pulse(barriers, host);
     intake = new Intake(store, quotas, host);
     retirements = new Retirements(self, store, rounds, host);
+    ballots = new BallotBox(store);
+    roster = self.members().roster();
+  }
+
+  /** Reads that are waiting need rounds of the new generation. */
+  private void onOtherMembers() {
+    roster = self.members().roster();
+    rounds.followMembers();
+    rounds.drawTicket();
+  }
+
+  /** Any thread may call this. */
+  public Roster roster() {
+    return roster;
+  }
+
+  /** How many members come before this one. */
+  public int place() {
+    return roster.names().indexOf(self.members().selfName());
   }
 
   /** From now on, tells the peers of these uses, and adds theirs. */
@@ -77,6 +104,9 @@ public final class Replica {
   }
 
   public Standing standing() {
+    if (self.members().isGuest()) {
+      return Standing.GUEST;
+    }
     Standing standing = catchUp.needsOperator() ? Standing.LOST : self.standing();
     if (store.isStalled()) {
       return standing.stalled();
@@ -91,7 +121,12 @@ public final class Replica {
   }
 
   public Member member() {
-    return new Member(self.identity().cluster(), self.members().count(), self.members().self());
+    boolean isMember =
+        self.identity().isFormed()
+            && !self.members().isGuest()
+            && !self.identity().members().isGuest();
+    long cluster = isMember ? roster.idIn(self.identity().cluster()) : Identity.NONE;
+    return new Member(cluster, roster.size(), self.members().self());
   }
 
   /**
@@ -103,19 +138,23 @@ public final class Replica {
       return null;
     }
     Greeting caller = request.greeting();
+    self.adopt(caller.cluster(), caller.roster());
     if (!self.isSameCluster(caller)) {
       return new PeerMessage(self.greeting(List.of()), new PeerMessage.Nothing());
     }
-    self.compareWith(caller);
-    retirements.hear(caller);
-    if (self.register().isUnheardOf(caller)) {
-      host.network().lookUpAgain(caller.member());
+    Peer peer = rounds.peerAt(caller.member());
+    if (caller.member() != Members.NO_SEAT) {
+      self.compareWith(caller);
+      retirements.hear(caller);
+    }
+    if (peer != null && self.register().isUnheardOf(caller)) {
+      host.network().lookUpAgain(peer.seat);
     }
     if (gossip != null && request.body() instanceof PeerMessage.TellUses told) {
       gossip.hear(told);
     }
     return new PeerMessage(
-        self.greeting(rounds.sightingsOf(caller.member())),
+        self.greeting(peer == null ? List.of() : peer.sightings()),
         LogServer.answer(request.body(), store.shelf(), self.identity().runs()));
   }
 
@@ -140,8 +179,14 @@ public final class Replica {
    */
   public void retire(
       Request.Retire retire, Function<Holding, NodeStatus.Build> describe, Consumer<Answer> reply) {
-    if (self.isSilent() || self.standing() == Standing.FORMING) {
+    if (self.isSilent()
+        || self.standing() == Standing.FORMING
+        || member().cluster() == Identity.NONE) {
       reply.accept(standing().refusal());
+      return;
+    }
+    if (retire.fingerprint().equals(BallotBox.BUILD)) {
+      reply.accept(new Refused(Reason.INVALID, "the changes of members are kept for good"));
       return;
     }
     // Votes that nobody can count would keep the build from saving.
@@ -160,8 +205,66 @@ public final class Replica {
     advance();
   }
 
+  /** Tells of the members or takes a step in changing them, ready or not. */
+  public void members(Request.Members request, Consumer<Answer> reply) {
+    Roster named = request.roster();
+    Move step = request.step();
+    if (step == Move.INVITE && named != null) {
+      self.acceptInvitation(request.cluster(), named, request.number());
+    } else if (step == Move.ENACT) {
+      self.adopt(request.cluster(), named);
+    } else if (step == Move.CAST && takesBallots(request)) {
+      ballots.cast(request.generation(), new Ballot(request.number(), named));
+    } else if (step == Move.COUNT && takesBallots(request)) {
+      completeView(
+          BallotBox.BUILD,
+          view ->
+              reply.accept(
+                  view.isComplete()
+                      ? seating(ballots.of(request.generation()), true)
+                      : View.UNSURE),
+          reply);
+      return;
+    } else if (step != Move.ASK && request.generation() >= roster.generation()) {
+      reply.accept(new Refused(Reason.NOT_READY, "the node has not caught up with these members"));
+      return;
+    }
+    boolean isCaughtUp = isCaughtUp();
+    int generation = roster.generation();
+    Consumer<Answer> then = step == Move.CAST ? whileServing(reply) : reply;
+    store.whenDurable(
+        () -> then.accept(seating(List.of(), isCaughtUp && generation == roster.generation())));
+  }
+
+  private boolean takesBallots(Request.Members request) {
+    return request.cluster() == self.identity().cluster()
+        && request.generation() == roster.generation()
+        && self.standing() == Standing.READY
+        && isCaughtUp();
+  }
+
+  /** Whoever it has pulled from in this generation saves nothing more in an earlier one. */
+  private boolean isCaughtUp() {
+    return barriers.hasHeardAConfirmedMajority();
+  }
+
+  private Seating seating(List<Ballot> cast, boolean isCaughtUp) {
+    Identity identity = self.identity();
+    return new Seating(
+        self.standing() == Standing.FORMING ? Identity.NONE : identity.cluster(),
+        roster,
+        self.members().selfName(),
+        identity.runs().current(),
+        receipt(0),
+        isCaughtUp,
+        cast);
+  }
+
+  /** The members may have changed since the tool asked for the cluster's id. */
   private boolean isForeignUnpin(Entry entry) {
-    return BuildNotes.isUnpinElsewhere(entry, self.identity().cluster());
+    long cluster = self.identity().cluster();
+    return LongStream.rangeClosed(cluster, roster.idIn(cluster))
+        .allMatch(id -> BuildNotes.isUnpinElsewhere(entry, id));
   }
 
   /** A twin may replace this node while it waits for its disk, and a commit may find files gone. */
@@ -221,17 +324,16 @@ public final class Replica {
   }
 
   private void view(boolean isComplete, Set<Hash> lagging, Consumer<View> onView) {
-    List<Position> pulled =
-        new ArrayList<>(Collections.nCopies(self.members().count(), Position.START));
-    rounds.peers().forEach(peer -> pulled.set(peer.member, peer.cursor()));
+    Map<Integer, Position> pulled = new HashMap<>();
+    rounds.peers().forEach(peer -> pulled.put(peer.member, peer.cursor()));
     store.whenDurable(
         () -> {
           Identity identity = self.identity();
-          pulled.set(
+          pulled.put(
               self.members().self(), new Position(identity.runs().current(), store.logEnd()));
           onView.accept(
               new View(
-                  identity, origins, new Bookmark(pulled), store.logEnd(), isComplete, lagging));
+                  identity, origins, Bookmark.of(pulled), store.logEnd(), isComplete, lagging));
         });
   }
 
@@ -239,8 +341,7 @@ public final class Replica {
     List<NodeStatus.Peer> peers = new ArrayList<>();
     for (Peer peer : rounds.peers()) {
       long lagMs = peer.drainedAtMs == Peer.NEVER ? -1 : host.nowMs() - peer.drainedAtMs;
-      peers.add(
-          new NodeStatus.Peer(self.members().names().get(peer.member), peer.isInTouch(), lagMs));
+      peers.add(new NodeStatus.Peer(peer.seat.name(), peer.isInTouch(), lagMs));
     }
     return peers;
   }

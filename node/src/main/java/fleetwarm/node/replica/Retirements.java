@@ -29,6 +29,9 @@ import java.util.stream.Stream;
  *
  * <p>That an attempt has failed must stay true too, so no node takes over one of its {@link
  * FailedAttempts}.
+ *
+ * <p>All holds and votes of an attempt are of one generation. So if all have voted, a new member
+ * finds that among those who confirm it, and takes the vote over too.
  */
 final class Retirements {
   /** Longer than a tool waits for the slowest member's hold. */
@@ -75,7 +78,7 @@ final class Retirements {
     long attempt = retire.attempt();
     Stake hold = new Stake(new BuildId(retire.fingerprint(), retire.epoch()), attempt, false);
     Stake stake = stakes.of(attempt);
-    if (retire.cluster() == self.identity().cluster()) {
+    if (retire.cluster() == self.members().roster().idIn(self.identity().cluster())) {
       if (retire.step() == Step.HOLD && stake == null && !ended.contains(attempt)) {
         begin(hold);
       } else if (retire.step() == Step.VOTE && stake != null) {
@@ -106,6 +109,9 @@ final class Retirements {
 
   /** Call before the same rounds can confirm the node. */
   void advance() {
+    if (self.isMovingOn()) {
+      return; // Else it could tell the next generation of a vote that it has ended in this one.
+    }
     if (self.standing() != Standing.READY) {
       takeOverVotes();
     }
@@ -149,7 +155,7 @@ final class Retirements {
     for (Stake vote : votes) {
       if (!vote.equals(stakes.of(vote.attempt()))
           && !failed.has(vote)
-          && votes.stream().filter(vote::equals).count() >= self.members().majority()) {
+          && votes.stream().filter(vote::equals).count() >= self.witnessesNeeded()) {
         begin(vote);
       }
     }

@@ -2,8 +2,11 @@ package fleetwarm.node.replica;
 
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Roster.Seat;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,34 +14,50 @@ import org.jspecify.annotations.Nullable;
 /** Runs the pullers, hands out tickets, and finds the rounds that have honoured one. */
 final class Rounds {
   private final List<Peer> peers = new ArrayList<>();
-  private final List<Puller> pullers = new ArrayList<>();
+  private final Map<Seat, Puller> pullers = new LinkedHashMap<>();
+  private final Self self;
+  private final Network network;
+  private final Function<Seat, Puller> newPuller;
   private final Runnable onProgress;
   private final Register register;
   private long lastTicket;
 
   Rounds(Self self, Store store, Origins origins, Host host, Runnable onProgress) {
+    this.self = self;
     this.onProgress = onProgress;
+    network = host.network();
     register = self.register();
-    for (int member = 0; member < self.members().count(); member++) {
-      if (member != self.members().self()) {
-        Peer peer = new Peer(member, store);
-        peers.add(peer);
-        pullers.add(new Puller(peer, self, store, origins, host, this));
-      }
-    }
+    newPuller = seat -> new Puller(new Peer(seat, store), self, store, origins, host, this);
+    followMembers();
   }
 
+  /** Has a puller for each other member, and for nobody else. */
+  void followMembers() {
+    Members members = self.members();
+    List<Seat> others = new ArrayList<>(members.roster().seats());
+    others.remove(members.seat());
+    for (Seat seat : pullers.keySet()) {
+      if (!others.contains(seat)) {
+        network.hangUp(seat);
+      }
+    }
+    pullers.keySet().retainAll(others);
+    peers.clear();
+    others.forEach(seat -> peers.add(pullers.computeIfAbsent(seat, newPuller).peer));
+  }
+
+  /** The other members in the order of their seats. The list changes with them. */
   List<Peer> peers() {
     return peers;
   }
 
-  List<Position> sightingsOf(int member) {
+  @Nullable Peer peerAt(int member) {
     for (Peer peer : peers) {
       if (peer.member == member) {
-        return peer.sightings();
+        return peer;
       }
     }
-    return List.of();
+    return null;
   }
 
   /** Asks for a new round from every peer, from the next {@link #tick} on. */
@@ -51,8 +70,9 @@ final class Rounds {
   }
 
   /**
-   * Each peer's last round, if it began after the ticket was drawn and is not from a process that
-   * has been replaced. A node without a cluster knows no incarnations, and has nothing to outdate.
+   * Each peer's last round, if it began after the ticket was drawn, ended in this generation and is
+   * not from a process that has been replaced. A node without a cluster knows no incarnations, and
+   * has nothing to outdate.
    */
   Stream<Round> since(long ticket) {
     return since(ticket, peer -> peer.lastRound);
@@ -62,7 +82,7 @@ final class Rounds {
   Stream<Round> since(long ticket, Function<Peer, @Nullable Round> roundOf) {
     return peers.stream()
         .flatMap(peer -> Stream.ofNullable(roundOf.apply(peer)))
-        .filter(round -> round.ticket() >= ticket)
+        .filter(round -> round.ticket() >= ticket && self.hasSameMembers(round.greeting()))
         .filter(
             round ->
                 round.standing() == Standing.FORMING || !register.isOutdated(round.greeting()));
@@ -70,16 +90,19 @@ final class Rounds {
 
   /** The last words of the peers that are answering. */
   Stream<Greeting> inTouch() {
-    return peers.stream().filter(Peer::isInTouch).flatMap(peer -> Stream.ofNullable(peer.greeting));
+    return peers.stream()
+        .filter(Peer::isInTouch)
+        .flatMap(peer -> Stream.ofNullable(peer.greeting))
+        .filter(self::hasSameMembers);
   }
 
   /** Whether no puller is copying entries of the build. */
   boolean isLeftAlone(Hash build) {
-    return pullers.stream().noneMatch(puller -> build.equals(puller.copying()));
+    return pullers.values().stream().noneMatch(puller -> build.equals(puller.copying()));
   }
 
   void tick() {
-    pullers.forEach(Puller::tick);
+    pullers.values().forEach(Puller::tick);
   }
 
   void onProgress() {

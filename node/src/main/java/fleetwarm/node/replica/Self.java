@@ -2,8 +2,13 @@ package fleetwarm.node.replica;
 
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Roster;
+import fleetwarm.protocol.Roster.Seat;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps this node's identity on its disk, and tells peers only the part that is durable. */
 final class Self {
@@ -20,7 +25,8 @@ final class Self {
 
   private final Store store;
   private final Host host;
-  private final long membersDigest;
+
+  private final Runnable onOtherMembers;
   private final Register register;
   private final Stakes stakes;
   private final boolean wasFormed;
@@ -33,10 +39,11 @@ final class Self {
   private Standing reached = Standing.CATCHING_UP;
   private long silentUntilMs;
 
-  Self(Members members, Store store, Host host) {
+  Self(Members members, Store store, Host host, Runnable onOtherMembers) {
+    this.onOtherMembers = onOtherMembers;
     this.store = store;
     this.host = host;
-    membersDigest = members.digest();
+
     silentUntilMs = host.nowMs();
     long run = host.newId();
     byte[] saved = store.shelf().note(NOTE);
@@ -47,7 +54,13 @@ final class Self {
     if (wasDamaged && !wasFormed) {
       store.writeNote(DAMAGE_NOTE, new byte[] {1});
     }
-    register = new Register(members, wasFormed, store, host.random());
+    if (!Set.copyOf(members.names()).equals(Set.copyOf(members().names()))) {
+      host.log()
+          .accept(
+              ("--peers differs from the data folder's members, " + members().names())
+                  + ", which only 'fleetwarm members' changes");
+    }
+    register = new Register(members(), wasFormed, store, host.random());
     stakes = new Stakes(store, identity.runs());
     byte[] place = store.shelf().note(PLACE_NOTE);
     inDoubt = wasFormed && place != null && !Arrays.equals(place, place());
@@ -62,7 +75,7 @@ final class Self {
 
   private static Identity resume(byte[] saved, Members members, long run, Store store) {
     Identity old = Identity.decode(saved);
-    if (old.members().equals(members)) {
+    if (old.members().equals(members) || (old.isFormed() && mayBeMeant(old.members(), members))) {
       return old.withRuns(old.runs().next(store.logEnd(), run));
     }
     if (!old.isFormed()) {
@@ -76,12 +89,46 @@ final class Self {
             + "; start it with those addresses, or use an empty folder");
   }
 
+  /** {@code --peers} may lag behind a change of members, or be ahead of one. */
+  private static boolean mayBeMeant(Members stored, Members given) {
+    return stored.selfName().equals(given.selfName())
+        && (!stored.areFounders()
+            || stored.names().stream().filter(given.names()::contains).count() > 1);
+  }
+
   Identity identity() {
     return identity;
   }
 
+  /** They change at one instant, once that is durable. No receipt or word is of two rosters. */
   Members members() {
-    return identity.members();
+    return durable.members();
+  }
+
+  /** Whether a later roster is on its way to the disk. */
+  boolean isMovingOn() {
+    return identity.members().digest() != durable.members().digest();
+  }
+
+  /** Goes on to a later roster of its cluster. A node without one takes any cluster's. */
+  void adopt(long cluster, @Nullable Roster roster) {
+    if (roster != null
+        && roster.generation() > identity.members().generation()
+        && cluster != Identity.NONE
+        && (cluster == identity.cluster() || !identity.isFormed())) {
+      host.log().accept("the members are now " + String.join(",", roster.names()));
+      change(identity.among(roster));
+    }
+  }
+
+  /** Becomes a guest of that cluster, if it has none and is the process that is meant. */
+  void acceptInvitation(long cluster, Roster roster, long run) {
+    if (!identity.isFormed()
+        && run == identity.runs().current()
+        && roster.seatOf(members().selfName()) == null) {
+      host.log().accept("copying the entries of " + String.join(",", roster.names()));
+      change(identity.among(roster).joining(cluster));
+    }
   }
 
   Register register() {
@@ -123,6 +170,19 @@ final class Self {
     return inDoubt ? Standing.IN_DOUBT : reached;
   }
 
+  /**
+   * How many confirmed peers can confirm it. The process that was invited to a seat cannot have
+   * forgotten anything that it did there, so a majority of the members before it will do.
+   */
+  int witnessesNeeded() {
+    Seat seat = members().seat();
+    boolean isNew =
+        seat != null
+            && seat.equals(members().roster().newcomer())
+            && register.own() == Incarnations.firstIn(seat);
+    return (members().count() - (isNew ? 1 : 0)) / 2 + 1;
+  }
+
   /** A cluster that has only just formed waits for all its members. */
   boolean mayServeUnconfirmed() {
     return wasFormed && standing() == Standing.CATCHING_UP;
@@ -160,27 +220,40 @@ final class Self {
   void change(Identity next) {
     identity = next;
     store.writeNote(NOTE, next.encode());
-    store.whenDurable(
-        () -> {
-          durable = next;
-          started = true;
-        });
+    if (!next.members().areFounders()) {
+      store.requireRosters();
+    }
+    store.whenDurable(() -> onDurable(next));
+  }
+
+  private void onDurable(Identity next) {
+    Members before = members();
+    durable = next;
+    started = true;
+    if (!Objects.equals(members().seat(), before.seat())) {
+      register.move(members(), next.runs().current());
+      reached = Standing.CATCHING_UP;
+    }
+    if (members().digest() != before.digest()) {
+      onOtherMembers.run();
+    }
   }
 
   Greeting greeting(List<Position> sightings) {
     return new Greeting(
-        membersDigest,
+        members().digest(),
         members().self(),
         durable.cluster(),
         durable.lastPledge(),
         standing(),
         register.durable(),
         sightings,
-        stakes.told());
+        stakes.told(),
+        members().generation() == 0 ? null : members().roster());
   }
 
   boolean hasSameMembers(Greeting peer) {
-    return peer.membersDigest() == membersDigest && peer.member() < members().count();
+    return peer.membersDigest() == members().digest();
   }
 
   boolean isSameCluster(Greeting peer) {
@@ -203,7 +276,7 @@ final class Self {
       host.log()
           .accept(
               "this disk is behind what "
-                  + members().names().get(peer.member())
+                  + members().nameAt(peer.member())
                   + " saw of it; recovering from a majority of the other nodes");
       reached = Standing.CATCHING_UP;
       change(identity.withLostData(true));

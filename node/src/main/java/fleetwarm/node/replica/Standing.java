@@ -30,7 +30,9 @@ public enum Standing {
    */
   LACKING_FILES(
       "lacking files of its store: saves nothing; restart such nodes one at a time, each once the"
-          + " last is ready");
+          + " last is ready"),
+  /** It has yet to be added, or has been removed. Peers are told {@link #RECOVERING}. */
+  GUEST("no member: serves nothing; stop it, or add it with 'fleetwarm members add'");
 
   private final String words;
 

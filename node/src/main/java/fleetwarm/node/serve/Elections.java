@@ -72,7 +72,7 @@ final class Elections {
             replica -> {
               // On the small side of a partition, a seeder could save nothing.
               if (replica.standing().isReady()) {
-                int rank = rank(bid, replica.member().index(), inTouch(replica));
+                int rank = rank(bid, replica.place(), inTouch(replica));
                 shop.workers().execute(() -> reply.answer(answer(bid, rank)));
               } else {
                 reply.answer(replica.standing().refusal());
@@ -84,7 +84,7 @@ final class Elections {
   private static List<Boolean> inTouch(Replica replica) {
     List<Boolean> members = new ArrayList<>();
     replica.peers().stream().map(NodeStatus.Peer::reachable).forEach(members::add);
-    members.add(replica.member().index(), true);
+    members.add(replica.place(), true);
     return members;
   }
 

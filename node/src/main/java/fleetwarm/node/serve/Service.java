@@ -1,7 +1,9 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.client.Address;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.Waits;
+import fleetwarm.node.replica.BallotBox;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.store.Holding;
@@ -15,6 +17,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
 import java.util.List;
@@ -106,6 +109,8 @@ public final class Service {
       } else if (request instanceof Request.Retire retire) {
         noteFollowers();
         shop.replica().withReplica(replica -> replica.retire(retire, this::status, reply::answer));
+      } else if (request instanceof Request.Members members) {
+        members(members, reply);
       } else {
         noteUse(request);
         if (now.serves()) {
@@ -116,6 +121,24 @@ public final class Service {
       }
     } catch (MalformedException e) {
       reply.answer(invalid(e));
+    }
+  }
+
+  private void members(Request.Members request, Reply reply) {
+    Roster named = request.roster();
+    if (request.step() != Request.Members.Move.ASK && !reply.scope().equals(Scope.ALL)) {
+      throw new MalformedException("only the fleet key can change the members");
+    } else if (named != null) {
+      named.names().forEach(Service::checkAddress);
+    }
+    shop.replica().withReplica(replica -> replica.members(request, reply::answer));
+  }
+
+  private static void checkAddress(String name) {
+    try {
+      var unused = Address.parseOne(name);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException(String.valueOf(e.getMessage()));
     }
   }
 
@@ -294,6 +317,7 @@ public final class Service {
     List<NodeStatus.Build> builds =
         shop.shelf().builds().stream()
             .filter(build -> scope.admits(build.id().fingerprint()))
+            .filter(build -> !build.id().fingerprint().equals(BallotBox.BUILD))
             .map(this::status)
             .toList();
     String full = fullness(scope).words();

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store {
   private static final byte[] FORMAT_VERSION = {1};
+
+  /** Once its members have changed, which earlier releases must not overlook. */
+  private static final byte[] FORMAT_WITH_A_ROSTER = {1, 1};
+
   private static final int NAMES_PER_RECORD = 1_024;
   private static final long BACKLOG_BYTES = 32 << 20;
 
@@ -55,7 +59,8 @@ public final class Store {
     byte[] version = disk.get(Keys.formatVersion());
     if (version == null) {
       open.batch.put(Keys.formatVersion(), FORMAT_VERSION);
-    } else if (!Arrays.equals(version, FORMAT_VERSION)) {
+    } else if (!Arrays.equals(version, FORMAT_VERSION)
+        && !Arrays.equals(version, FORMAT_WITH_A_ROSTER)) {
       throw new IllegalArgumentException(
           "the data folder has format version "
               + Arrays.toString(version)
@@ -63,6 +68,11 @@ public final class Store {
               + Arrays.toString(FORMAT_VERSION)
               + "; run the release that wrote it, or use an empty folder");
     }
+  }
+
+  /** Closes the store to releases that know no changes of members. */
+  public void requireRosters() {
+    open.batch.put(Keys.formatVersion(), FORMAT_WITH_A_ROSTER);
   }
 
   public Shelf shelf() {

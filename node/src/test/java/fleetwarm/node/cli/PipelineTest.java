@@ -22,6 +22,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -352,12 +353,14 @@ class PipelineTest {
   @Test
   void minorityOfAddresses_ofAnInstanceOrOfTheTool_showsInStatusAndMetrics() throws Exception {
     cluster.startAll();
-    try (CacheClient lone = start(List.of(cluster.address(0)), BUILD, "")) {
+    // With fewer addresses than members, both would ask for the others.
+    String thrice = String.join(",", Collections.nCopies(3, cluster.names.get(0)));
+    try (CacheClient lone = start(Address.parseList(thrice), BUILD, "")) {
       lone.publish("r", 1, new byte[1], List.of());
       LocalCluster.await("a warning", () -> run("status").out().contains("names a minority"));
       assertThat(metrics(0)).containsPattern("(?m)^fleetwarm_node_minority_seen\\w+ [1-9]");
     }
-    assertThat(CommandsTest.run("status", "--cache=" + cluster.address(1), keyOption()).out())
+    assertThat(CommandsTest.run("status", "--cache=" + thrice, keyOption()).out())
         .contains("names only 1 of the 3 nodes");
   }
 

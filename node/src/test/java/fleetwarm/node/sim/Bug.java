@@ -28,7 +28,17 @@ enum Bug {
   /** A node that holds a build does not tell of its pin. */
   RETIRE_WITHOUT_THE_PINS,
   /** A reply that takes longer than 700 ms is given up. */
-  GIVE_UP_ON_A_SLOW_LINK("slow links");
+  GIVE_UP_ON_A_SLOW_LINK("slow links"),
+  /** A publisher goes on counting two of three, whatever the members are by now. */
+  COUNT_ACROSS_GENERATIONS,
+  /** A tool that changes the members overlooks the ballots of others. */
+  IGNORE_OTHER_BALLOTS("two rosters"),
+  /** A tool adds two members in one generation. */
+  ADD_TWO_AT_ONCE;
+
+  boolean needsChangesOfMembers() {
+    return compareTo(COUNT_ACROSS_GENERATIONS) >= 0;
+  }
 
   /** Words from the message of the check that must catch it. */
   final String symptom;

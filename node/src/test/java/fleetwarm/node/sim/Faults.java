@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.BiPredicate;
 
 /**
  * Breaks things at random. Crashes, pauses and partitions know no limit. Disks are lost only while
@@ -16,6 +17,9 @@ final class Faults {
 
   /** While set, no disk is lost. */
   boolean sparingDisks;
+
+  /** Whether a node may lose its data, by an old disk or not, and leave only a minority without. */
+  BiPredicate<SimNode, Boolean> leavesAMinority = (node, isOld) -> areFewOthersLost(node);
 
   private final World world;
   private final List<SimNode> nodes;
@@ -78,16 +82,23 @@ final class Faults {
   }
 
   /** A member with two processes counts as lacking its data, as one of them does. */
-  private boolean mayLoseData(SimNode node) {
+  private boolean areFewOthersLost(SimNode node) {
     long others =
         nodes.stream()
             .filter(each -> (each.lostData || each.twin != null) && !each.equals(node))
             .count();
-    return others < nodes.size() / 2 && !sparingDisks && nodes.contains(node) && node.twin == null;
+    return others < nodes.size() / 2;
+  }
+
+  private boolean mayLoseData(SimNode node, boolean isOld) {
+    return !sparingDisks
+        && nodes.contains(node)
+        && node.twin == null
+        && leavesAMinority.test(node, isOld);
   }
 
   void wipe(SimNode node) {
-    if (mayLoseData(node)) {
+    if (mayLoseData(node, /* isOld= */ false)) {
       wipes++;
       node.trace("is wiped");
       replaceDisk(node, SimDisk.empty());
@@ -99,7 +110,7 @@ final class Faults {
   }
 
   void restore(SimNode node) {
-    if (mayLoseData(node) && backups.containsKey(node)) {
+    if (mayLoseData(node, /* isOld= */ true) && backups.containsKey(node)) {
       promises.onOldDisk(node);
       putBack(node, backups.get(node));
     }
@@ -120,7 +131,9 @@ final class Faults {
 
   /** Starts a successor on an empty disk, while the member's process goes on. */
   void reschedule(SimNode node) {
-    if (mayLoseData(node) && promises.hasFormed() && network.machines().size() == nodes.size()) {
+    if (mayLoseData(node, /* isOld= */ true)
+        && promises.hasFormed()
+        && network.machines().size() == nodes.size()) {
       twins++;
       twinsConfirmations = node.confirmations;
       SimNode successor = node.successor();

@@ -49,7 +49,8 @@ final class Mishearing {
             standing,
             incarnations,
             said.sightings(),
-            said.stakes()),
+            said.stakes(),
+            said.roster()),
         message.body());
   }
 }

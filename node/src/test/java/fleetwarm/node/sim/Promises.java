@@ -39,8 +39,12 @@ final class Promises {
   private long cluster;
   private int oldDisks;
 
+  /** The machines of each list of members that may still be in force, the latest first. */
+  Supplier<List<List<SimNode>>> lists;
+
   Promises(List<SimNode> nodes) {
     this.nodes = nodes;
+    lists = () -> List.of(nodes);
   }
 
   Moment now() {
@@ -90,7 +94,7 @@ final class Promises {
   }
 
   void onReady(SimNode node) {
-    long id = node.replica.member().cluster();
+    long id = node.replica.member().cluster() - node.replica.roster().generation();
     check(cluster == 0 || cluster == id, () -> "a second cluster has formed");
     cluster = id;
     checkDurability();
@@ -115,15 +119,21 @@ final class Promises {
   }
 
   private void checkMajority(List<Shelf> disks, Predicate<Shelf> has, Object what) {
+    lists.get().forEach(members -> checkMajority(members, disks, has, what));
+  }
+
+  /** Of an even number, half will do: a minority is fewer. */
+  private static void checkMajority(
+      List<SimNode> members, List<Shelf> disks, Predicate<Shelf> has, Object what) {
     long copies =
-        nodes.stream()
+        members.stream()
             .filter(
                 node ->
                     node.lostData
                         || has.test(disks.get(node.index))
                         || (node.twin != null && has.test(node.twin.inspect())))
             .count();
-    check(copies > nodes.size() / 2, () -> "only " + copies + " copies of " + what);
+    check(copies > (members.size() - 1) / 2, () -> "only " + copies + " copies of " + what);
   }
 
   /** A fetch finds all that was saved before it began, and no epoch that had been retired. */
@@ -159,7 +169,7 @@ final class Promises {
   /** All nodes hold the same entries, each once, whole, and in an epoch that it was sent in. */
   void checkConvergence(Hash fingerprint) {
     Set<Set<Item>> holdings = new HashSet<>();
-    for (Shelf disk : inspectAll()) {
+    for (Shelf disk : lists.get().get(0).stream().map(SimNode::inspect).toList()) {
       BuildId build = disk.build(fingerprint).id();
       List<Hash> names = disk.namesBetween(build, 0, Long.MAX_VALUE);
       Set<Item> items = new HashSet<>();

@@ -43,7 +43,7 @@ final class SimNetwork {
   Network from(SimNode sender) {
     return (member, request, listener) -> {
       requests++;
-      SimNode named = nodes.get(member);
+      SimNode named = nodes.get(SimNode.indexOf(member.name()));
       SimNode to = sender.hasStaleNames && named.twin != null ? named.twin : named;
       new Exchange(sender, to, request, listener).send();
       // What is under way still arrives, and the caller must ignore it.

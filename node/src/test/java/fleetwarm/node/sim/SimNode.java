@@ -7,6 +7,7 @@ import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Roster;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,12 @@ final class SimNode {
 
   int confirmations;
 
+  /** The seat in which it was last confirmed. */
+  Roster.Seat confirmedIn;
+
+  /** Told of the process's members, after everything that it does. */
+  Consumer<Roster> onRoster = roster -> {};
+
   /** What its link adds to each message, and how much it carries. */
   long delayMs;
 
@@ -58,14 +65,21 @@ final class SimNode {
     this.members = members;
     this.network = network;
     this.onReady = onReady;
-    index = members.self();
+    index = indexOf(members.selfName());
     disk = new SimDisk(world, this);
+  }
+
+  /** Names end in the machine's number, or are letters from "a" on. */
+  static int indexOf(String name) {
+    char last = name.charAt(name.length() - 1);
+    return Character.isDigit(last) ? last - '0' : last - 'a';
   }
 
   /** A machine with an empty disk, which takes over this one's name. */
   SimNode successor() {
     SimNode successor = new SimNode(world, members, network, onReady);
     successor.twin = this;
+    successor.onRoster = onRoster;
     successor.lostData = true;
     return successor;
   }
@@ -141,6 +155,9 @@ final class SimNode {
   }
 
   private void noteStanding() {
+    if (replica != null) {
+      onRoster.accept(replica.roster());
+    }
     if (replica == null || replica.standing() == Standing.CUT_OFF) {
       return;
     }
@@ -150,6 +167,7 @@ final class SimNode {
       lostData = false;
       hasOldDisk = false;
       confirmations++;
+      confirmedIn = replica.roster().seatOf(members.selfName());
       onReady.accept(this);
     }
     wasReady = ready;

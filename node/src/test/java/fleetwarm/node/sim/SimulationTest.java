@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long SCHEDULES = Long.getLong("schedules", 3_000);
+  private static final long CHANGING_SCHEDULES = Long.getLong("schedules", 500);
   private static final long SCHEDULES_TO_CATCH_A_BUG = 3_000;
 
   @Test
@@ -32,16 +34,32 @@ class SimulationTest {
     assertThat(totals.saved()).isGreaterThanOrEqualTo(SCHEDULES);
   }
 
+  @Test
+  void changingSchedules_realCode_keepEveryPromise() {
+    Consumer<String> trace = CHANGING_SCHEDULES == 1 ? System.out::println : line -> {};
+    ChangingSchedule.Totals totals =
+        LongStream.range(FIRST_SEED, FIRST_SEED + CHANGING_SCHEDULES)
+            .parallel()
+            .mapToObj(seed -> replayable(seed, new ChangingSchedule(seed, Bug.NONE, trace)::run))
+            .reduce(ChangingSchedule.Totals::plus)
+            .orElseThrow();
+    System.out.println("simulated " + CHANGING_SCHEDULES + " changing schedules: " + totals);
+    assertThat(totals.saved()).isGreaterThanOrEqualTo(CHANGING_SCHEDULES);
+    assertThat(totals.generations()).isGreaterThanOrEqualTo(CHANGING_SCHEDULES);
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void schedules_plantedBug_breakAPromise(Bug bug) {
+    boolean hasChanges = bug.needsChangesOfMembers();
     long seed = 0;
-    while (seed < SCHEDULES_TO_CATCH_A_BUG && !brokenPromise(seed, bug).contains(bug.symptom)) {
+    while (seed < SCHEDULES_TO_CATCH_A_BUG
+        && !brokenPromise(seed, bug, hasChanges).contains(bug.symptom)) {
       seed++;
     }
     System.out.println("simulated " + bug + ": caught by seed " + seed);
     assertThat(seed).isLessThan(SCHEDULES_TO_CATCH_A_BUG);
-    assertThat(brokenPromise(seed, Bug.NONE)).isEmpty();
+    assertThat(brokenPromise(seed, Bug.NONE, hasChanges)).isEmpty();
   }
 
   @Test
@@ -50,16 +68,24 @@ class SimulationTest {
   }
 
   private static Schedule.Totals run(long seed, Consumer<String> trace) {
+    return replayable(seed, new Schedule(seed, Bug.NONE, trace)::run);
+  }
+
+  private static <T> T replayable(long seed, Supplier<T> schedule) {
     try {
-      return new Schedule(seed, Bug.NONE, trace).run();
+      return schedule.get();
     } catch (RuntimeException e) {
       throw new AssertionError(e + "; replay it with -Dseed=" + seed + " -Dschedules=1", e);
     }
   }
 
-  private static String brokenPromise(long seed, Bug bug) {
+  private static String brokenPromise(long seed, Bug bug, boolean hasChanges) {
     try {
-      new Schedule(seed, bug, line -> {}).run();
+      if (hasChanges) {
+        new ChangingSchedule(seed, bug, line -> {}).run();
+      } else {
+        new Schedule(seed, bug, line -> {}).run();
+      }
       return "";
     } catch (Promises.Broken broken) {
       return broken.getMessage();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Clients that publish and retire, by the real rules for counting a majority. No attempt has a
@@ -38,6 +39,9 @@ final class Writers {
   /** Told of each node that has just acknowledged: the worst moment for it to fail. */
   Consumer<SimNode> onAcknowledged = node -> {};
 
+  /** The machines that the next publisher takes for the members, by their numbers. */
+  Supplier<List<Integer>> list;
+
   private final World world;
   private final Promises promises;
   private final List<SimNode> nodes;
@@ -48,17 +52,19 @@ final class Writers {
   private final Map<Hash, Long> epochs = new HashMap<>();
   private final List<Request.Retire> recordedRetires = new ArrayList<>();
   private final Map<Hash, Long> lastRetireEndMs = new HashMap<>();
+  private final Map<PublishAttempt, List<Integer>> addressesOf = new HashMap<>();
   private long lastArrivalMs;
 
   Writers(World world, List<SimNode> nodes, Promises promises) {
     this.world = world;
     this.promises = promises;
     this.nodes = nodes;
+    list = () -> nodes.stream().map(node -> node.index).toList();
     twice = world.random.nextInt(nodes.size());
   }
 
   /** One node is known under two addresses, and a name may still lead to an earlier machine. */
-  private SimNode at(int address) {
+  SimNode at(int address) {
     SimNode named = nodes.get(address < nodes.size() ? address : twice);
     return named.twin != null && world.chance(0.5) ? named.twin : named;
   }
@@ -75,11 +81,16 @@ final class Writers {
     List<Entry> entries = again ? List.of(old, entry) : List.of(entry);
     return attempt(
         entries,
-        rough ? epochs.getOrDefault(build, 0L) : at(0).inspect().build(build).id().epoch());
+        rough
+            ? epochs.getOrDefault(build, 0L)
+            : at(list.get().get(0)).inspect().build(build).id().epoch());
   }
 
   private PublishAttempt attempt(List<Entry> entries, long epoch) {
-    PublishAttempt attempt = new PublishAttempt(entries, chunks, nodes.size() + 1, epoch);
+    List<Integer> addresses = new ArrayList<>(list.get());
+    addresses.add(nodes.size());
+    PublishAttempt attempt = new PublishAttempt(entries, chunks, addresses.size(), epoch);
+    addressesOf.put(attempt, addresses);
     Request.Publish request = attempt.request();
     entries.forEach(entry -> promises.onOffered(new BuildId(request.fingerprint(), epoch), entry));
     promises.onBegun(attempt);
@@ -87,7 +98,7 @@ final class Writers {
     int pausedAt =
         rough && world.chance(0.15) ? world.random.nextInt(nodes.size()) : Integer.MAX_VALUE;
     long pauseMs = world.random.nextLong(6_000);
-    for (int address = 0; address <= nodes.size(); address++) {
+    for (int address = 0; address < addresses.size(); address++) {
       int to = address;
       deliver(address < pausedAt ? 0 : pauseMs, () -> send(attempt, to, request));
     }
@@ -119,7 +130,7 @@ final class Writers {
   }
 
   private void send(PublishAttempt attempt, int address, Request.Publish request) {
-    SimNode node = at(address);
+    SimNode node = at(addressesOf.get(attempt).get(address));
     recorded.add(request);
     Consumer<Answer> reply =
         answer -> {
@@ -159,6 +170,12 @@ final class Writers {
   }
 
   private Answer asHeard(int address, Answer answer) {
+    if (world.bug == Bug.COUNT_ACROSS_GENERATIONS && answer instanceof Answer.Published told) {
+      Receipt said = told.receipt();
+      Member heard = new Member(1, 3, said.member().index());
+      return new Answer.Published(
+          new Receipt(heard, said.epoch(), said.incarnations(), said.confirmed()), told.missing());
+    }
     boolean byAddress = world.bug == Bug.COUNT_A_NODE_TWICE;
     if ((byAddress || world.bug == Bug.COUNT_ACKNOWLEDGEMENT_FROM_BEFORE_WIPE)
         && answer instanceof Answer.Published told) {
@@ -253,7 +270,7 @@ final class Writers {
     return new NodeStatus.Build(build.id().fingerprint(), build.id().epoch(), 0, 0, 0, 0, notes);
   }
 
-  private void carry(Runnable arrive) {
+  void carry(Runnable arrive) {
     if (!rough) {
       deliver(world.skewed(10), arrive);
     } else if (world.chance(0.85)) {

@@ -191,6 +191,6 @@ public final class CacheOptions {
     if (addresses.isEmpty()) {
       throw new UsageException("name the cache, with --cache or FLEETWARM_CACHE");
     }
-    return new CacheAdmin(addresses, key(), Duration.ofSeconds(TOOL_TIMEOUT_S));
+    return CacheAdmin.ofMembers(addresses, key(), Duration.ofSeconds(TOOL_TIMEOUT_S));
   }
 }

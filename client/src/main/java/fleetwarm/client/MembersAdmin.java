@@ -1,0 +1,326 @@
+package fleetwarm.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Request.Members.Move;
+import fleetwarm.protocol.Roster;
+import fleetwarm.protocol.Seating;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Shows the members, and changes them one at a time by {@link ChangeAttempt}s. It may die at any
+ * point: each generation is a whole cluster, and another call goes on from there. It belongs to one
+ * thread.
+ */
+public final class MembersAdmin {
+  private static final int POLL_MS = 50;
+  private static final int STRAGGLER_MS = 500;
+  private static final int QUIET_MS = 3_000;
+
+  private final Network network;
+  private final long timeoutMs;
+  private final Consumer<String> progress;
+  private final Map<String, Link> links = new HashMap<>();
+  private final Map<String, String> problems = new HashMap<>();
+  private String domain = "";
+  private long deadlineNs;
+  private long quietUntilNs;
+  private String awaited = "";
+
+  MembersAdmin(Network network, long timeoutMs, Consumer<String> progress) {
+    this.network = network;
+    this.timeoutMs = timeoutMs;
+    this.progress = progress;
+  }
+
+  /** Finds the members, and asks each how it stands. */
+  public RollCall list() throws IOException, InterruptedException {
+    List<Address> given = network.directory.addresses();
+    Inquiry inquiry = new Inquiry(network, given, null, domain, timeoutMs);
+    Seating found = inquiry.run(given);
+    domain = inquiry.domain();
+    if (found == null) {
+      String problem = network.meters.problem;
+      throw new IOException(
+          problem.isEmpty()
+              ? "these nodes have not formed a cluster; see 'fleetwarm status'"
+              : "no node of a cluster told its members (" + explained(problem) + ")");
+    }
+    return call(new RollCall(found.cluster(), found.roster(), Map.of()), List.of());
+  }
+
+  /** Why that node gave no answer to the last call. */
+  public String problemOf(String name) {
+    return explained(problems.getOrDefault(name, name + ": no answer"));
+  }
+
+  /** Returns once all of them vote. Each copies the entries before the first is added. */
+  public RollCall add(List<String> names, Duration patience)
+      throws IOException, InterruptedException {
+    RollCall now = begin(patience);
+    List<String> left = new ArrayList<>(names);
+    left.removeAll(now.roster().names());
+    checkCount(now.roster(), left.size());
+    for (; !left.isEmpty(); left.remove(0)) {
+      now = awaitGuests(now, left);
+      String name = left.get(0);
+      now = step(now, now.roster().with(name, requireNonNull(now.answers().get(name)).run()));
+    }
+    return finish(now, names);
+  }
+
+  /** Returns once the others have all that was saved, so that these can be switched off. */
+  public RollCall remove(List<String> names, Duration patience)
+      throws IOException, InterruptedException {
+    RollCall now = begin(patience);
+    List<String> left = new ArrayList<>();
+    for (String name : names) {
+      if (now.roster().seatOf(name) == null) {
+        progress.accept(name + " is no member");
+      } else {
+        left.add(now.votes(name) ? left.size() : 0, name); // The dead go first.
+      }
+    }
+    checkCount(now.roster(), -left.size());
+    for (String name : left) {
+      now = step(now, now.roster().without(name));
+    }
+    return finish(now, List.of());
+  }
+
+  private RollCall begin(Duration patience) throws IOException, InterruptedException {
+    deadlineNs = Clock.after(patience.toMillis());
+    quietUntilNs = Clock.after(QUIET_MS);
+    RollCall now = list();
+    checkReleases(now.roster().names());
+    return now;
+  }
+
+  private void checkReleases(List<String> names) throws IOException {
+    for (String name : names) {
+      if (Call.isOfAnEarlierRelease(problems.getOrDefault(name, ""))) {
+        throw new IOException(
+            problemOf(name) + "; upgrade every node before you change the members");
+      }
+    }
+  }
+
+  private static void checkCount(Roster roster, int more) throws IOException {
+    int count = roster.size() + more;
+    if (more != 0 && roster.size() < Roster.FEWEST_TO_CHANGE) {
+      throw new IOException(
+          "a cluster of one is for trials, and cannot change; deploy three nodes");
+    } else if (more < 0 && count < Roster.FEWEST_TO_CHANGE) {
+      throw new IOException("a cluster keeps at least 3 members, not " + count + "; add first");
+    } else if (count > Roster.MOST_MEMBERS) {
+      throw new IOException("a cluster has at most 7 members, not " + count + "; remove first");
+    } else if (roster.generation() + Math.abs(more) > Roster.LAST_GENERATION) {
+      throw new IOException("a cluster can change only " + Roster.LAST_GENERATION + " times");
+    }
+  }
+
+  private RollCall awaitGuests(RollCall last, List<String> guests)
+      throws IOException, InterruptedException {
+    while (true) {
+      RollCall now = callAgain(last, guests);
+      checkReleases(guests);
+      List<String> lacking = new ArrayList<>();
+      for (String name : guests) {
+        Seating told = now.answers().get(name);
+        if (told == null) {
+          lacking.add(name + " to start (" + problemOf(name) + ")");
+        } else if (!now.isCaughtUp(name)) {
+          invite(name, told, now);
+          lacking.add(name + " to copy the entries from a ready majority");
+        }
+      }
+      if (lacking.isEmpty()) {
+        return now;
+      }
+      pause(String.join(", and ", lacking));
+    }
+  }
+
+  private void invite(String name, Seating told, RollCall now)
+      throws IOException, InterruptedException {
+    if (!told.name().equals(name)) {
+      throw new IOException(name + " calls itself " + told.name() + "; check its --advertise");
+    } else if (told.cluster() != 0 && told.cluster() != now.cluster()) {
+      throw new IOException(
+          (name + " is of another cluster; start it on an empty folder,")
+              + " with itself and the present members in --peers");
+    }
+    Move step = told.cluster() == 0 ? Move.INVITE : Move.ENACT;
+    var unused =
+        send(List.of(name), new Request.Members(step, now.cluster(), 0, told.run(), now.roster()))
+            .next();
+  }
+
+  /** Returns once the members are the wanted ones. */
+  private RollCall step(RollCall last, Roster wanted) throws IOException, InterruptedException {
+    List<String> others = new ArrayList<>(wanted.names());
+    long highest = 0;
+    for (Backoff backoff = new Backoff(); ; Thread.sleep(backoff.nextMs())) {
+      RollCall now = call(last, others);
+      if (!now.roster().equals(last.roster())) {
+        return conclude(last, now.roster(), wanted);
+      }
+      checkReleases(now.roster().names());
+      if (!now.isSettled() || !now.isViable(wanted)) {
+        pause(majorityOf(now.isSettled() ? wanted : now.roster(), now));
+        continue;
+      }
+      long number = ChangeAttempt.numberAbove(highest, Chance.RANDOM);
+      ChangeAttempt attempt = new ChangeAttempt(now.cluster(), wanted, number, now::isViable);
+      run(attempt, now);
+      highest = attempt.highest();
+      if (attempt.state() == ChangeAttempt.State.OVER) {
+        return conclude(last, attempt.roster(), wanted);
+      } else if (attempt.state() == ChangeAttempt.State.HELD_BACK) {
+        others.addAll(attempt.roster().names());
+        pause(majorityOf(attempt.roster(), now) + ", to finish an interrupted change first");
+      } else {
+        pause("another change to end");
+      }
+    }
+  }
+
+  private void run(ChangeAttempt attempt, RollCall now) throws IOException, InterruptedException {
+    while (attempt.state() == ChangeAttempt.State.PENDING) {
+      Request.Members request = attempt.request();
+      Broadcast broadcast = send(now.roster().names(), request);
+      while (attempt.state() == ChangeAttempt.State.PENDING && request.equals(attempt.request())) {
+        Call.Event event = broadcast.next();
+        if (event == null) {
+          pause("a majority to agree (" + network.meters.problem + ")");
+          break;
+        } else if (event.kind() == Call.Kind.ANSWERED) {
+          attempt.answered(request, event.call().answer());
+        }
+      }
+    }
+  }
+
+  private RollCall conclude(RollCall last, Roster chosen, Roster wanted) throws IOException {
+    if (!chosen.seats().equals(wanted.seats())) {
+      throw overtaken(chosen);
+    }
+    Roster.Seat added = chosen.newcomer();
+    List<String> gone = new ArrayList<>(last.roster().names());
+    gone.removeAll(chosen.names());
+    progress.accept(added != null ? "added " + added.name() : "removed " + String.join(",", gone));
+    quietUntilNs = Clock.after(QUIET_MS);
+    return new RollCall(last.cluster(), chosen, Map.of());
+  }
+
+  private RollCall finish(RollCall last, List<String> added)
+      throws IOException, InterruptedException {
+    while (true) {
+      RollCall now = call(last, List.of());
+      if (!now.roster().names().containsAll(added)) {
+        throw overtaken(now.roster());
+      }
+      List<String> silent = added.stream().filter(name -> !now.votes(name)).toList();
+      if (now.isSettled() && silent.isEmpty()) {
+        return now;
+      }
+      pause(
+          now.isSettled() ? String.join(", ", silent) + " to vote" : majorityOf(now.roster(), now));
+    }
+  }
+
+  private static IOException overtaken(Roster by) {
+    return new IOException(
+        ("another change came first, and the members are now " + String.join(",", by.names()))
+            + "; run this again if it is still wanted");
+  }
+
+  private String majorityOf(Roster members, RollCall now) {
+    String missing =
+        now.missingFrom(members).stream()
+            .map(name -> now.answers().containsKey(name) ? name + " is not ready" : problemOf(name))
+            .collect(joining("; "));
+    return ("a ready majority of " + String.join(",", members.names()))
+        + (missing.isEmpty() ? " to catch up" : " (" + missing + ")");
+  }
+
+  private void pause(String what) throws IOException, InterruptedException {
+    if (Clock.msUntil(deadlineNs) == 0) {
+      throw new IOException(
+          "gave up waiting for " + what + "; see 'fleetwarm members', and run this again");
+    }
+    if (Clock.msUntil(quietUntilNs) == 0 && !what.equals(awaited)) {
+      awaited = what;
+      quietUntilNs = Clock.after(QUIET_MS);
+      progress.accept("waiting for " + what);
+    }
+    Thread.sleep(POLL_MS);
+  }
+
+  private RollCall callAgain(RollCall last, List<String> others)
+      throws IOException, InterruptedException {
+    RollCall now = call(last, others);
+    if (!now.roster().equals(last.roster())) {
+      throw overtaken(now.roster());
+    }
+    return now;
+  }
+
+  /** Asks the members and some others, and goes on to any later roster that they tell of. */
+  private RollCall call(RollCall last, List<String> others) throws InterruptedException {
+    Roster roster = last.roster();
+    Map<String, Seating> answers = new HashMap<>();
+    RollCall now = new RollCall(last.cluster(), roster, answers);
+    List<String> names =
+        Stream.concat(roster.names().stream(), others.stream()).distinct().toList();
+    Broadcast broadcast = send(names, Request.Members.ask());
+    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
+      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Seating told) {
+        answers.put(nameOf(event.call()), told);
+        if (told.cluster() == last.cluster() && told.roster().generation() > roster.generation()) {
+          return call(new RollCall(last.cluster(), told.roster(), Map.of()), others);
+        }
+      }
+      // Those that hung before are not waited for each time.
+      if (now.isSettled()
+          && names.stream()
+              .allMatch(name -> answers.containsKey(name) || problems.containsKey(name))) {
+        broadcast.endWithin(STRAGGLER_MS);
+      }
+    }
+    broadcast.calls().forEach(each -> problems.put(nameOf(each), each.problem()));
+    problems.keySet().removeAll(answers.keySet());
+    return now;
+  }
+
+  private Broadcast send(List<String> names, Request request) {
+    List<Link> to = names.stream().map(name -> links.computeIfAbsent(name, this::linkTo)).toList();
+    return new Broadcast(to, request, Clock.after(timeoutMs));
+  }
+
+  private Link linkTo(String name) {
+    return network.linksTo(List.of(Address.parseOne(name).in(domain))).get(0);
+  }
+
+  private String nameOf(Call call) {
+    return links.keySet().stream()
+        .filter(name -> call.link.equals(links.get(name)))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static String explained(String problem) {
+    return Call.isOfAnEarlierRelease(problem)
+        ? problem + ", so it is of an earlier release"
+        : problem;
+  }
+}
