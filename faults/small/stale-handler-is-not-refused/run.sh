@@ -20,15 +20,5 @@ class Shop {
 
 class Oops extends RuntimeException {}
 END
-both() {
-  "$bin/java" -cp classes Main >expected
-  "$launcher" run -cp classes Main >got 2>got.err
-  compare "$1"
-}
 guest classes Main.java
-both control
-[ $wrong = 0 ] || broken "the control differs: $(cat got got.err)"
-echo 'class Oops {}' >Oops.java
-guest classes Oops.java
-both "an Oops is no longer a Throwable"
-finish
+made_stale 'class Oops {}' "an Oops is no longer a Throwable"

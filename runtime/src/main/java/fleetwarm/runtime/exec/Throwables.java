@@ -47,6 +47,9 @@ public final class Throwables {
     String missing = failure.missingClass;
     if (failure.error == null) {
       throw failure;
+    } else if (failure.getCause() instanceof LinkException inner) {
+      GuestModule type = modules.require("java/lang/" + failure.error);
+      return make(type, failure.getMessage(), make(inner).throwable);
     } else if (missing == null) {
       return make(failure.error, failure.getMessage());
     }

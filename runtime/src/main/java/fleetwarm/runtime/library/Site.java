@@ -73,11 +73,19 @@ final class Site {
     // This depends on the site, and so is no failure of the argument.
     for (int i = 0; i < argumentCount(); i++) {
       if (argument(i) instanceof Handle handle && handle.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
-        int method = reader.readUnsignedShort(follow(entry + 4 + 2 * i) + 1);
-        checkUse(handle.getTag(), (Routine) pool.get(method));
+        checkUse(handle.getTag(), method(i));
       }
     }
     return named;
+  }
+
+  /** See {@link StandardLibrary#siteTarget}. */
+  GuestModule target() {
+    return bootstrap.startsWith("java/lang/invoke/LambdaMetafactory.") ? method(1).module : module;
+  }
+
+  private Routine method(int position) {
+    return (Routine) pool.get(reader.readUnsignedShort(follow(entry + 4 + 2 * position) + 1));
   }
 
   private void resolveArgument(int constant, List<GuestModule> named) {

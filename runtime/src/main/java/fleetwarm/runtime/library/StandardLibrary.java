@@ -148,6 +148,11 @@ public final class StandardLibrary implements Library {
   }
 
   @Override
+  public GuestModule siteTarget(GuestModule module, int index) {
+    return new Site(module, index).target();
+  }
+
+  @Override
   public byte[] siteClassFile(GuestModule module, int index) {
     Site site = new Site(module, index);
     return switch (site.bootstrap) {

@@ -55,16 +55,25 @@ final class BodyDecoder {
     this.start = attribute + 8;
   }
 
-  Body decode() {
+  Body decode(boolean checksTypes) {
     try {
       Body body = read();
-      if (routine.module.siteHost != null) {
-        TypeFlow.check(routine, body);
+      if (checksTypes) {
+        TypeFlow.check(routine, body, frames(body));
       }
       return body;
     } catch (IndexOutOfBoundsException | IllegalArgumentException | NegativeArraySizeException e) {
       throw damaged();
     }
+  }
+
+  private @Nullable String[][] frames(Body body) {
+    @Nullable String[][] frames = new String[size][];
+    int table = routine.module.pool().findAttribute(at, "StackMapTable");
+    if (table != 0) {
+      new StackMap(routine, table).read(frames, body, indexAt);
+    }
+    return frames;
   }
 
   /** Returns what {@code javac -g} has noted as the name of a local at an instruction. */

@@ -56,6 +56,9 @@ public final class GuestModule {
   /** For the class of an {@code invokedynamic} site, the module that holds the site. */
   @Nullable GuestModule siteHost;
 
+  /** For the class of a reference to another module's method, that module. */
+  @Nullable GuestModule siteTarget;
+
   /** This module and all of its supertypes. */
   final GuestModule[] ancestors;
 
@@ -129,12 +132,12 @@ public final class GuestModule {
 
   /**
    * Tells whether this or a supertype is a plugin, names {@link Strangers} or fails {@link
-   * TypeFlow}. That is the same in every instance.
+   * TypeFlow}. For a site, its target stands in its own place. That is the same in every instance.
    */
   public boolean needsVerification() {
     Boolean known = needsVerification;
     if (known == null) {
-      known = !isLibrary() && siteHost == null && !isArray() && mayBeStale();
+      known = !isLibrary() && !isArray() && mayBeStale();
       needsVerification = known;
     }
     return known;
@@ -145,6 +148,9 @@ public final class GuestModule {
       if (ancestor != this && ancestor.needsVerification()) {
         return true;
       }
+    }
+    if (siteHost != null) {
+      return siteTarget != null && siteTarget.needsVerification();
     }
     return !plugins.isEmpty()
         || (!modules.source.isSelfContained(name)

@@ -46,6 +46,11 @@ public interface Library {
   /** Resolves all that a site names, as its first use does, and returns the modules among it. */
   List<GuestModule> resolveSite(GuestModule module, int index);
 
+  /**
+   * Returns the module that declares the method which a resolved site refers to, or else its host.
+   */
+  GuestModule siteTarget(GuestModule module, int index);
+
   /** Writes the class file named by {@link Modules#siteModuleName}, such as a lambda's class. */
   byte[] siteClassFile(GuestModule module, int index);
 }

@@ -14,7 +14,7 @@ public final class LinkException extends RuntimeException {
   static final String ILLEGAL_ACCESS = "IllegalAccessError";
   static final String NO_CLASS = "NoClassDefFoundError";
 
-  /** The simple name of the {@code LinkageError} that the guest gets, or null if it stops. */
+  /** The simple name of the error that the guest gets, or null if it stops. */
   public final @Nullable String error;
 
   /** The internal name of the class that was found nowhere, if that is the problem. */
@@ -33,6 +33,13 @@ public final class LinkException extends RuntimeException {
   /** Makes a failure that the guest can catch. */
   public LinkException(String error, String message) {
     this(error, message, null);
+  }
+
+  /** Makes a failure that the guest can catch, around another such. */
+  LinkException(String error, LinkException cause) {
+    super("java.lang." + cause.error + ": " + cause.getMessage(), cause, false, false);
+    this.error = error;
+    this.missingClass = null;
   }
 
   private LinkException(@Nullable String error, String message, @Nullable String missingClass) {

@@ -21,12 +21,19 @@ final class Mentions {
     this.pool = pool;
   }
 
-  static boolean areSeveral(Routine routine, Body body) {
+  static boolean areSeveral(Routine routine, Body body, @Nullable String[][] frames) {
     Mentions mentions = new Mentions(routine.module.pool());
     mentions.addDescriptor(routine.descriptor);
     for (Body.Handler handler : body.handlers) {
-      if (handler.type() != null) {
+      if (handler.type() != null && !handler.type().startsWith("java/")) {
+        return true; // It is taken for a Throwable.
+      } else if (handler.type() != null) {
         mentions.add(handler.type());
+      }
+    }
+    for (@Nullable String[] frame : frames) {
+      if (frame != null) {
+        mentions.addFrame(frame, routine.isStatic() ? 0 : 1);
       }
     }
     mentions.addInstructions(routine, body.instructions);
@@ -56,6 +63,15 @@ final class Mentions {
           || opcode == ANEWARRAY
           || opcode == MULTIANEWARRAY) {
         add(pool.className(operand & 0xFFFF));
+      }
+    }
+  }
+
+  private void addFrame(@Nullable String[] frame, int firstSlot) {
+    for (int slot = firstSlot; slot < frame.length; slot++) {
+      String declared = frame[slot];
+      if (declared != null) {
+        add(declared);
       }
     }
   }

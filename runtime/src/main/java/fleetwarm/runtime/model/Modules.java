@@ -279,6 +279,8 @@ public final class Modules {
     GuestModule site =
         ModuleReader.read(this, name, Origin.BUILD, library.siteClassFile(host, index));
     site.siteHost = host;
+    GuestModule target = library.siteTarget(host, index);
+    site.siteTarget = target == host ? null : target;
     site.dependOn(host.plugins());
     for (GuestModule module : named) {
       site.dependOn(module.plugins());

@@ -113,9 +113,17 @@ public final class Routine {
 
   private synchronized Body decode() {
     if (body == null) {
-      body = new BodyDecoder(this, codeOffset).decode();
+      body = new BodyDecoder(this, codeOffset).decode(module.siteHost != null);
     }
     return body;
+  }
+
+  /** See {@link TypeFlow#check}. */
+  void checkTypes() {
+    Body checked = new BodyDecoder(this, codeOffset).decode(true);
+    synchronized (this) {
+      body = body == null ? checked : body;
+    }
   }
 
   /**

@@ -20,12 +20,16 @@ final class TypeFlow {
   /** What is known so far at each target of a jump or handler, for the slots in use there. */
   private final @Nullable DeclaredTypes[][] atTargets;
 
+  /** See {@link StackMap}. */
+  private final @Nullable String[][] frames;
+
   private final BitSet pending = new BitSet();
   private final @Nullable DeclaredTypes[] slots;
   private int pc;
   private int sp;
 
-  private TypeFlow(Routine routine, Body body) {
+  private TypeFlow(Routine routine, Body body, @Nullable String[][] frames) {
+    this.frames = frames;
     this.routine = routine;
     this.body = body;
     this.pool = routine.module.pool();
@@ -38,7 +42,7 @@ final class TypeFlow {
     try {
       for (Routine routine : module.routines) {
         if (routine.hasBody()) {
-          check(routine, routine.body());
+          routine.checkTypes();
         }
       }
       return true;
@@ -48,13 +52,18 @@ final class TypeFlow {
   }
 
   /** Throws a {@code VerifyError}'s {@link LinkException} if the routine confuses two classes. */
-  static void check(Routine routine, Body body) {
-    if (Mentions.areSeveral(routine, body)) {
-      new TypeFlow(routine, body).run();
+  static void check(Routine routine, Body body, @Nullable String[][] frames) {
+    if (Mentions.areSeveral(routine, body, frames)) {
+      new TypeFlow(routine, body, frames).run();
     }
   }
 
   private void run() {
+    for (Body.Handler handler : body.handlers) {
+      if (handler.type() != null) {
+        convert(handler.type(), "java/lang/Throwable");
+      }
+    }
     if (!routine.isStatic()) {
       slots[sp++] = DeclaredTypes.named(routine.module.name);
     }
@@ -72,10 +81,10 @@ final class TypeFlow {
     }
   }
 
-  /** Goes on to the end of a path, or to a target that some jump has reached before. */
+  /** Goes on to the end of a path, or to a target of a jump. */
   private void follow(int start) {
     for (pc = start; ; pc++) {
-      if (pc != start && atTargets[pc] != null) {
+      if (pc != start && (atTargets[pc] != null || frames[pc] != null)) {
         reach(pc, slots, sp);
         return;
       }
@@ -94,12 +103,24 @@ final class TypeFlow {
 
   private void reach(int target, @Nullable DeclaredTypes[] arriving, int count) {
     @Nullable DeclaredTypes[] known = atTargets[target];
+    @Nullable String[] frame = frames[target];
     if (known == null) {
-      atTargets[target] = Arrays.copyOf(arriving, count);
+      known = new DeclaredTypes[count];
+      for (int i = 0; frame != null && i < count; i++) {
+        String declared = frame[i];
+        known[i] = declared == null ? null : DeclaredTypes.named(declared);
+      }
+      atTargets[target] = known;
       pending.set(target);
-      return;
     }
-    for (int i = 0; i < known.length; i++) {
+    for (int i = 0; frame != null && i < count; i++) {
+      String declared = frame[i];
+      if (declared != null) {
+        convertAll(arriving[i], declared);
+      }
+    }
+    // Class files from before Java 6 have no frames, and neither have those of sites.
+    for (int i = 0; frame == null && i < known.length; i++) {
       DeclaredTypes both = DeclaredTypes.union(known[i], arriving[i]);
       if (both != known[i]) {
         known[i] = both;
@@ -214,7 +235,11 @@ final class TypeFlow {
   }
 
   private void popAs(String wanted) {
-    for (DeclaredTypes given = slots[--sp]; given != null; given = given.rest) {
+    convertAll(slots[--sp], wanted);
+  }
+
+  private void convertAll(@Nullable DeclaredTypes types, String wanted) {
+    for (DeclaredTypes given = types; given != null; given = given.rest) {
       convert(given.name, wanted);
     }
   }

@@ -1,6 +1,8 @@
 package fleetwarm.runtime.model;
 
 import java.lang.invoke.MethodHandles;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -10,12 +12,48 @@ import java.util.Objects;
 final class Verifier extends ClassLoader {
   private final Modules modules;
 
+  /** A site fails for good, even if it missed a plugin that has appeared since. */
+  private final Map<GuestModule, LinkException> failedSites = new HashMap<>();
+
   Verifier(Modules modules) {
     super(getPlatformClassLoader());
     this.modules = modules;
   }
 
   void verify(GuestModule module) {
+    if (module.siteHost == null) {
+      link(module);
+    } else {
+      verifySite(module);
+    }
+  }
+
+  /** The stock JVM links a reference's target first, and then the class that it has written. */
+  private void verifySite(GuestModule site) {
+    LinkException earlier = failedSites.get(site);
+    if (earlier != null) {
+      throw earlier;
+    }
+    try {
+      if (site.siteTarget != null) {
+        link(site.siteTarget);
+      }
+    } catch (LinkException e) {
+      failedSites.put(site, e);
+      throw e;
+    }
+    for (GuestModule implemented : site.interfaces) {
+      try {
+        if (implemented.needsVerification()) {
+          link(implemented);
+        }
+      } catch (LinkException e) {
+        throw e.error == null ? e : new LinkException("InternalError", e);
+      }
+    }
+  }
+
+  private void link(GuestModule module) {
     try {
       Class<?> copy = loadClass(module.toString());
       // A lookup links its class without initializing it.
