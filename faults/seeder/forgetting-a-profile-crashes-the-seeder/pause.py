@@ -59,7 +59,8 @@ def run(command, pause):
             time.sleep(3)
             for address in second_reads(service.pid):
                 send(gdb, f"break *{address} if $_thread != 2")
-            send(gdb, "continue -a &")
+            send(gdb, "continue -a &\necho is armed\\n")
+            expect(gdb, "is armed")
             time.sleep(1)
         send(service, "x")
         if pause:

@@ -2,6 +2,7 @@ package fleetwarm.lab.bench;
 
 import static fleetwarm.lab.measure.Figures.format;
 
+import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Nodes;
 import fleetwarm.lab.measure.Outcome;
@@ -36,7 +37,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "fleetwarm demo",
     description =
-        "Starts three cache nodes, seeds them from one instance of a payments service, kills a"
+        "Starts three cache nodes, rolls out a payments service that seeds them itself, kills a"
             + " node, and compares a cache-free start with a warm one.",
     footer = "%nExample: fleetwarm demo")
 public final class DemoCommand implements Callable<Integer> {
@@ -72,10 +73,15 @@ public final class DemoCommand implements Callable<Integer> {
       cores.stepAside();
       Nodes nodes = Nodes.start(scratch, 3, FleetKey.locate(keyFile));
 
-      System.out.println("3/6 Seeding them from one instance");
-      var seeding = new Patience(0, small ? most : SEEDING_LIMIT_S, System.out);
-      Outcome canary = subject.seed(cores.everyOne(), nodes.cache(), seeding);
-      System.out.printf("  it saved %s entries%n", format(canary.statistic("published_saved"), 0));
+      if (subject instanceof StockSubject stock) {
+        rollOut(stock, cores.everyOne(), nodes.cache());
+      } else {
+        System.out.println("3/6 Seeding them from one instance");
+        Outcome canary =
+            subject.seed(cores.everyOne(), nodes.cache(), new Patience(0, most, System.out));
+        System.out.printf(
+            "  it saved %s entries%n", format(canary.statistic("published_saved"), 0));
+      }
 
       System.out.println("4/6 Killing a node");
       nodes.kill(0);
@@ -87,7 +93,7 @@ public final class DemoCommand implements Callable<Integer> {
               new Entrant("cache-free", Entrant.Kind.COLD, subject::cacheFree),
               new Patience(least, most, System.out));
 
-      System.out.println("6/6 Starting an instance with the cache, on the same core");
+      System.out.println("6/6 Starting the next instance with the cache, on the same core");
       Lane.Settled warm =
           lane.start(
               new Entrant(
@@ -96,6 +102,23 @@ public final class DemoCommand implements Callable<Integer> {
       double share = lane.pair(cold.instance(), warm.instance(), PAIR_S);
       report(finish(cold, 1), finish(warm, share));
       return 0;
+    }
+  }
+
+  private static void rollOut(StockSubject subject, Cores cores, Cache cache)
+      throws IOException, InterruptedException {
+    System.out.printf(
+        "3/6 Rolling out %d instances, each with 'fleetwarm java --auto-seed'%n",
+        FirstInstances.COUNT);
+    int number = 0;
+    for (Outcome outcome : FirstInstances.run(subject, cores, cache, SEEDING_LIMIT_S)) {
+      boolean seeded = outcome.statistics().get("role").getAsString().equals("seeder");
+      System.out.printf(
+          "  instance %d %s %s entries. Its %s answers match plain java's.%n",
+          ++number,
+          seeded ? "was chosen to seed, and saved" : "took code as it came, and installed",
+          format(outcome.statistic(seeded ? "published_saved" : "installed_from_cache"), 0),
+          format((double) outcome.answersChecked(), 0));
     }
   }
 
@@ -114,7 +137,7 @@ public final class DemoCommand implements Callable<Integer> {
           jvm,
           oracle.check(StockSample.PAYMENTS.job(workspace, size, training, false)),
           oracle.check(StockSample.PAYMENTS.job(workspace, size, timed, false)),
-          List.of());
+          List.of("--auto-seed"));
     }
     if (!small) {
       System.out.println(
@@ -169,7 +192,9 @@ public final class DemoCommand implements Callable<Integer> {
       return;
     }
     System.out.printf(
-        "       Full speed after %s s. Lost capacity: %s s.%n",
-        format(run.start().secondsToFullSpeed(), 2), format(run.start().lostSeconds(), 2));
+        "       Full speed after %s s. Lost capacity: %s s. It settled at %s%% of full speed.%n",
+        format(run.start().secondsToFullSpeed(), 2),
+        format(run.start().lostSeconds(), 2),
+        format(100 * run.share(), 0));
   }
 }

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Who starts when. Every machine works out the same plan, and takes its own share of it. */
@@ -53,6 +55,12 @@ final class Plan {
   boolean seeded;
 
   @Option(
+      names = "--seeded-builds",
+      split = ",",
+      description = "The canaries' builds, to roll out a next release (default: --builds).")
+  @Nullable List<Integer> seededBuilds;
+
+  @Option(
       names = "--seeders",
       description = "On the stock JVM: so many first new instances of each build and mix seed.")
   int seeders;
@@ -85,12 +93,15 @@ final class Plan {
         running >= 0 && Math.max(instances, running) <= MOST_INSTANCES,
         "--instances and --running may each be " + MOST_INSTANCES + " at most");
     require(
-        Stream.concat(builds.stream(), runningBuilds.stream()).allMatch(b -> b == 1 || b == 2),
+        Stream.of(builds, runningBuilds, canaryBuilds())
+            .flatMap(List::stream)
+            .allMatch(b -> b == 1 || b == 2),
         "the builds are 1 and 2");
     require(
         IntStream.of(oddPercent, latePercent, runningOddPercent).allMatch(p -> p >= 0 && p <= 100)
             && oddPercent + latePercent <= 100,
         "percentages lie between 0 and 100, also --odd-percent and --late-percent together");
+    require(seeded || seededBuilds == null, "--seeded-builds needs --seeded");
     require(seeders >= 0, "--seeders cannot be negative");
     require(streams >= 1, "--streams must be 1 or more");
     require(busySeconds >= 2, "--seconds must be 2 or more");
@@ -99,7 +110,7 @@ final class Plan {
 
   List<Member> canaries() {
     List<Member> canaries = new ArrayList<>();
-    for (int build : seeded && share == 0 ? builds : List.<Integer>of()) {
+    for (int build : share == 0 ? canaryBuilds() : List.<Integer>of()) {
       for (Mix mix : mixes) {
         var variant = new Member.Variant(build, Oddity.NONE, new Traffic(mix, CANARY_SEED, false));
         canaries.add(new Member(variant, shard(canaries.size()), 0, Seeding.ALWAYS));
@@ -155,7 +166,7 @@ final class Plan {
             + " numbers. Each is kept busy and timed for %.0f s.%s",
         instances,
         overSeconds == 0 ? "at once" : "over " + Math.round(overSeconds) + " s",
-        (seeded ? "after canaries" : "without canaries")
+        (seeded ? "after canaries of builds " + canaryBuilds() : "without canaries")
             + (seeders == 0 ? "" : ", with " + seeders + " seeding for each build and mix")
             + (autoSeed ? ", with --auto-seed" : ""),
         builds,
@@ -191,6 +202,10 @@ final class Plan {
               new Traffic(mixes.get(turn % mixes.size()), CANARY_SEED + 1 + stream, isLate)));
     }
     return variants;
+  }
+
+  private List<Integer> canaryBuilds() {
+    return seeded ? Objects.requireNonNullElse(seededBuilds, builds) : List.of();
   }
 
   private IntStream mine(int count) {

@@ -104,7 +104,9 @@ record Guest(
   /** Ends a JVM, and expects plain java to give the same output and status for the same input. */
   void assertSameAsPlain(Jvm other) throws Exception {
     Result actual = other.end();
-    Result expected = plain().running().send(other.input()).endInput();
+    Jvm plain = plain();
+    plain.running().send(other.input());
+    Result expected = plain.end();
     assertThat(actual.out()).as(actual.err()).isEqualTo(expected.out());
     assertThat(actual.status()).as(actual.err()).isEqualTo(expected.status());
   }
