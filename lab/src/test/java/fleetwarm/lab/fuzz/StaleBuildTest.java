@@ -53,7 +53,7 @@ class StaleBuildTest {
           array    | static int first(A[] all) { return A.use(all[0]); } | return first(B%.two());
           captured | | A a = new B%(); java.util.function.IntSupplier s = () -> A.use(a); return s.getAsInt();
           unused   | | A a = new B%(); return n == 0 ? 1 : 2;
-          chosen   | | Object a = n == 0 ? new A() : new B%(); return n;
+          chosen   | | A a = n == 0 ? new A() : new B%(); return n;
           widened  | | long w = n; B% b = null; if (n == 0) { double d = w; if (d > 1) { w++; } } A a = b; return n == 0 ? 1 : 2;
           referred | static class In { static int go() { return A.use(new B%()); } } | java.util.function.IntSupplier s = In::go; return n;
           """)

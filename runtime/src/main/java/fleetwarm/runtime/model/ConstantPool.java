@@ -40,9 +40,6 @@ public final class ConstantPool {
 
   final byte[] bytes;
 
-  /** See {@link Strangers#candidates}. */
-  final int[] namingEntries;
-
   private final GuestModule module;
   private final @Nullable Object[] resolved;
 
@@ -62,7 +59,6 @@ public final class ConstantPool {
 
   ConstantPool(GuestModule module, ClassReader reader, byte[] bytes) {
     this.bytes = bytes;
-    this.namingEntries = Strangers.candidates(reader, bytes);
     this.module = module;
     this.reader = reader;
     this.resolved = new Object[reader.getItemCount()];

@@ -131,8 +131,8 @@ public final class GuestModule {
   }
 
   /**
-   * Tells whether this or a supertype is a plugin, names {@link Strangers} or fails {@link
-   * TypeFlow}. For a site, its target stands in its own place. That is the same in every instance.
+   * Tells whether this or a supertype is a plugin or fails {@link TypeFlow}. For a site, its target
+   * stands in its own place. That is the same in every instance.
    */
   public boolean needsVerification() {
     Boolean known = needsVerification;
@@ -152,9 +152,7 @@ public final class GuestModule {
     if (siteHost != null) {
       return siteTarget != null && siteTarget.needsVerification();
     }
-    return !plugins.isEmpty()
-        || (!modules.source.isSelfContained(name)
-            && (Strangers.areNamedBy(this) || !TypeFlow.passes(this)));
+    return !plugins.isEmpty() || (!modules.source.isSelfContained(name) && !TypeFlow.passes(this));
   }
 
   /** Tells whether any of the given access flags is set. */

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of verification that a mix of stale jars can fail: code that takes one class for another
- * which it no longer extends. It follows each reference from where a routine gets it to where the
- * routine uses it or hands it on, so the optimizer may trust a declared class.
+ * which it no longer extends, or which is not sure to be there. It follows each reference from
+ * where a routine gets it to where the routine uses it or hands it on, so the optimizer may trust a
+ * declared class.
  */
 final class TypeFlow {
   private final Routine routine;
@@ -252,14 +253,24 @@ final class TypeFlow {
       convert(DeclaredTypes.nameAt(given, 1), DeclaredTypes.nameAt(wanted, 1));
       return;
     }
-    // A class that is not settled is one that this library lacks, or a site's host has checked it.
     Modules modules = routine.module.modules;
     GuestModule target = modules.settled(wanted);
     GuestModule source = target == null || target.isInterface() ? target : modules.settled(given);
-    if (target != null && source != null && !source.isSubtypeOf(target)) {
+    if (target != null && source != null
+        ? !source.isSubtypeOf(target)
+        : routine.module.siteHost == null && (isStranger(wanted) || isStranger(given))) {
       String confusion = (given + " for " + wanted).replace('/', '.');
       throw new LinkException(
           "VerifyError", routine + " fails verification: it takes " + confusion);
     }
+  }
+
+  /**
+   * Such a class is a plugin or missing, so only the stock JVM's verifier can tell, in its time.
+   */
+  private boolean isStranger(String name) {
+    return !name.startsWith("java/")
+        && !name.startsWith("[")
+        && routine.module.modules.settled(name) == null;
   }
 }
