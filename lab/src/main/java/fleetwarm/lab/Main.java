@@ -6,6 +6,7 @@ import fleetwarm.lab.bench.DemoCommand;
 import fleetwarm.lab.bench.KernelsCommand;
 import fleetwarm.lab.bench.LatencyCommand;
 import fleetwarm.lab.compare.CompareCommand;
+import fleetwarm.lab.compare.ReleasesCommand;
 import fleetwarm.lab.faults.FaultsCommand;
 import fleetwarm.lab.fuzz.FuzzCommand;
 import fleetwarm.lab.herd.HerdCommand;
@@ -32,6 +33,7 @@ public final class Main {
     new Command("demo", "show a cache-free and a warm start", DemoCommand::main),
     new Command("bench", "time cache-free and warm starts", BenchCommand::main),
     new Command("compare", "judge versions by several seeders each", CompareCommand::main),
+    new Command("releases", "time the seeding of one release after another", ReleasesCommand::main),
     new Command(
         "kernels", "time small loops in each tier, or in shared code", KernelsCommand::main),
     new Command("latency", "time requests to 'serve' at a fixed rate", LatencyCommand::main),

@@ -62,6 +62,7 @@ class ServiceKeysTest {
               new Request.Report(build, "", List.of()),
               new Request.Nearest(build, Traits.NONE),
               new Request.Bid(build, "", 1, Stance.WATCHING, 0),
+              new Request.Inherit(build, "", "Main", ""),
               new Request.Publish(build, 0, List.of(), List.of()),
               new Request.Retire(Request.Retire.Step.ASK, build, 0, 0, 0, List.of()));
       assertThat(requests).hasSameSizeAs(Request.OfBuild.class.getPermittedSubclasses());

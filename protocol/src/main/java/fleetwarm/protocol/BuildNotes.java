@@ -57,7 +57,7 @@ public record BuildNotes(List<Note> notes) {
       case PIN, REVOKED, MINORITY, SERVICE, PROGRAM -> 1;
       case RUN -> MAX_RUN_NOTES;
       case ATTACHED -> MAX_NOTES;
-      case TRAITS -> 0;
+      case TRAITS, PROFILES -> 0;
     };
   }
 

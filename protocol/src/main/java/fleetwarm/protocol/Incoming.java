@@ -59,10 +59,14 @@ public final class Incoming {
         : "";
   }
 
-  /** A new kind of request is closed to readers until it is listed here. */
+  /**
+   * A new kind of request is closed to readers until it is listed here. So are profiles, whose
+   * counts tell more than code does.
+   */
   private static boolean onlyReads(Request request) {
     return request instanceof Request.Follow
-        || request instanceof Request.FetchRoutine
+        || (request instanceof Request.FetchRoutine fetch
+            && !fetch.routine().equals(Note.Kind.PROFILES.routine()))
         || request instanceof Request.FetchName
         || request instanceof Request.Report
         || request instanceof Request.Nearest

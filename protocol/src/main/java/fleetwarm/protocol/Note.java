@@ -18,6 +18,7 @@ public record Note(Kind kind, String text, long number) {
   private static final int NAME_CHARS = 128;
   private static final int REASON_CHARS = 400;
   private static final String MARK = "\0note ";
+  private static final String PROFILES_ROUTINE = MARK + "PROFILES";
 
   /** The constants' names and order are part of the format. */
   public enum Kind {
@@ -45,7 +46,12 @@ public record Note(Kind kind, String text, long number) {
      * The build only serves another, as its AOT cache does. The text is that one's fingerprint, and
      * the number the second of the epoch.
      */
-    ATTACHED;
+    ATTACHED,
+    /**
+     * Its chunk is no text, but a seeder's profiles, from that millisecond of the epoch. It is
+     * large, so no pack has it and every quota counts. See {@link Request.Inherit}.
+     */
+    PROFILES;
 
     /** Whether an operator sets and clears it; see {@link BuildNotes#set}. */
     public boolean isLatch() {
@@ -107,6 +113,15 @@ public record Note(Kind kind, String text, long number) {
 
   public static boolean isNote(Entry entry) {
     return isNote(entry.label().routine());
+  }
+
+  public static boolean holdsProfiles(Entry entry) {
+    return entry.label().routine().equals(PROFILES_ROUTINE);
+  }
+
+  /** Whether it is one of the notes that are few and tiny. */
+  public static boolean isTiny(Entry entry) {
+    return isNote(entry) && !holdsProfiles(entry);
   }
 
   /** Whether the entry sets or clears a {@link Kind#isLatch latch}. */

@@ -41,6 +41,7 @@ public sealed interface Request {
           case TakeCensus.KIND -> new TakeCensus();
           case Bid.KIND -> Bid.read(in);
           case Members.KIND -> Members.read(in);
+          case Inherit.KIND -> Inherit.read(in);
           default -> throw new MalformedException("no request is of kind " + kind);
         };
     in.expectEnd();
@@ -237,6 +238,28 @@ public sealed interface Request {
     public void write(ByteWriter out) {
       out.u8(KIND).unsigned(step.ordinal()).unsigned(cluster).unsigned(generation);
       Roster.writeIfAny(roster, out.unsigned(number));
+    }
+  }
+
+  /**
+   * Asks for the latest {@link Note.Kind#PROFILES} of a seeder's service. It is answered by {@link
+   * Answer.Found}, with no entry or one, which is mostly of another build.
+   *
+   * @param program the main class, as in the {@link Traits}
+   * @param name the build's, or the empty string
+   */
+  record Inherit(Hash fingerprint, String cohort, String program, String name) implements OfBuild {
+    static final int KIND = 21;
+
+    static Inherit read(ByteReader in) {
+      return new Inherit(
+          Hash.read(in), Fields.readCohort(in), Phrase.of(in.string()), Phrase.of(in.string()));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(cohort).string(program).string(name);
     }
   }
 

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.capture;
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.claims.CpuFeatures;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Faults;
@@ -50,9 +51,19 @@ public final class Capturer {
     privacy.hideAhead();
   }
 
+  /** The same for a static of an initialized class, which an earlier seeder found private. */
+  public void steerAhead(VmField field) {
+    privacy.hideAgain(field);
+  }
+
   /** The routine that a method is, or null if other processes could not find it. */
   public @Nullable Routine routineOf(VmMethod method) {
     return origins.routineOf(method);
+  }
+
+  /** The same for a class that is no array. */
+  public @Nullable Name nameOf(Class<?> type) {
+    return origins.nameOf(type);
   }
 
   public Entry capture(Compilation compilation) throws Refusal {

@@ -68,6 +68,15 @@ final class Privacy {
     }
   }
 
+  /** For a static that an earlier seeder had to hide. A handle's users would suffer too much. */
+  void hideAgain(VmField field) {
+    Class<?> type = field.holder.mirror();
+    Object value = field.read(type);
+    if (value != null && !publicity.isDeclared(type, field.name()) && !Statics.isAccessor(value)) {
+      Steering.hide(field);
+    }
+  }
+
   static boolean isNeverFolded(VmField field) {
     for (String[] known : NEVER_FOLDED) {
       if (known[0].equals(field.holder.mirror().getName()) && known[1].equals(field.name())) {

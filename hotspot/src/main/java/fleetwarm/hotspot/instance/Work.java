@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.client.Estate;
 import fleetwarm.codec.Memory;
 import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
@@ -68,6 +69,7 @@ final class Work implements Monitor.Source {
         options.evidence,
         !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
         division,
+        new Estate(options.configFor(build)),
         instance.java(),
         instance.log,
         unable);

@@ -28,7 +28,7 @@ public final class ClassName extends Name {
       return null;
     }
     Class<?> type = definer.asked(name.replace('.', '/'));
-    if (type == null && loader.equals(VmLoader.BOOT) && !Jdk.isWatched()) {
+    if (type == null && world.preparesTheJdk && loader.equals(VmLoader.BOOT) && !Jdk.isWatched()) {
       type = Jdk.load(name);
     }
     return type != null && definer.refersTo(type.getClassLoader()) ? type : null;

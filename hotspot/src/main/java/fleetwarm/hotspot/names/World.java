@@ -42,6 +42,7 @@ public final class World {
 
   private final Set<String> usedLoaders = new HashSet<>();
   private int depth;
+  boolean preparesTheJdk = true;
 
   private static final class Weak extends WeakReference<Object> {
     Weak(Object object) {
@@ -51,6 +52,13 @@ public final class World {
 
   public World(Vm vm) {
     this.vm = vm;
+  }
+
+  /** One whose searches for classes do not even load or link those of {@code java.base}. */
+  public static World untouched(Vm vm) {
+    World world = new World(vm);
+    world.preparesTheJdk = false;
+    return world;
   }
 
   /**
@@ -117,7 +125,10 @@ public final class World {
 
   /** A method whose bytecode can be read. */
   public @Nullable VmMethod linkedMethod(Name name) {
-    return resolve(name) instanceof VmMethod method && Jdk.link(method.holder.mirror())
+    return resolve(name) instanceof VmMethod method
+            && (preparesTheJdk
+                ? Jdk.link(method.holder.mirror())
+                : VmClass.isLinked(method.holder.mirror()))
         ? method
         : null;
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Settling.Phase;
@@ -18,6 +19,7 @@ final class Profiling implements AutoCloseable {
   private static final int WHILE_IDLE = 500;
   private static final int FEW_COMPILES = 20;
 
+  final Heir heir;
   private final Thresholds thresholds = new Thresholds();
   private final Settling settling = new Settling(Runtime.getRuntime().availableProcessors());
   private final @Nullable PrintStream log;
@@ -30,7 +32,8 @@ final class Profiling implements AutoCloseable {
   private long nextNs = System.nanoTime();
 
   /** An operator who is to vouch should hear when it is too early for that. */
-  Profiling(@Nullable PrintStream log) {
+  Profiling(@Nullable PrintStream log, Heir heir) {
+    this.heir = heir;
     this.log = log;
     metaspaceLimit = VmFlags.isGiven("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     Thresholds.profileFromTheFirstCall();
@@ -41,6 +44,20 @@ final class Profiling implements AutoCloseable {
 
   Phase phase() {
     return phase;
+  }
+
+  /** Lets the heir work, which may end the wait early, or draw it out until C2 has had its list. */
+  void inherit(Session session) {
+    boolean hadHeritage = heir.hasHeritage();
+    if (heir.isThrough()) {
+      heir.advance(session.vm, session.capturer, /* waits= */ false);
+      settling.endAt(Census.take().facts());
+    }
+    heir.advance(session.vm, session.capturer, !isOver && settling.phase() == Phase.PROFILING);
+    if (heir.hasHeritage() && !hadHeritage) {
+      tell("fleetwarm: this seeder starts from what an earlier one has learnt");
+    }
+    follow(settling.phase());
   }
 
   /** Takes a census if one is due. */
@@ -56,7 +73,8 @@ final class Profiling implements AutoCloseable {
       VmFlags.set("MaxMetaspaceSize", metaspaceLimit + census.bytes());
     }
     if (!isOver) {
-      enter(settling.next(census.work(), census.facts(), CpuTime.ofProcessNs(), nowNs));
+      long ownWork = census.work() - heir.addedWork();
+      follow(settling.next(ownWork, census.facts(), CpuTime.ofProcessNs(), nowNs));
     }
     boolean idles = census.facts() == facts && census.work() - work < work / WHILE_IDLE;
     facts = census.facts();
@@ -75,6 +93,12 @@ final class Profiling implements AutoCloseable {
   /** Much that is new would have kept C1 busy. */
   private boolean isSteady() {
     return phase == Phase.SETTLED && Tap.lastCompile() - lastCompile < FEW_COMPILES;
+  }
+
+  private void follow(Phase next) {
+    if (!isOver) {
+      enter(phase == Phase.PROFILING && heir.hasMoreForC2() ? phase : next);
+    }
   }
 
   private void enter(Phase next) {

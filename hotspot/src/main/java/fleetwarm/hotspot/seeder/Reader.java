@@ -3,6 +3,8 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
+import fleetwarm.hotspot.heritage.Heir;
+import fleetwarm.hotspot.heritage.Testator;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
@@ -39,6 +41,8 @@ final class Reader implements Runnable {
   private static final long QUIET_NS = 200_000_000L;
   private static final long REST_NS = 10_000_000_000L;
 
+  final Heir heir;
+  final Testator testator;
   final Refusals refusals = new Refusals();
   final AtomicLong compiles = new AtomicLong();
   final AtomicLong busyNs = new AtomicLong();
@@ -72,6 +76,8 @@ final class Reader implements Runnable {
   Reader(Seeder.Setup setup, Runnable wake) {
     this.setup = setup;
     this.wake = wake;
+    heir = new Heir(setup.estate(), setup.division());
+    testator = new Testator(setup.estate());
   }
 
   /** Whether it is still profiling, or has yet to ask for some of the code. */
@@ -109,7 +115,7 @@ final class Reader implements Runnable {
       setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
       return;
     }
-    try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null);
+    try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null, heir);
         Tap tap = new Tap()) {
       opened = tap;
       Receivers.install();
@@ -173,8 +179,12 @@ final class Reader implements Runnable {
         }
         handOver(profiling.phase());
         try {
+          profiling.inherit(session);
           schedule.advance(session.vm);
           Stage stage = schedule.stage();
+          if (heir.hasWaited() && profiling.phase() == Phase.SETTLED && stage != Stage.HOT) {
+            testator.bequeath(session.vm, session.capturer, heir, stage == Stage.DONE);
+          }
           hasMoreToCome = stage != Stage.DONE || profiling.phase() != Phase.SETTLED;
           hasHeldC2 = profiling.phase() == Phase.PROFILING || (hasHeldC2 && stage == Stage.HOT);
           if (finishes && stage != Stage.HOT && !complete) {
@@ -260,6 +270,7 @@ final class Reader implements Runnable {
         Entry entry = session.capturer.capture(compilation);
         boolean isLukewarm = schedule.stage() == Schedule.Stage.LUKEWARM;
         withheld.add(new Finished(entry, compilation.id(), isLukewarm));
+        testator.hear(compilation, entry, isLukewarm);
         refusals.shared(method.toString());
       }
     } catch (Refusal refusal) {

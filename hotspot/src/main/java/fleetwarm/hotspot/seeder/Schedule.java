@@ -106,7 +106,10 @@ final class Schedule {
   boolean hear(Compilation compilation) {
     busyNs = System.nanoTime();
     boolean isTraced = compilation.id() > untraced;
-    if (wasHeld && !compilation.isForLoop() && tryAgain(compilation.method(), 1)) {
+    if (wasHeld
+        && !profiling.heir.hasAskedFor(compilation.method())
+        && !compilation.isForLoop()
+        && tryAgain(compilation.method(), 1)) {
       // It was in C2's queue when the wait began, or it has nothing to profile and comes back.
       replacements.profileAgain(compilation.method());
       return false;
@@ -147,7 +150,7 @@ final class Schedule {
     }
     if (stage == Stage.LUKEWARM && sweep.hasLukewarm()) {
       if (hurries || pace.allows(System.nanoTime(), CpuTime.ofProcessNs())) {
-        sweep.compileSomeLukewarm(vm, division);
+        sweep.compileSomeLukewarm(vm, division, hurries ? null : profiling.heir);
         busyNs = System.nanoTime();
       }
     } else if (System.nanoTime() - busyNs < QUIET_NS || (!hurries && Marking.isUnderWay())) {

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.claims.Ledger;
+import fleetwarm.client.Estate;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.heat.HeatMap;
@@ -44,6 +45,7 @@ public final class Seeder implements Role {
       Evidence evidence,
       boolean awaitsOperator,
       Division division,
+      Estate estate,
       List<String> java,
       PrintStream log,
       Consumer<String> unable) {}
@@ -103,7 +105,7 @@ public final class Seeder implements Role {
     boolean isSaved = isAllSaved();
     return new Output(
         serviceMethods,
-        !isSaved || Steering.backlog() > 0 || reader.hasMoreToCome(),
+        !isSaved || Steering.backlog() > 0 || reader.hasMoreToCome() || setup.estate.isBusy(),
         !published.isEmpty()
             && (isSeeded || (reader.complete && reader.sawServiceCode && isSaved)));
   }
@@ -163,7 +165,7 @@ public final class Seeder implements Role {
     } else if (!askedToDrain && !reader.drains) {
       askedToDrain = true;
       reader.drains = true;
-    } else if (aot.isDone() && isDrained && isSaved) {
+    } else if (aot.isDone() && isDrained && isSaved && !setup.estate.isBusy()) {
       isSeeded = true;
       sharing.reportRun(State.SEEDED, evidence);
     } else if (sharing.hasLostPublishes()) {
@@ -196,6 +198,7 @@ public final class Seeder implements Role {
   /** It comes first in a pack, as it says where the code is to go. */
   private void publish(@Nullable HeatMap map, long nowNs) {
     if (map != null) {
+      reader.testator.hear(map);
       int number = sharing.number(HeatMap.ROUTINE);
       int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
       sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
@@ -229,6 +232,9 @@ public final class Seeder implements Role {
     String problem = save(savingNs);
     if (!problem.isEmpty()) {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
+    }
+    while (problem.isEmpty() && setup.estate.isBusy() && msSince(savingNs) < SAVE_AFTER_SIGNAL_MS) {
+      Thread.sleep(SIGNAL_CHECK_MS);
     }
     if (!evidence.isEmpty()) {
       while (!ending.isSignalled() && msSince(savingNs) < LAST_COMPILES_MS && !aot.isDone()) {
@@ -323,6 +329,7 @@ public final class Seeder implements Role {
   @Override
   public void addStatistics(Map<String, Number> statistics) {
     reader.refusals.addTo(statistics);
+    reader.heir.addStatistics(statistics);
     statistics.put("compiled_locally", reader.compiles.get());
     statistics.put("left_to_other_seeders", leftToOthers);
     statistics.put("capture_ms", reader.busyNs.get() / 1e6);
@@ -332,6 +339,7 @@ public final class Seeder implements Role {
   public void close() {
     witness.close();
     aot.close();
+    setup.estate.close();
     reader.finish(0);
   }
 }

@@ -81,14 +81,23 @@ final class Settling {
     }
     Look now = new Look(work, facts, nowNs);
     if (phase == Phase.OPENING ? hasOpened(now) : isSettled(now, isResting(now) ? SOME : FEW)) {
-      settledFacts = phase == Phase.OPENING ? 0 : facts;
-      phase = Phase.SETTLED;
-      looks.clear();
+      endAt(phase == Phase.OPENING ? 0 : facts);
     } else {
       looks.add(now);
       thin();
     }
     return phase;
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  /** Ends a wait whose profiles have come from elsewhere. */
+  void endAt(long facts) {
+    settledFacts = facts;
+    phase = Phase.SETTLED;
+    looks.clear();
   }
 
   /** A service may idle for days before its traffic comes. */

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks C2 for the methods that a seeder would otherwise never hear of: those that it compiled
@@ -134,12 +136,14 @@ final class Sweep {
 
   /**
    * Asks for a few at a time, so that a method which turns hot need not wait behind them all. It
-   * passes over those that other seeders have published meanwhile.
+   * passes over those that other seeders have published meanwhile, and those for which an heir
+   * still waits.
    */
-  void compileSomeLukewarm(Vm vm, Division division) {
+  void compileSomeLukewarm(Vm vm, Division division, @Nullable Heir heir) {
     for (int taken = 0; taken < BATCH && !lukewarm.isEmpty(); ) {
       VmMethod method = vm.methodWith(lukewarm.removeLast());
       if (method != null
+          && (heir == null || !heir.isTooEarlyFor(method))
           && division.isWanted(Routine.of(method).toString(), /* isLukewarm= */ true)) {
         taken++;
         if (lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {

@@ -151,8 +151,11 @@ public final class Bytecode {
    * whose order may vary.
    */
   public Hash digest() {
+    return digest(VmClass.hasStableName(method.holder.mirror()) ? -1 : 0);
+  }
+
+  private Hash digest(int numbers) {
     VmPool pool = method.holder.pool;
-    int numbers = VmClass.hasStableName(method.holder.mirror()) ? -1 : 0;
     Transcript out = method.holder.vm.transcript.begin();
     out.number(Raw.i4(body + FLAGS)).number(bytes.length);
     out.number((long) Raw.u2(body + MAX_STACK) << 16 | Raw.u2(body + MAX_LOCALS));
@@ -180,6 +183,11 @@ public final class Bytecode {
       }
     }
     return out.hash();
+  }
+
+  /** A short digest that a change to another method of its class leaves alone. It is a hint. */
+  public int meaning() {
+    return (int) digest(0).prefix();
   }
 
   int opcode(int at) {

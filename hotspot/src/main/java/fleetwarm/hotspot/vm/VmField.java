@@ -112,7 +112,7 @@ public final class VmField {
    * @return the object, {@link #NULL} or {@link Bits}; or null if it is not settled
    */
   public @Nullable Object read(Object object) {
-    return (Raw.u1(status()) & Unpublished.FIELD_FINAL_IS_WRITTEN_LATER) != 0
+    return isUnfolded()
         ? null
         : read(object, offset, VmSymbol.first(descriptor), isFinal() && !isStable());
   }
@@ -125,6 +125,11 @@ public final class VmField {
     }
     long at = Raw.UNSAFE.arrayBaseOffset(type) + (long) index * Raw.UNSAFE.arrayIndexScale(type);
     return read(array, at, type.getName().charAt(1), false);
+  }
+
+  /** Tells whether it is a final that the compilers take for a field that can change. */
+  public boolean isUnfolded() {
+    return (Raw.u1(status()) & Unpublished.FIELD_FINAL_IS_WRITTEN_LATER) != 0;
   }
 
   /** Has the compilers take it for a field that can change. Reflection sees no difference. */

@@ -68,6 +68,12 @@ public final class VmMethod {
     return textAt(DESCRIPTOR);
   }
 
+  /** Tells it from the other methods of its class, all but surely, and is the same everywhere. */
+  public int key() {
+    long name = VmSymbol.digest(nameOf(address, holder.pool));
+    return (int) Digest.mix(name, VmSymbol.digest(descriptorOf(address, holder.pool)));
+  }
+
   public boolean isStatic() {
     return Modifier.isStatic(accessOf(address));
   }

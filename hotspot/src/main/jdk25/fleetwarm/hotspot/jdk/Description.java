@@ -54,6 +54,19 @@ public final class Description {
     public static final int PROFILE_CALLS = 0x90;
     public static final int PROFILE_TURNS = 0x94;
 
+    /**
+     * So far behind each of those two is the count from which the JVM's thresholds are reckoned.
+     */
+    public static final int PROFILE_COUNTER_START = 8;
+
+    /** Where the records of its exception handlers start, among a profile's data. */
+    public static final int PROFILE_HANDLERS = 0xCC;
+
+    /** The bits of a record that say that it has seen null, and that its handler was entered. */
+    public static final int RECORD_SIGHTINGS = 3;
+
+    public static final int CODE_SKIPPED_BYTES = 0xA4;
+
     public static final int CALL_ENTRY_APPENDIX = 8;
     public static final int CALL_ENTRY_FLAGS = 0x15;
     public static final int CALL_ENTRY_HAS_APPENDIX = 8;
@@ -184,6 +197,8 @@ public final class Description {
         "InstanceKlass::_nest_members", 0xF0,
         "InstanceKlass::_fieldinfo_stream", 0x1C0,
         "MethodData::_arg_returned", 0x88,
+        "MethodData::_tenure_traps", 0xA0,
+        "MethodData::_data[0]", 0xD0,
         "ResolvedMethodEntry::_cpool_index", 0x10,
         "ResolvedIndyEntry::_cpool_index", 0xA,
         "nmethod::_method", 0x50,
@@ -670,6 +685,12 @@ public final class Description {
         "_ZN15PhaseStringOpts15build_candidateEP18CallStaticJavaNode" + " _ZN15PhaseStringOptsC1E";
     public static final String CONSTANT_FIELD =
         "_ZN4Type24make_constant_from_fieldEP10ciInstanceib9BasicType" + " _ZNK8LoadNode5ValueE";
+    public static final String MATURE_PROFILE =
+        "_ZNK10MethodData9is_matureEv" + " _ZN12ciMethodData9load_dataEv";
+    public static final String COMPILED_SIZE =
+        "_ZN8ciMethod24inline_instructions_sizeEv" + " _ZN10InlineTree";
+    public static final String COMPILED_AT_ALL =
+        "_ZN8ciMethod17has_compiled_codeEv" + " _ZN10InlineTree";
     public static final String RECEIVER_PROFILE =
         "_ZN18ciReceiverTypeData28translate_receiver_data_fromEPK11ProfileData"
             + " _ZN18ciReceiverTypeData14translate_from"

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.race;
 
+import fleetwarm.client.Estate;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
@@ -57,6 +58,10 @@ public final class Races {
                 new Evidence(),
                 /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
+                new Estate(
+                    () -> {
+                      throw new IllegalStateException("there are no nodes");
+                    }),
                 List.of(),
                 System.err,
                 why -> fail(Thread.currentThread(), new IllegalStateException(why))),

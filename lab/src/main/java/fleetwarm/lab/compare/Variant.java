@@ -102,6 +102,12 @@ record Variant(String name, String launcher, Aot aot, Settings seeder, Settings 
             joined(warm.fleetwarm, more));
   }
 
+  /** A start that may be chosen to seed. */
+  Instance volunteer(Jvm jvm, Work work, Cache cache, List<String> more) throws IOException {
+    return new Variant(name, launcher, aot, seeder, seeder)
+        .start(jvm, work, cache, joined(more, List.of("--auto-seed")));
+  }
+
   private static List<String> joined(List<String> first, List<String> second) {
     List<String> all = new ArrayList<>(first);
     all.addAll(second);

@@ -54,6 +54,16 @@ public final class FuzzCommand implements Callable<Integer> {
   @Option(names = "--batch", description = "With --java: how many programs share their JVMs.")
   int batch = 100;
 
+  @Option(
+      names = "--inherit",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "COMMAND",
+      description =
+          "With --java: the seeder starts from an earlier release's profiles. The command may change"
+              + " them first. It gets the cache, that build, its main class and a seed.")
+  @Nullable String inherit;
+
   @Option(names = "--jdk25", description = "With --java: the JDK, if not an installed one.")
   @Nullable Path jdk25;
 
@@ -108,7 +118,7 @@ public final class FuzzCommand implements Callable<Integer> {
     }
     return jdk == null
         ? new Findings(Differential.check(seed), List.of())
-        : Batch.check(jdk, seed / Math.max(1, batch), seed, seeds);
+        : Batch.check(jdk, seed / Math.max(1, batch), seed, seeds, inherit);
   }
 
   private Findings await(Future<Findings> result, long seed) throws InterruptedException {

@@ -162,7 +162,7 @@ class HttpLoad extends Load {
                   reply -> {
                     take(reply, request);
                     if (reply.keepsAlive() && !eased && !isPaused() && !isOver()) {
-                      goOn(caller, rests);
+                      goOnAfter(pauseNsAfter(1), caller, rests);
                     } else {
                       rests.complete(true);
                     }
@@ -172,6 +172,15 @@ class HttpLoad extends Load {
                     rests.completeExceptionally(failure);
                     return null;
                   });
+    }
+
+    private void goOnAfter(long pauseNs, HttpCaller caller, CompletableFuture<Boolean> rests) {
+      if (pauseNs == 0) {
+        goOn(caller, rests);
+      } else {
+        CompletableFuture.delayedExecutor(pauseNs, TimeUnit.NANOSECONDS, Runnable::run)
+            .execute(() -> goOn(caller, rests));
+      }
     }
 
     private void take(HttpCaller.Reply reply, String request) {

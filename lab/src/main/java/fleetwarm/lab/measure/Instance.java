@@ -101,6 +101,11 @@ public final class Instance {
     load.setPaused(true);
   }
 
+  /** Gives it at most so many requests a second from now on. */
+  public void limitTo(double perSecond) {
+    load.limitTo(perSecond);
+  }
+
   /** Keeps it busy again. Its curve has ended, but {@link #answers} goes on counting. */
   public void resume() {
     load.setPaused(false);

@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 public abstract class Load {
   private static final int EXIT_TIMEOUT_S = 120;
   private static final int STATUS_AFTER_SIGTERM = 143;
+  private static final long BURST_NS = 200_000_000;
 
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private boolean paused;
+  private long gapNs;
+  private long dueNs;
 
   /** The requests in one cycle of every connection. */
   final long cycleLength;
@@ -73,6 +76,22 @@ public abstract class Load {
     while (paused) {
       wait();
     }
+  }
+
+  /** From now on the process gets at most so many requests a second. Those it misses are lost. */
+  final synchronized void limitTo(double perSecond) {
+    gapNs = Math.round(1e9 / perSecond);
+    dueNs = System.nanoTime();
+  }
+
+  /** How long to wait after so many more answers. */
+  final synchronized long pauseNsAfter(int answers) {
+    if (gapNs == 0) {
+      return 0;
+    }
+    long nowNs = System.nanoTime();
+    dueNs = Math.max(dueNs, nowNs - BURST_NS) + answers * gapNs;
+    return Math.max(0, dueNs - nowNs);
   }
 
   /** Sends no requests beyond the cycle that is under way. */

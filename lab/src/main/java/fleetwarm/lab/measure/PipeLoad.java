@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Requests on a process's standard input, and answers on its standard output. */
@@ -107,6 +108,7 @@ class PipeLoad extends Load {
         int lines = Script.countLines(piece, 0, length);
         arrivals.add(lines);
         hear(lines);
+        TimeUnit.NANOSECONDS.sleep(pauseNsAfter(lines));
         awaitUnpaused();
       }
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
@@ -8,8 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Hands out the places of each service's last builds. Builds share places only if they say that
@@ -17,11 +16,6 @@ import java.util.regex.Pattern;
  * class. One that does not say is kept.
  */
 final class Lineages {
-  private static final String VERSION =
-      "(?:v?\\d+(?:\\.\\d+)*|\\p{XDigit}{7,})(?:[-.](?:rc\\d*|snapshot))?";
-  private static final Pattern STEM_AND_VERSION =
-      Pattern.compile("(?:(.*)[-_:@/ ])?" + VERSION, Pattern.CASE_INSENSITIVE);
-
   private record Lineage(String owner, String program, String stem) {}
 
   private final boolean isOneService;
@@ -39,7 +33,7 @@ final class Lineages {
   static List<String> servicesOf(Build build) {
     List<String> services =
         Scope.ownerOf(build.fingerprint()).isEmpty()
-            ? build.notes().names().stream().map(Lineages::stemOf).distinct().toList()
+            ? build.notes().names().stream().map(BuildName::stemOf).distinct().toList()
             : List.of(build.service());
     return services.contains("") ? List.of() : services;
   }
@@ -85,7 +79,7 @@ final class Lineages {
   }
 
   private boolean keepsUnder(String name, String program, Build build, int places) {
-    String stem = stemOf(name);
+    String stem = BuildName.stemOf(name);
     if (stem.isEmpty() && !isOneService) {
       return places > 0;
     }
@@ -94,7 +88,7 @@ final class Lineages {
 
   /** A name with no version, such as a branch's, is given to one release after another. */
   private static String releaseOf(String name) {
-    return stemOf(name).equals(name) ? "" : name;
+    return BuildName.stemOf(name).equals(name) ? "" : name;
   }
 
   /** Builds that have one versioned name are no successors of each other, and share a place. */
@@ -103,11 +97,5 @@ final class Lineages {
     return holders.contains(build)
         || holders.stream().anyMatch(holder -> holder.notes().names().contains(release))
         || (holders.size() < places && holders.add(build));
-  }
-
-  /** What stands before the version at the name's end; all of a name that has none. */
-  static String stemOf(String name) {
-    Matcher matcher = STEM_AND_VERSION.matcher(name);
-    return matcher.matches() ? name.substring(0, Math.max(0, matcher.end(1))) : name;
   }
 }

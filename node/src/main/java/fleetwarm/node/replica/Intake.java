@@ -98,7 +98,7 @@ final class Intake {
     boolean areLatches = entries.stream().allMatch(Note::isLatch);
     boolean exempt =
         (lacking.isEmpty() || areLatches || freeBytes > NOTE_RESERVE_BYTES)
-            && entries.stream().allMatch(Note::isNote)
+            && entries.stream().allMatch(Note::isTiny)
             && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null;
     if (why != null && !exempt) {
       return full(why);

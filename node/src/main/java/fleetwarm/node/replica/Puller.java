@@ -221,7 +221,7 @@ final class Puller {
 
   /** Notes are few and tiny, and an operator needs them to make room. */
   private boolean hasRoom(List<Entry> entries, Stream<byte[]> values) {
-    return entries.stream().allMatch(Note::isNote) || store.hasRoomFor(sizeOf(values));
+    return entries.stream().allMatch(Note::isTiny) || store.hasRoomFor(sizeOf(values));
   }
 
   private static long sizeOf(Stream<byte[]> values) {

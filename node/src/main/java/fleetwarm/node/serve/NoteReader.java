@@ -68,7 +68,7 @@ final class NoteReader {
       listings.stream()
           .sorted(Comparator.comparingLong(Listing::hotness).reversed())
           .filter(listing -> variants.add(listing.variant()))
-          .limit(Math.max(1, BuildNotes.mostOf(kind)))
+          .limit(kind == Note.Kind.TRAITS ? 1 : BuildNotes.mostOf(kind))
           .forEach(listing -> add(build.id(), kind, listing, notes));
     }
     Traits traits =

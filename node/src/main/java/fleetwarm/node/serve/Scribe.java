@@ -5,6 +5,7 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
@@ -45,7 +46,7 @@ final class Scribe {
     do {
       Entry entry = shop.shelf().entry(build, names.next());
       sliceBytes += entry == null ? Hash.BYTES : entry.encoded().length;
-      if (entry != null) {
+      if (entry != null && !Note.holdsProfiles(entry)) {
         add(entry, writer);
       }
     } while (names.hasNext()

@@ -42,6 +42,7 @@ public final class Service {
   private final NoteReader notes;
   private final Revocations revocations;
   private final Elections elections;
+  private final Forebears forebears;
   private final Attendance attendance = new Attendance();
   private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
@@ -57,6 +58,7 @@ public final class Service {
     notes = new NoteReader(shop.shelf());
     revocations = new Revocations(shop.shelf());
     elections = new Elections(shop, revocations);
+    forebears = new Forebears(shop.shelf(), notes);
     warmUp = new WarmUp(shop, usage, channels);
     shop.replica().withReplica(replica -> replica.share(usage));
   }
@@ -183,6 +185,8 @@ public final class Service {
       report(report, reply);
     } else if (request instanceof Request.Nearest nearest) {
       findNearest(nearest, reply);
+    } else if (request instanceof Request.Inherit heir) {
+      shop.bulk().execute(() -> reply.answer(forebears.find(heir)));
     } else if (request instanceof Request.Bid bid) {
       elections.hear(bid, reply);
     }

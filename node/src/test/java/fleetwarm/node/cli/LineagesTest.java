@@ -2,6 +2,7 @@ package fleetwarm.node.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
@@ -37,7 +38,7 @@ class LineagesTest {
     "ad5bf258, ''"
   })
   void stemOf_aName_dropsOnlyItsVersion(String name, String stem) {
-    assertThat(Lineages.stemOf(name)).isEqualTo(stem);
+    assertThat(BuildName.stemOf(name)).isEqualTo(stem);
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the programs of consecutive seeds, all in the same few JVMs, on a cache of their own. */
 public final class Batch {
@@ -32,7 +33,13 @@ public final class Batch {
   private static final String STATISTICS = "statistics.json";
   private static final String LOG = "messages.txt";
   private static final List<String> COUNTED =
-      List.of("published_saved", "installed_from_cache", "lost", "refused_by_vm");
+      List.of(
+          "published_saved",
+          "installed_from_cache",
+          "lost",
+          "refused_by_vm",
+          "profiles_inherited",
+          "compiled_ahead");
 
   private final Jdk jdk;
   private final Setup setup;
@@ -46,8 +53,14 @@ public final class Batch {
     this.folder = folder;
   }
 
-  /** The batch's number chooses its collector and the like. Its files are kept if it fails. */
-  public static Findings check(Jdk jdk, long number, long first, int seeds)
+  /**
+   * The batch's number chooses its collector and the like. Its files are kept if it fails.
+   *
+   * @param between null unless the seeder is to inherit a forebear's profiles; then a shell's
+   *     command to run between the two
+   */
+  public static Findings check(
+      Jdk jdk, long number, long first, int seeds, @Nullable String between)
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("fleetwarm-fuzz-" + first + "-");
     Batch batch = new Batch(jdk, Setup.ofBatch(number), folder);
@@ -57,7 +70,11 @@ public final class Batch {
     try (Scratch scratch = new Scratch()) {
       Cache cache = startCache(scratch);
       for (Role role : Role.values()) {
-        if (batch.run(role, scratch, cache) && !role.isPlain()) {
+        if (role == Role.FOREBEAR) {
+          if (between != null && batch.run(role, scratch, cache)) {
+            batch.runBetween(between, number, scratch, cache);
+          }
+        } else if (batch.run(role, scratch, cache) && !role.isPlain()) {
           batch.compare(role);
           batch.count(role);
         }
@@ -82,7 +99,12 @@ public final class Batch {
       command = new ArrayList<>(List.of(Launcher.script(), "java"));
       command.addAll(cache.arguments());
       command.addAll(setup.options());
-      command.addAll(role == Role.SEEDER ? List.of("--seed") : List.of());
+      command.addAll(role.past == Inputs.Past.SEEDER ? List.of("--seed") : List.of());
+      if (role == Role.FOREBEAR) {
+        Path more = Files.createDirectory(folder.resolve("earlier-release"));
+        Files.writeString(more.resolve("Version.class"), "1");
+        command.addAll(List.of("--code", more.toString()));
+      }
       command.addAll(List.of("--stats", role + "/" + STATISTICS, "--"));
     }
     command.addAll(setup.arguments(role));
@@ -108,6 +130,19 @@ public final class Batch {
         role.name().toLowerCase(Locale.ROOT) + "_seconds",
         (System.nanoTime() - startNs) / 1_000_000_000);
     return process.exitValue() == 0 || fault(role, "exit status " + process.exitValue());
+  }
+
+  private void runBetween(String command, long number, Scratch scratch, Cache cache)
+      throws IOException, InterruptedException {
+    String build = statistics(Role.FOREBEAR).get("fingerprint").getAsString();
+    var shell = new ProcessBuilder("sh", "-c", command + " \"$@\"", "sh");
+    shell.command().addAll(List.of(cache.addresses(), build, Host.class.getName(), "" + number));
+    shell.environment().put("FLEETWARM_KEY_FILE", cache.keyFile().toString());
+    scratch.run(shell);
+  }
+
+  private JsonObject statistics(Role role) throws IOException {
+    return JsonParser.parseString(Files.readString(file(role, STATISTICS))).getAsJsonObject();
   }
 
   private void compare(Role role) throws IOException {
@@ -150,8 +185,7 @@ public final class Batch {
   }
 
   private void count(Role role) throws IOException {
-    JsonObject statistics =
-        JsonParser.parseString(Files.readString(file(role, STATISTICS))).getAsJsonObject();
+    JsonObject statistics = statistics(role);
     statistics.keySet().stream()
         .filter(key -> COUNTED.contains(key) || key.startsWith("not_shared_"))
         .forEach(key -> add(key, statistics.get(key).getAsLong()));

@@ -10,12 +10,9 @@ enum Role {
   /** Plain java interprets the programs, because its compilers have a fault that they meet. */
   PLAIN_PUBLISHER(Past.PUBLISHER, Flags.UNCOMPILED),
   PLAIN_CONSUMER(Past.CONSUMER, Flags.UNCOMPILED),
-  /** It compiles a program's method with C2 after some fifty calls. */
-  SEEDER(
-      Past.SEEDER,
-      "-Xmx1g -Dpace=seeder "
-          + Flags.forPrograms("CompileThresholdScaling", "0.05")
-          + Flags.PATIENT_QUEUES),
+  /** The seeder of an earlier release, which runs only if its profiles are to be inherited. */
+  FOREBEAR(Past.SEEDER, Flags.SEEDING),
+  SEEDER(Past.SEEDER, Flags.SEEDING),
   /** Goes on where the seeder stopped. */
   TWIN(Past.PUBLISHER, Flags.INSTANCE + Flags.UNCOMPILED + Flags.VERIFIED),
   CONSUMER(Past.CONSUMER, Flags.INSTANCE + Flags.UNCOMPILED + Flags.VERIFIED),
@@ -73,6 +70,10 @@ enum Role {
     static final String PATIENT_QUEUES =
         "-XX:TieredCompileTaskTimeout=1000000 -XX:Tier3LoadFeedback=100000"
             + " -XX:Tier4LoadFeedback=100000 -XX:Tier3DelayOn=100000";
+
+    /** It compiles a program's method with C2 after some fifty calls. */
+    static final String SEEDING =
+        "-Xmx1g -Dpace=seeder " + forPrograms("CompileThresholdScaling", "0.05") + PATIENT_QUEUES;
 
     static final String VERIFIED = "-XX:+VerifyBeforeGC -XX:+VerifyAfterGC -Djolts.collect=300";
 

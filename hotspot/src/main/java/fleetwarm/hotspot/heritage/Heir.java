@@ -1,0 +1,159 @@
+package fleetwarm.hotspot.heritage;
+
+import fleetwarm.client.Estate;
+import fleetwarm.hotspot.capture.Capturer;
+import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.vm.Marking;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.sharing.Division;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a seeder start from the profiles that its service's last one has left. It works while C2 is
+ * held, and takes that wait's place: C2 compiles only what it asks for. If nothing is inherited, or
+ * little of it fits, the wait ends as in a first release.
+ */
+public final class Heir {
+  private static final long LEAST_PAUSE_NS = 100_000_000;
+
+  /** A look takes one part in so many of a core: while C2 lacks work, and at other times. */
+  private static final int WHILE_NEEDED = 15;
+
+  private static final int OTHERWISE = 100;
+
+  /** For so long after the wait it looks for methods that run only now and then. */
+  private static final long LINGER_NS = 600_000_000_000L;
+
+  private final Estate estate;
+  private final Division division;
+  private Heritage.Age age = new Heritage.Age(nowS(), 0);
+  private @Nullable Probate probate;
+  private @Nullable Agenda agenda;
+  private boolean hasWaited;
+  private boolean wasOver;
+  private long nextLookNs = System.nanoTime();
+  private long endNs;
+  private long addedWork;
+  private volatile int inherited;
+  private volatile int changed;
+  private volatile int requests;
+
+  public Heir(Estate estate, Division division) {
+    this.estate = estate;
+    this.division = division;
+  }
+
+  /**
+   * Call it often.
+   *
+   * @param waits whether the seeder's own profiles are still to settle
+   */
+  public void advance(Vm vm, Capturer capturer, boolean waits) {
+    if (waits && !hasWaited) {
+      hasWaited = true;
+      estate.ask();
+    }
+    try {
+      Estate.Profiles profiles = estate.take();
+      if (profiles != null && waits) {
+        accept(profiles);
+      }
+      if (probate != null && agenda != null) {
+        work(probate, agenda, vm, capturer, wasOver || !waits);
+      }
+    } catch (Redefined e) {
+      throw e;
+    } catch (RuntimeException unusable) {
+      // They are damaged, or this JVM is built otherwise. The seeder does without.
+      probate = null;
+      agenda = null;
+    }
+  }
+
+  /** Whether the service is large enough for its profiles to be worth leaving. */
+  public boolean hasWaited() {
+    return hasWaited;
+  }
+
+  public boolean hasHeritage() {
+    return agenda != null;
+  }
+
+  /** Whether C2 should stay held, so that the hottest methods come first. */
+  public boolean hasMoreForC2() {
+    return agenda != null && (agenda.hasMore() || !wasOver);
+  }
+
+  /** Whether the wait has nothing more to gain. */
+  public boolean isThrough() {
+    return agenda != null && !wasOver && agenda.isThrough();
+  }
+
+  public boolean hasAskedFor(VmMethod method) {
+    return agenda != null && agenda.hasAsked(method);
+  }
+
+  /** See {@link Agenda#isTooEarlyFor}. */
+  public boolean isTooEarlyFor(VmMethod method) {
+    return agenda != null && agenda.isTooEarlyFor(method);
+  }
+
+  /** See {@link Probate#addedWork}. */
+  public long addedWork() {
+    return addedWork;
+  }
+
+  /** Any thread may call this. */
+  public void addStatistics(Map<String, Number> statistics) {
+    statistics.put("profiles_inherited", inherited);
+    statistics.put("profiles_outdated", changed);
+    statistics.put("compiled_ahead", requests);
+  }
+
+  /** That of the counts which this seeder has. */
+  Heritage.Age age() {
+    return age;
+  }
+
+  private void accept(Estate.Profiles profiles) {
+    Heritage heritage = new Heritage(profiles.chunk().bytes());
+    Foresight.install();
+    boolean takesCounts = !profiles.isOfOtherTraffic() && !heritage.age.isOver(nowS());
+    probate = new Probate(heritage, takesCounts);
+    agenda = new Agenda(probate, division);
+    if (takesCounts) {
+      age = new Heritage.Age(heritage.age.countedAtS(), heritage.age.releases() + 1);
+    }
+  }
+
+  private void work(Probate probate, Agenda agenda, Vm vm, Capturer capturer, boolean isOver) {
+    long nowNs = System.nanoTime();
+    // A look would keep the classes that it finds loaded through that collection.
+    if (isOver != wasOver || (nowNs - nextLookNs >= 0 && !Marking.isUnderWay())) {
+      long cpuNs = CpuTime.ofThreadNs();
+      probate.look(vm, capturer, isOver);
+      agenda.look(vm, isOver);
+      boolean isNeeded = !isOver && (probate.inherited > inherited || agenda.requests() > requests);
+      long pauseNs = (isNeeded ? WHILE_NEEDED : OTHERWISE) * (CpuTime.ofThreadNs() - cpuNs);
+      nextLookNs = nowNs + Math.max(LEAST_PAUSE_NS, pauseNs);
+      endNs = wasOver ? endNs : nowNs + LINGER_NS;
+      wasOver = isOver;
+      inherited = probate.inherited;
+      changed = probate.changed;
+      requests = agenda.requests();
+      addedWork = probate.addedWork;
+    }
+    agenda.feed(vm);
+    if (wasOver && nowNs - endNs >= 0) {
+      this.probate = null;
+      this.agenda = null;
+    }
+  }
+
+  private static long nowS() {
+    return System.currentTimeMillis() / 1000;
+  }
+}

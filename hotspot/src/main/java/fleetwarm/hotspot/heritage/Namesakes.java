@@ -1,0 +1,52 @@
+package fleetwarm.hotspot.heritage;
+
+import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmLoader;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This process's classes for the names in a {@link Heritage}, during one look. It loads, links and
+ * initializes none.
+ */
+final class Namesakes {
+  private final Heritage heritage;
+  private final World world;
+  private final @Nullable Class<?>[] found;
+  private final BitSet sought = new BitSet();
+
+  Namesakes(Heritage heritage, Vm vm) {
+    this.heritage = heritage;
+    world = World.untouched(vm);
+    found = new Class<?>[heritage.classes()];
+    for (VmLoader loader : vm.loaders.discover()) {
+      vm.loaders.prefer(loader);
+    }
+  }
+
+  /** Null unless the class is there, and may have instances by now. */
+  @Nullable Class<?> initialized(int number) {
+    if (!sought.get(number)) {
+      sought.set(number);
+      if (world.resolve(heritage.name(number)) instanceof Class<?> type
+          && !type.isPrimitive()
+          && VmClass.isInitialized(type)) {
+        found[number] = type;
+      }
+    }
+    return found[number];
+  }
+
+  @Nullable Class<?> ofTheJdk(String internalName) {
+    return world.vm.loaders.of(Object.class).asked(internalName);
+  }
+
+  /** An initialized class of the service's or the JDK's. */
+  @Nullable VmClass withMembers(int number) {
+    Class<?> type = initialized(number);
+    return type == null || type.isArray() || OwnCode.has(type) ? null : world.vm.classOf(type);
+  }
+}

@@ -1,0 +1,159 @@
+package fleetwarm.hotspot.heritage;
+
+import fleetwarm.hotspot.capture.Capturer;
+import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.record.VmProfile;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings each method of a {@link Heritage} to where C2 can use its profile: to be <em>ready</em>.
+ */
+final class Probate {
+  /** A method that has had this part of its former calls waits no longer for a rare path. */
+  private static final int PATIENCE = 8;
+
+  /** One that is profiled anew needs as many, and these, or else half of its former calls. */
+  private static final int CALLS_ANEW = 2_000;
+
+  final Heritage heritage;
+
+  /** Of methods whose profiles were taken, and of those whose bytecode has changed. */
+  int inherited;
+
+  int changed;
+
+  /** The calls and turns that it has added to methods that are not the boot loader's. */
+  long addedWork;
+
+  private final boolean takesCounts;
+  private final long[] ids;
+  private final LongMap<Integer> numbers = new LongMap<>();
+  private final BitSet ready = new BitSet();
+  private final BitSet anew = new BitSet();
+  private final BitSet grafted = new BitSet();
+
+  /** Unless it {@code takesCounts}, every method is profiled anew, for the whole wait. */
+  Probate(Heritage heritage, boolean takesCounts) {
+    this.heritage = heritage;
+    this.takesCounts = takesCounts;
+    ids = new long[heritage.methods()];
+  }
+
+  /** With {@code isOver}, an unchanged method is ready if it has run at all. */
+  void look(Vm vm, Capturer capturer, boolean isOver) {
+    Namesakes classes = new Namesakes(heritage, vm);
+    if (takesCounts) {
+      hideStatics(classes, capturer);
+    }
+    for (int i = ready.nextClearBit(0); i < ids.length; i = ready.nextClearBit(i + 1)) {
+      examine(i, classes, vm, isOver);
+    }
+  }
+
+  /** Readies those of these methods that are unchanged, whatever they lack. */
+  void hurry(int[] methods, Vm vm) {
+    Namesakes classes = new Namesakes(heritage, vm);
+    for (int method : methods) {
+      if (!ready.get(method)) {
+        examine(method, classes, vm, /* isOver= */ true);
+      }
+    }
+  }
+
+  boolean isReady(int method) {
+    return ready.get(method);
+  }
+
+  /** Whether it has changed, and is being profiled. */
+  boolean isLearning(int method) {
+    return anew.get(method) && !ready.get(method);
+  }
+
+  /** Null unless it has come to the method, and that is hot or has changed. */
+  @Nullable Integer numberOf(VmMethod method) {
+    return numbers.get(method.address);
+  }
+
+  /** Null until it has run, and for good if this release lacks it. */
+  @Nullable VmMethod method(int number, Vm vm) {
+    return ids[number] == 0 ? null : vm.methodWith(ids[number]);
+  }
+
+  /** Tells whether a ready method has had twice the calls after which it would wait no more. */
+  boolean isOverdue(int number, Vm vm) {
+    VmMethod method = method(number, vm);
+    int former = heritage.bequest(number).calls();
+    return method == null
+        || MethodState.callsOf(method) - (grafted.get(number) ? former : 0)
+            >= 2L * callsAnew(former);
+  }
+
+  /** C2 would fold each once more, and a third of its time would go into compiling again. */
+  private void hideStatics(Namesakes classes, Capturer capturer) {
+    for (int i = heritage.hidden.size() - 1; i >= 0; i--) {
+      VmClass holder = classes.withMembers(heritage.hidden.get(i).holder());
+      VmField field = holder == null ? null : holder.field(heritage.hidden.remove(i).name());
+      if (field != null && field.isStatic()) {
+        capturer.steerAhead(field);
+      }
+    }
+  }
+
+  private void examine(int number, Namesakes classes, Vm vm, boolean isOver) {
+    VmClass holder = classes.withMembers(heritage.holder(number));
+    if (holder == null) {
+      return;
+    }
+    Bequest bequest = heritage.bequest(number);
+    VmMethod method = ids[number] != 0 ? method(number, vm) : find(bequest.key(), holder);
+    VmProfile profile = method == null ? null : VmProfile.of(method);
+    if (method == null || profile == null) {
+      ready.set(number, method == null);
+      return;
+    }
+    if (ids[number] == 0) {
+      if (method.bytecode().meaning() != bequest.meaning()) {
+        anew.set(number);
+        changed++;
+      }
+      ids[number] = method.id();
+      if (number < heritage.hot || anew.get(number)) {
+        numbers.put(method.address, number);
+      }
+      Foresight.expectCode(profile, bequest.codeBytes());
+    }
+    long calls = MethodState.callsOf(method);
+    if (!takesCounts || anew.get(number)) {
+      ready.set(number, takesCounts ? calls >= callsAnew(bequest.calls()) : isOver);
+      return;
+    }
+    Graft graft = new Graft(bequest, method, profile, classes);
+    if (isOver || calls >= callsAnew(bequest.calls()) || graft.isRipe()) {
+      ready.set(number);
+      grafted.set(number);
+      graft.apply();
+      inherited++;
+      boolean isOfTheJdk = holder.mirror().getClassLoader() == null;
+      addedWork += isOfTheJdk ? 0 : (long) bequest.calls() + bequest.turns();
+    }
+  }
+
+  private static int callsAnew(int former) {
+    return Math.max(former / PATIENCE, Math.min(CALLS_ANEW, former / 2));
+  }
+
+  private static @Nullable VmMethod find(int key, VmClass holder) {
+    for (int i = 0; i < holder.methodCount(); i++) {
+      if (holder.method(i).key() == key) {
+        return holder.method(i);
+      }
+    }
+    return null;
+  }
+}

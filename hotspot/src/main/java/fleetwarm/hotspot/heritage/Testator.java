@@ -1,0 +1,194 @@
+package fleetwarm.hotspot.heritage;
+
+import fleetwarm.client.Estate;
+import fleetwarm.hotspot.capture.Capturer;
+import fleetwarm.hotspot.capture.Entry;
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.heat.HeatMap;
+import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.VmProfile;
+import fleetwarm.hotspot.vm.LoadedClasses;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.protocol.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leaves a seeder's profiles to the next release. They are those of the methods in its entries, so
+ * they name nothing that its code does not.
+ */
+public final class Testator {
+  /**
+   * A method's last entry. Addresses are only compared, so one that has gone stale does no harm.
+   *
+   * @param name as in a {@link HeatMap}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Code(long name, int bytes, boolean isLukewarm, long[] inlined) {}
+
+  private static final Code ONLY_INLINED = new Code(0, 0, /* isLukewarm= */ true, new long[0]);
+  private static final long STUBS = VmTables.offset("nmethod::_stub_offset");
+
+  /** Each takes room in the build's quota. */
+  private static final int MOST_WILLS = 3;
+
+  private static final int INDEX_BITS = 22;
+  private static final int SHARE_BITS = 24;
+  private static final long HOT = 1L << 40;
+
+  /** Each compile costs as much again as so many bytes of code. */
+  private static final int LEAST_BYTES = 300;
+
+  private final Estate estate;
+  private final LongMap<Code> codes = new LongMap<>();
+  private volatile @Nullable HeatMap heat;
+  private int wills;
+  private int methodsAtWill;
+  private boolean hadHeat;
+
+  public Testator(Estate estate) {
+    this.estate = estate;
+  }
+
+  /** Hears of each entry, and whether a sweep for lukewarm code was on. */
+  public void hear(Compilation compilation, Entry entry, boolean isLukewarm) {
+    long[] inlined = new long[compilation.parsed().size()];
+    for (int i = 0; i < inlined.length; i++) {
+      inlined[i] = compilation.parsed().get(i).method().address;
+      if (codes.get(inlined[i]) == null) {
+        codes.put(inlined[i], ONLY_INLINED);
+      }
+    }
+    byte[] header = compilation.parts()[Image.BLOB];
+    int bytes =
+        Raw.UNSAFE.getInt(header, Raw.BYTES + STUBS)
+            - Raw.UNSAFE.getInt(header, Raw.BYTES + Header.CODE_OFFSET)
+            - Raw.UNSAFE.getInt(header, Raw.BYTES + Unpublished.CODE_SKIPPED_BYTES);
+    long name = entry.image().symbols()[0];
+    codes.put(compilation.method().address, new Code(name, bytes, isLukewarm, inlined));
+  }
+
+  /** Any thread may call this. */
+  public void hear(HeatMap map) {
+    heat = map;
+  }
+
+  /**
+   * Writes the profiles down, if they say much more than the last time. Call it once C2 has had all
+   * that is hot.
+   *
+   * @param isComplete whether it has had the lukewarm too
+   */
+  public void bequeath(Vm vm, Capturer capturer, Heir heir, boolean isComplete) {
+    HeatMap map = heat;
+    boolean hasGrown = isComplete && codes.size() > methodsAtWill + methodsAtWill / 8;
+    if (wills == MOST_WILLS || !(hasGrown || (map != null && !hadHeat))) {
+      return;
+    }
+    Class<?>[] all = LoadedClasses.all();
+    List<VmClass> classes = new ArrayList<>();
+    for (Class<?> type : all) {
+      if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type) && !OwnCode.has(type)) {
+        classes.add(vm.classOf(type));
+      }
+    }
+    List<VmMethod> methods = hottestFirst(methodsOf(classes, capturer), map);
+    byte[] bytes;
+    do {
+      Will will = new Will(all, capturer);
+      for (VmClass type : classes) {
+        will.addHiddenStatics(type);
+      }
+      bytes = write(methods, map, will, heir.age());
+      methods = methods.subList(0, methods.size() * 3 / 4);
+    } while (bytes.length > Limits.CHUNK_BYTES && !methods.isEmpty());
+    if (bytes.length <= Limits.CHUNK_BYTES) {
+      estate.leave(bytes);
+    }
+    wills++;
+    methodsAtWill = codes.size();
+    hadHeat = map != null;
+  }
+
+  private List<VmMethod> methodsOf(List<VmClass> classes, Capturer capturer) {
+    List<VmMethod> methods = new ArrayList<>();
+    for (VmClass type : classes) {
+      for (int i = 0; i < type.methodCount(); i++) {
+        VmMethod method = type.method(i);
+        VmProfile profile = codes.get(method.address) == null ? null : VmProfile.of(method);
+        if (profile != null && profile.records().next() && capturer.routineOf(method) != null) {
+          methods.add(method);
+        }
+      }
+    }
+    return methods;
+  }
+
+  /** The hot ones go by their share of the time for each byte to compile, and the rest by calls. */
+  private List<VmMethod> hottestFirst(List<VmMethod> methods, @Nullable HeatMap map) {
+    long[] keys = new long[Math.min(methods.size(), 1 << INDEX_BITS)];
+    for (int i = 0; i < keys.length; i++) {
+      VmMethod method = methods.get(i);
+      Code code = codeOf(method);
+      long rank = Math.min(MethodState.callsOf(method), VmProfile.MOST_COUNTED);
+      if (map != null && isHot(method, map)) {
+        rank = ((2L * map.shareOf(code.name) + 1) << SHARE_BITS) / (code.bytes + LEAST_BYTES);
+      }
+      keys[i] = ((isHot(method, map) ? HOT + rank : rank) << INDEX_BITS) | i;
+    }
+    Arrays.sort(keys);
+    List<VmMethod> sorted = new ArrayList<>();
+    for (int i = keys.length - 1; i >= 0; i--) {
+      sorted.add(methods.get((int) (keys[i] % (1 << INDEX_BITS))));
+    }
+    return sorted;
+  }
+
+  private byte[] write(List<VmMethod> methods, @Nullable HeatMap map, Will will, Heritage.Age age) {
+    LongMap<Integer> numbers = new LongMap<>();
+    for (int i = 0; i < methods.size(); i++) {
+      numbers.put(methods.get(i).address, i);
+    }
+    BitSet inHotCode = new BitSet();
+    int hot = 0;
+    for (; hot < methods.size() && isHot(methods.get(hot), map); hot++) {
+      Code code = codeOf(methods.get(hot));
+      int[] inlined = new int[code.inlined.length];
+      int size = 0;
+      for (long address : code.inlined) {
+        Integer number = numbers.get(address);
+        if (number != null && number != hot) {
+          inlined[size++] = number;
+          inHotCode.set(number);
+        }
+      }
+      will.add(methods.get(hot), code.bytes, Arrays.copyOf(inlined, size));
+    }
+    for (int i = hot; i < methods.size(); i++) {
+      will.add(methods.get(i), inHotCode.get(i) ? 0 : codeOf(methods.get(i)).bytes, new int[0]);
+    }
+    return will.seal(age, hot);
+  }
+
+  private boolean isHot(VmMethod method, @Nullable HeatMap map) {
+    Code code = codeOf(method);
+    return map == null ? !code.isLukewarm : code.bytes > 0 && !map.isCold(code.name);
+  }
+
+  private Code codeOf(VmMethod method) {
+    return Objects.requireNonNull(codes.get(method.address));
+  }
+}

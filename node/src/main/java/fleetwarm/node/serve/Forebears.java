@@ -1,0 +1,63 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.Shelf;
+import fleetwarm.protocol.Answer.Found;
+import fleetwarm.protocol.BuildName;
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Request.Inherit;
+import fleetwarm.protocol.Scope;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Finds the profiles that a seeder starts from: the latest of its service, and of its cohort if
+ * that has any. They are a hint, so it waits for no peer. Any thread may call it.
+ */
+final class Forebears {
+  private record Candidate(Hash build, Listing profiles) {}
+
+  private final Shelf shelf;
+  private final NoteReader reader;
+
+  Forebears(Shelf shelf, NoteReader reader) {
+    this.shelf = shelf;
+    this.reader = reader;
+  }
+
+  Found find(Inherit heir) {
+    return shelf.builds().stream()
+        .filter(build -> isOfItsService(build, heir))
+        .flatMap(this::candidatesIn)
+        .max(
+            Comparator.comparing((Candidate one) -> one.profiles.cohort().equals(heir.cohort()))
+                .thenComparingLong(one -> one.profiles.hotness()))
+        .map(best -> Fetch.byName(shelf, best.build, best.profiles.name()))
+        .orElse(new Found(List.of(), List.of(), /* truncated= */ false));
+  }
+
+  /** Its key says which service a build is of. With the fleet key, only its name can. */
+  private boolean isOfItsService(Holding build, Inherit heir) {
+    String owner = Scope.ownerOf(heir.fingerprint());
+    if (build.entries() == 0 || !Scope.ownerOf(build.id().fingerprint()).equals(owner)) {
+      return false;
+    }
+    BuildNotes notes = reader.status(build, 0, 0).notes();
+    List<String> names = notes.names().isEmpty() ? List.of("") : notes.names();
+    return !notes.revoked()
+        && notes.textOf(Note.Kind.PROGRAM).equals(heir.program())
+        && (!owner.isEmpty()
+            || names.stream()
+                .map(BuildName::stemOf)
+                .anyMatch(BuildName.stemOf(heir.name())::equals));
+  }
+
+  private Stream<Candidate> candidatesIn(Holding build) {
+    return shelf.listings(build.id(), Note.Kind.PROFILES.routine()).stream()
+        .map(listing -> new Candidate(build.id().fingerprint(), listing));
+  }
+}
