@@ -256,9 +256,9 @@ final class TypeFlow {
     Modules modules = routine.module.modules;
     GuestModule target = modules.settled(wanted);
     GuestModule source = target == null || target.isInterface() ? target : modules.settled(given);
-    if (target != null && source != null
+    if ((target != null && source != null)
         ? !source.isSubtypeOf(target)
-        : routine.module.siteHost == null && (isStranger(wanted) || isStranger(given))) {
+        : (routine.module.siteHost == null && (isStranger(wanted) || isStranger(given)))) {
       String confusion = (given + " for " + wanted).replace('/', '.');
       throw new LinkException(
           "VerifyError", routine + " fails verification: it takes " + confusion);
