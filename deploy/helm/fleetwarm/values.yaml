@@ -7,7 +7,7 @@ image: fleetwarm:0.1.0
 fleetKeySecret: fleetwarm-key
 
 nodes:
-  # 3, 5 or 7. It cannot change after the install.
+  # 3, 5 or 7. "helm upgrade" changes it while the cache serves.
   count: 5
   # More words for "fleetwarm node", such as [--disk-quota, 100G].
   options: []

@@ -6,6 +6,7 @@ import os
 import re
 import sys
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import yaml
@@ -72,7 +73,6 @@ def install():
     assert kubelet.start(api.pods("fleetwarm", "fleetwarm-keys-1")[0]).process.wait() == 0, "the keys were not stored"
     upgrade = "helm upgrade fleetwarm -n fleetwarm --reuse-values"
     api.must(upgrade, chart)
-    assert "cannot change" in api.call(upgrade, chart, "--set=nodes.count=3").stderr
     assert "MutatingAdmissionPolicy" in api.call("helm install other -n production", chart).stderr
     for name, options in ("fleetwarm-shop", []), ("fleetwarm-shop-reader", ["--reader"]):
         run(home / "fleetwarm", "keygen", "--key-file", work / "fleet.key", "--service", "shop", *options, work / name)
@@ -146,6 +146,34 @@ def expire():
     assert job.process.wait() == 0 and "names 'pay'" in job.output() and "no build has expired" in job.output()
 
 
+def resize():
+    def upgrade(count):
+        return api.must(f"helm upgrade fleetwarm -n fleetwarm --reuse-values --set=nodes.count={count}", chart)
+
+    def run_job(prefix):
+        pod = api.pods("fleetwarm", prefix)[0]
+        assert kubelet.start(pod).process.wait() == 0, f"{prefix} failed"
+        return pod["metadata"]["name"]
+
+    def members():
+        return len(get(nodes[0], 7400, "/members").split())
+
+    nodes = kubelet.boxes[:5]
+    revision = json.loads(api.must("helm status fleetwarm -n fleetwarm -o json"))["version"]
+    with ThreadPoolExecutor() as pool:
+        shrinking = pool.submit(upgrade, 3)
+        name = run_job("fleetwarm-remove-")
+        assert members() == 3 and api.get("fleetwarm", "pod/fleetwarm-4"), "pods must leave before they stop"
+        succeeded = '{"status": {"phase": "Succeeded"}}'
+        api.must(f"kubectl patch pod {name} -n fleetwarm --subresource=status --type=merge -p", succeeded)
+        shrinking.result()
+    eventually("their pods are gone", lambda: not any(api.get("fleetwarm", f"pod/fleetwarm-{i}") for i in (3, 4)))
+    # Their processes stand for new pods on the volumes that were kept.
+    upgrade(5)
+    run_job(f"fleetwarm-add-{revision + 2}-")
+    assert members() == 5, "the pods were not added"
+
+
 os.umask(0o022)
 run("mount", "-t", "tmpfs", "none", work)
 network = Network()
@@ -158,6 +186,7 @@ try:
     check_opting_in()
     roll_out()
     expire()
+    resize()
 except Exception as failure:
     print(f"failed: {failure}")
     for box in kubelet.boxes:

@@ -1,8 +1,3 @@
-{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
-{{- if not (has (include "fleetwarm.addresses" (list $ "")) (first .spec.template.spec.containers).args) }}
-{{- fail "nodes.count cannot change: for another size, uninstall this release, delete its volumes and install it again" }}
-{{- end }}
-{{- end }}
 apiVersion: v1
 kind: Service
 metadata:
