@@ -40,11 +40,11 @@ record Identity(Members members, long cluster, List<Long> pledges, boolean lostD
     return new Identity(members, id, List.of(), lostData, runs);
   }
 
-  /** A node that leaves a seat, or comes to one, has nothing yet that it could vouch for there. */
+  /** A node that leaves a seat, or comes to one, has lost nothing that it acknowledged there. */
   Identity among(Roster roster) {
     Members next = new Members(roster, members.selfName());
     boolean keepsItsSeat = Objects.equals(next.seat(), members.seat());
-    return new Identity(next, cluster, List.of(), lostData || !keepsItsSeat, runs);
+    return new Identity(next, cluster, List.of(), lostData && (keepsItsSeat || !isFormed()), runs);
   }
 
   Identity withLostData(boolean lost) {

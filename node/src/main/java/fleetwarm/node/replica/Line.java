@@ -44,7 +44,7 @@ final class Line {
       return;
     }
     peer.greeting = greeting;
-    if (self.isSameCluster(greeting)) {
+    if (self.isSameCluster(greeting) && !self.members().isGuest()) {
       self.register().admit(greeting);
       self.compareWith(greeting);
     }

@@ -83,9 +83,9 @@ public record Members(Roster roster, String selfName, @Nullable Seat seat, long 
     return generation() == 0 && !isGuest();
   }
 
-  /** How many members have each saved entry. One of its majority may just have been removed. */
+  /** How many members have each saved entry. Just after a change, half of an even number do. */
   int fewestCopies() {
-    return generation() > 0 && roster.newcomer() == null ? (count() + 1) / 2 : majority();
+    return (count() + 1) / 2;
   }
 
   String nameAt(int index) {

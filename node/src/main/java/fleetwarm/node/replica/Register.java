@@ -3,6 +3,7 @@ package fleetwarm.node.replica;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Store;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Keeps the {@link Incarnations} on the disk. Others are told only what is durable. */
@@ -32,10 +33,14 @@ final class Register {
     write();
   }
 
-  /** Takes this node's seat among other members, or leaves its seat. */
+  /**
+   * Takes a seat, or leaves one, and forgets the others' incarnations as an empty disk would. No
+   * member learns from a guest, so one that only a guest knew would unseat its member much later.
+   */
   void move(Members members, long run) {
     self = members.self();
-    Incarnations first = latest.atLeast(Incarnations.firstIn(members.seat()));
+    Incarnations first =
+        new Incarnations(latest.own(), List.of()).atLeast(Incarnations.firstIn(members.seat()));
     change(run == members.roster().newcomerRun() ? first : first.next(self, random));
   }
 

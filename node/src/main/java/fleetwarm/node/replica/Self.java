@@ -117,7 +117,11 @@ final class Self {
         && cluster != Identity.NONE
         && (cluster == identity.cluster() || !identity.isFormed())) {
       host.log().accept("the members are now " + String.join(",", roster.names()));
-      change(identity.among(roster));
+      Identity next = identity.among(roster);
+      if (!Objects.equals(next.members().seat(), identity.members().seat())) {
+        beInDoubt();
+      }
+      change(next);
     }
   }
 
@@ -232,7 +236,7 @@ final class Self {
     started = true;
     if (!Objects.equals(members().seat(), before.seat())) {
       register.move(members(), next.runs().current());
-      reached = Standing.CATCHING_UP;
+      beInDoubt(); // A confirmation may have been on its way to the disk.
     }
     if (members().digest() != before.digest()) {
       onOtherMembers.run();
@@ -293,6 +297,10 @@ final class Self {
       host.log()
           .accept("this member has run on another disk since; recovering from the other nodes");
     }
+    beInDoubt();
+  }
+
+  private void beInDoubt() {
     inDoubt = true;
     reached = Standing.CATCHING_UP;
     store.writeNote(PLACE_NOTE, new byte[0]);

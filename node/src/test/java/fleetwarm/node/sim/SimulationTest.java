@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * {@code -Dschedules=250000} runs more schedules. {@code -Dseed=N -Dschedules=1} replays one and
@@ -60,6 +61,13 @@ class SimulationTest {
     System.out.println("simulated " + bug + ": caught by seed " + seed);
     assertThat(seed).isLessThan(SCHEDULES_TO_CATCH_A_BUG);
     assertThat(brokenPromise(seed, Bug.NONE, hasChanges)).isEmpty();
+  }
+
+  /** Here a guest once knew an incarnation that no member did, which stalled a change. */
+  @ParameterizedTest
+  @ValueSource(longs = {502, 1354, 1884, 2127, 4331})
+  void changingSchedule_thatOnceFailed_keepsEveryPromise(long seed) {
+    assertThat(brokenPromise(seed, Bug.NONE, /* hasChanges= */ true)).isEmpty();
   }
 
   @Test
