@@ -36,7 +36,7 @@ final class Schedule {
 
   private final Profiling profiling;
   private final Division division;
-  private final Replacements replacements = new Replacements();
+  private Replacements replacements = new Replacements();
   private final long startNs = System.nanoTime();
   private final Pace pace =
       new Pace(Runtime.getRuntime().availableProcessors(), startNs, CpuTime.ofProcessNs());
@@ -60,6 +60,7 @@ final class Schedule {
   Schedule anew() {
     Schedule next = new Schedule(profiling, division);
     next.wasHeld = wasHeld;
+    next.replacements = replacements; // No sweep finds a method that is waiting for its turn there.
     next.stage = stage == Stage.DONE ? Stage.DONE : Stage.HOT;
     return next;
   }
