@@ -12,10 +12,18 @@ def full_pipe():
     return reader, writer
 
 
+def publish_everywhere(r, c, build, entries):
+    """A node that lags would see the builds used in another order."""
+    digest = c("publish", build, "r", 1, 100)[0]
+    while not all(r.metric(slot, "entries") == entries for slot in range(3)):
+        time.sleep(0.1)
+    return digest
+
+
 def trial(r, c, prefix, used):
     """Returns whether the oldest of three builds is kept. It is retired last."""
     builds = [f"{prefix}{i}" for i in range(3)]
-    digests = [c("publish", build, "r", 1, 100)[0] for build in builds]
+    digests = [publish_everywhere(r, c, build, 1 + i) for i, build in enumerate(builds)]
 
     def holds(i):
         """A fetch by name is no use of the build."""
