@@ -5,6 +5,7 @@ import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.code.Patch;
+import fleetwarm.hotspot.jdk.Description.Relocation;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
@@ -31,27 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts a hole for each address and object in a compiled method, by HotSpot's relocations. */
 final class Relocator {
-  private static final int NONE = 0;
-  private static final int OBJECT = 1;
-  private static final int VIRTUAL_CALL = 2;
-  private static final int BOUND_CALL = 3;
-  private static final int STATIC_CALL = 4;
-  private static final int STATIC_STUB = 5;
-  private static final int RUNTIME_CALL = 6;
-  private static final int EXTERNAL_WORD = 7;
-  private static final int INTERNAL_WORD = 8;
-  private static final int SECTION_WORD = 9;
-  private static final int POLL = 10;
-  private static final int POLL_AT_RETURN = 11;
-  private static final int METADATA = 12;
-  private static final int DATA_PREFIX = 15;
-  private static final int NOP_AFTER_CALL = 16;
-  private static final int ENTRY_GUARD = 17;
-
-  /** A relocation is 16 bits: its type, which operand it is for, and its distance from the last. */
-  private static final int TYPE_SHIFT = 11;
-
-  private static final int LONG_PREFIX = 1 << 10;
   private static final int HANDLER_BYTES = 12;
 
   /** C2 calls this for a copy that it has not checked. It throws as if from the copy's caller. */
@@ -201,14 +181,23 @@ final class Relocator {
     while (relocations.hasRemaining()) {
       int start = relocations.position();
       int relocation = relocations.getChar();
-      if (relocation >> TYPE_SHIFT == DATA_PREFIX) {
-        int data = (relocation & LONG_PREFIX) == 0 ? 0 : relocation & (LONG_PREFIX - 1);
+      if (relocation >> Relocation.TYPE_SHIFT == Relocation.DATA_PREFIX) {
+        int data =
+            (relocation & Relocation.LONG_PREFIX) == 0
+                ? 0
+                : relocation & (Relocation.LONG_PREFIX - 1);
         relocation = relocations.position(relocations.position() + 2 * data).getChar();
       }
-      int type = relocation >> TYPE_SHIFT;
+      int type = relocation >> Relocation.TYPE_SHIFT;
       at += relocation & 0xFF;
-      cut(type, at, relocation >> 8 & 7);
-      if (type == EXTERNAL_WORD || type == Compilation.CLASS_BASE_RELOCATION) {
+      int format = relocation >> 8 & 7;
+      boolean isClassBase = type == Relocation.ENTRY_GUARD && format == Relocation.UNUSED_FORMAT;
+      if (isClassBase) {
+        cutClassBase(wideOperand(at));
+      } else {
+        cut(type, at, format);
+      }
+      if (type == Relocation.EXTERNAL_WORD || isClassBase) {
         kept.putChar((char) (relocation & 0xFF));
       } else {
         kept.put(relocations.slice(start, relocations.position() - start));
@@ -218,15 +207,24 @@ final class Relocator {
 
   private void cut(int type, int at, int operand) throws Refusal {
     switch (type) {
-      case NONE, STATIC_STUB, POLL, POLL_AT_RETURN, NOP_AFTER_CALL, ENTRY_GUARD -> {}
-      case OBJECT -> cutObject(at, operand);
-      case METADATA -> cutMetadata(at, operand);
-      case VIRTUAL_CALL, BOUND_CALL, STATIC_CALL -> {
+      case Relocation.NONE,
+          Relocation.STATIC_STUB,
+          Relocation.POLL,
+          Relocation.POLL_AT_RETURN,
+          Relocation.NOP_AFTER_CALL,
+          Relocation.ENTRY_GUARD,
+          Relocation.BARRIER -> {}
+      case Relocation.OBJECT -> cutObject(at, operand);
+      case Relocation.METADATA -> cutMetadata(at, operand);
+      case Relocation.VIRTUAL_CALL, Relocation.BOUND_CALL, Relocation.STATIC_CALL -> {
         returns.set(blob.next(at) - blob.codeStart);
         cutAddress(at);
       }
-      case RUNTIME_CALL, EXTERNAL_WORD, INTERNAL_WORD, SECTION_WORD -> cutAddress(at);
-      case Compilation.CLASS_BASE_RELOCATION -> cutClassBase(wideOperand(at));
+      case Relocation.RUNTIME_CALL,
+          Relocation.EXTERNAL_WORD,
+          Relocation.INTERNAL_WORD,
+          Relocation.SECTION_WORD ->
+          cutAddress(at);
       default -> throw new Refusal(Reason.ADDRESS, "it has a relocation of the type " + type);
     }
   }

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.names.VmValue;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.Zgc;
 import java.util.Objects;
 
 /**
@@ -40,13 +41,13 @@ final class UnmarkedValues {
     if (compilation.hasLookalike()) {
       throw new Refusal(Reason.ADDRESS, "it holds a number that looks like an address of the VM's");
     }
-    long cards = VmEncodings.cardTable();
+    long cards = Zgc.IS_ON ? 0 : VmEncodings.cardTable();
     for (int at = blob.codeStart; at < blob.codeEnd - 1; at++) {
       if (!blob.isWideMove(at)) {
         continue;
       }
       long value = blob.word(at + 2);
-      if (value == cards) {
+      if (!Zgc.IS_ON && value == cards) {
         cut(at + 2, naming.present(new VmValue(VmValue.Kind.CARD_TABLE)));
         if (HAS_REGIONS) {
           cutRegionShift(at);

@@ -17,6 +17,7 @@ import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 import fleetwarm.hotspot.vm.VmSettings;
+import fleetwarm.hotspot.vm.Zgc;
 
 /**
  * Registers a compiled method in the steps, and under the locks, that HotSpot takes for one from
@@ -56,6 +57,9 @@ final class InstallProcedure {
     Patching.fill(vm, plan);
     p.store(draft, Header.TABLES, part(Image.TABLES));
     p.store(draft, Header.SCOPES, part(Image.SCOPES));
+    if (Zgc.IS_ON) {
+      disarmDraft();
+    }
     failIf(Dependencies.anyFalse(vm, draft), Outcome.LOST_BET);
     Word code = place();
     cancelCompiles(Unexported.COMPILE_BROKER_C1_COMPILE_QUEUE);
@@ -105,6 +109,15 @@ final class InstallProcedure {
     p.mark(displaces);
   }
 
+  /** Its objects are up to date. ZGC would otherwise ask for a lock that only real code has. */
+  private void disarmDraft() {
+    Word barriers = p.load(Word.of(VmTables.offset("BarrierSet::_barrier_set")), 0);
+    p.call(
+        Libjvm.symbol(Unexported.BARRIER_SET_NMETHOD_DISARM),
+        p.load(barriers, Unpublished.BARRIERS_OF_CODE),
+        draft);
+  }
+
   /** Copies the draft into the code cache, and makes it known to the collector and to classes. */
   private Word place() {
     Label full = p.label();
@@ -145,7 +158,9 @@ final class InstallProcedure {
             ? Unexported.G1_COLLECTED_HEAP_REGISTER_NMETHOD
             : VmFlags.isOn("UseSerialGC")
                 ? Unexported.SERIAL_HEAP_REGISTER_NMETHOD
-                : Unexported.PARALLEL_SCAVENGE_HEAP_REGISTER_NMETHOD;
+                : Zgc.IS_ON
+                    ? Unexported.Z_COLLECTED_HEAP_REGISTER_NMETHOD
+                    : Unexported.PARALLEL_SCAVENGE_HEAP_REGISTER_NMETHOD;
     Word heap = p.load(Word.of(Libjvm.symbol(Unexported.UNIVERSE_COLLECTED_HEAP)), 0);
     p.call(Libjvm.symbol(register), heap, code);
     p.call(Libjvm.symbol(Unexported.CODE_CACHE_COMMIT), code);

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Roots;
 
 /**
  * The thread that makes a method hot asks C2 for it, and first loads the classes in its descriptor,
@@ -18,7 +19,6 @@ import fleetwarm.hotspot.machine.VmTables;
  * one. A thread of the service's that uses the method asks again.
  */
 public final class OwnRequests {
-  private static final int HANDLE_TAG = 3;
 
   private OwnRequests() {}
 
@@ -35,7 +35,7 @@ public final class OwnRequests {
     Word asker = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
     p.jumpIfZero(asker, ask);
     Word group = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), asker);
-    p.jumpIf(group, Test.UNEQUAL, p.load(Word.of(placeOf(own)), 0), ask);
+    p.jumpIf(group, Test.UNEQUAL, Roots.resolve(p, Word.of(handleOf(own))), ask);
     jumpIfAllAreLoaded(p, p.load(method, 0), thread, ask);
     p.give(Word.ZERO);
     p.mark(ask);
@@ -44,11 +44,11 @@ public final class OwnRequests {
     OwnCode.compileEarly();
   }
 
-  /** Where the collector keeps the object's address from now on. */
-  private static long placeOf(Object object) {
+  /** A global one, for good. */
+  private static long handleOf(Object object) {
     Procedure p = new Procedure();
     p.give(p.call(Libjvm.symbol(Unexported.JNI_NEW_GLOBAL_REF), p.argument(0), p.argument(3)));
-    return Native.run(p.finish(), object, null, 0, 0) & ~HANDLE_TAG;
+    return Native.run(p.finish(), object, null, 0, 0);
   }
 
   /** Looks each {@code Lname;} of the descriptor up, among what the method's loader has given. */
@@ -59,7 +59,7 @@ public final class OwnRequests {
     Word descriptor = p.load(p.add(pool, p.shift(index, 3)), VmTables.sizeOf("ConstantPool"));
     Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
     Word data = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
-    Word loader = p.load(data, VmTables.offset("ClassLoaderData::_class_loader"));
+    Word loader = Roots.lend(p, p.load(data, VmTables.offset("ClassLoaderData::_class_loader")));
     Word at = p.add(descriptor, VmTables.offset("Symbol::_body"));
     Word end = p.add(at, p.load(descriptor, VmTables.offset("Symbol::_length"), 2));
     Word hash = p.buffer(Integer.BYTES);

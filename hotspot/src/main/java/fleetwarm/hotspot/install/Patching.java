@@ -1,12 +1,15 @@
 package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Patch;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmProcedure;
+import fleetwarm.hotspot.vm.Zgc;
 import jdk.internal.misc.Unsafe;
 
 /** The parts of the {@link InstallProcedure} that fill an image's holes. */
@@ -43,9 +46,15 @@ final class Patching {
     each.add(Patch.INT, value, 4);
     each.add(Patch.DISTANCE, value, 4);
     int scale = Unsafe.ARRAY_OBJECT_INDEX_SCALE;
-    Word element =
-        p.add(p.load(vm.one, 0), p.shift(each.symbol, Integer.numberOfTrailingZeros(scale)));
-    Word reference = p.load(element, Unsafe.ARRAY_OBJECT_BASE_OFFSET, scale);
+    Word objects = p.load(vm.one, 0);
+    Word offset =
+        p.add(
+            p.shift(each.symbol, Integer.numberOfTrailingZeros(scale)),
+            Unsafe.ARRAY_OBJECT_BASE_OFFSET);
+    Word reference =
+        Zgc.IS_ON
+            ? p.call(Libjvm.symbol(Unexported.OOP_DESC_OBJ_FIELD_ACQUIRE), objects, offset)
+            : p.load(p.add(objects, offset), 0, scale);
     each.add(Patch.NARROW_OBJECT, reference, 4);
     each.add(
         Patch.OBJECT,

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmPool;
 import fleetwarm.hotspot.vm.VmStatics;
@@ -140,7 +141,7 @@ public final class Tripwires {
             Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_OR_ARRAY_KLASS),
             thread,
             p.call(Libjvm.symbol(Unexported.CONSTANT_POOL_KLASS_NAME_AT), pool, index),
-            p.load(data, VmTables.offset("ClassLoaderData::_class_loader")));
+            Roots.lend(p, p.load(data, VmTables.offset("ClassLoaderData::_class_loader"))));
     p.jumpIfZero(loaded, done);
     jumpIfInaccessible(p, user, loaded, done);
     p.call(discard, p.add(user, Reliances.RESOLUTIONS));

@@ -13,6 +13,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -141,7 +142,10 @@ final class UnsafeNatives {
     p.jumpIf(p.argument(2), Test.BELOW, FIRST_STATIC, done);
     Word isClass =
         p.call(
-            Libjvm.symbol(Unexported.JNI_IS_INSTANCE_OF), p.argument(0), object, Word.of(mirror));
+            Libjvm.symbol(Unexported.JNI_IS_INSTANCE_OF),
+            p.argument(0),
+            object,
+            Word.of(Roots.asHandle(mirror)));
     p.jumpIfZero(p.low(isClass, 1), done);
     p.call(search, p.argument(0), Word.ZERO, Word.ZERO, object, Word.ZERO, p.argument(2));
     p.mark(done);

@@ -40,9 +40,6 @@ public record Compilation(
     List<Constant> constants,
     LongMap<Object> references) {
 
-  /** The type of the relocation that marks the base of compressed classes. Only ZGC has others. */
-  public static final int CLASS_BASE_RELOCATION = 18;
-
   /** A method, and the offsets of the instructions that were parsed. */
   public record Parsed(VmMethod method, BitSet instructions) {}
 

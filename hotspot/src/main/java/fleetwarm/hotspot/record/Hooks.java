@@ -3,6 +3,7 @@ package fleetwarm.hotspot.record;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Relocation;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
@@ -17,9 +18,11 @@ import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.Symbols.Symbol;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmProcedure;
+import fleetwarm.hotspot.vm.Zgc;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
@@ -177,8 +180,8 @@ final class Hooks {
     Word link = p.load(bucket, 0);
     Label links = p.here();
     p.jumpIfZero(link, buckets);
-    Word handle = p.and(p.load(p.load(link, 0), Unpublished.CI_SUBJECT), ~3);
-    append(p, trace, Trace.REFERENCE_COUNT, p.load(handle, 0), handle);
+    Word handle = p.load(p.load(link, 0), Unpublished.CI_SUBJECT);
+    append(p, trace, Trace.REFERENCE_COUNT, Roots.resolve(p, handle), handle);
     p.set(link, p.load(link, Long.BYTES));
     p.jump(links);
     p.mark(done);
@@ -195,6 +198,7 @@ final class Hooks {
     p.jumpIfZero(p.load(trace, Trace.COPIES), done);
     p.store(trace, Trace.CODE_FLAGS, flags);
     Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    p.store(trace, Trace.THREAD, thread);
     VmProcedure.leaveVm(p, thread);
     p.store(trace, Trace.STATE, Word.of(Trace.OFFERED), 4);
     Word message = p.buffer(Long.BYTES);
@@ -254,8 +258,8 @@ final class Hooks {
               p.argument(0),
               p.argument(1),
               i == 0 ? p.low(given, 4) : i == 1 ? p.withSign(given) : given,
-              Word.of(Compilation.CLASS_BASE_RELOCATION),
-              Word.ZERO));
+              Word.of(Relocation.ENTRY_GUARD),
+              Word.of(Relocation.UNUSED_FORMAT)));
       p.mark(notC2);
       p.give(p.call(original, p.argument(0), p.argument(1), given));
       detours.redirect(moves[i], p.finish());
@@ -274,7 +278,9 @@ final class Hooks {
     Label go = p.label();
     Word trace = p.call(GET, key);
     p.jumpIfZero(trace, go);
-    p.jumpIf(number, Test.EQUAL, Word.of(VmEncodings.cardTable()), alike);
+    if (!Zgc.IS_ON) {
+      p.jumpIf(number, Test.EQUAL, Word.of(VmEncodings.cardTable()), alike);
+    }
     p.jumpIf(number, Test.BELOW, Word.of(Libjvm.BASE), go);
     p.jumpIf(number, Test.NOT_BELOW, Word.of(Libjvm.END), go);
     p.mark(alike);

@@ -13,6 +13,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -205,8 +206,8 @@ final class Joining {
     Procedure p = new Procedure();
     Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
     VmProcedure.enterVm(p, thread);
-    Word handle = p.and(p.load(p.argument(0), Unpublished.CI_SUBJECT), ~3);
-    Word result = p.call(function, p.load(handle, 0));
+    Word handle = p.load(p.argument(0), Unpublished.CI_SUBJECT);
+    Word result = p.call(function, Roots.resolve(p, handle));
     VmProcedure.leaveVm(p, thread);
     p.give(result);
     return p.finish();

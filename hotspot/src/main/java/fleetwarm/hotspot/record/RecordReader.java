@@ -12,6 +12,7 @@ import fleetwarm.hotspot.record.Compilation.Parsed;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Compilation.Seen;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -151,7 +152,7 @@ final class RecordReader {
     for (int i = 0; i < Raw.i4(trace + Trace.REFERENCE_COUNT); i++) {
       long row = trace + Trace.REFERENCES + (long) Trace.ROW * i;
       if (Raw.word(row) != 0) {
-        references.put(Raw.word(row), Raw.UNSAFE.getUncompressedObject(Raw.word(row + Long.BYTES)));
+        references.put(Raw.word(row), objectOf(Raw.word(row + Long.BYTES)));
       }
     }
     for (int bucket = 0; bucket < Unpublished.FACTORY_BUCKETS; bucket++) {
@@ -181,12 +182,16 @@ final class RecordReader {
     }
   }
 
+  private Object objectOf(long handle) {
+    return Roots.behind(handle, Raw.word(trace + Trace.THREAD));
+  }
+
   /** Null for C2's view of null. */
   private @Nullable Constant constantOf(long view) {
     Constant known = constantsByView.get(view);
-    long handle = Raw.word(view + Unpublished.CI_SUBJECT) & ~3;
+    long handle = Raw.word(view + Unpublished.CI_SUBJECT);
     if (known == null && handle != 0) {
-      known = new Constant(Raw.UNSAFE.getUncompressedObject(handle));
+      known = new Constant(objectOf(handle));
       constantsByView.put(view, known);
       constants.add(known);
     }

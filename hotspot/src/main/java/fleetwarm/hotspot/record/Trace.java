@@ -27,8 +27,11 @@ final class Trace {
   /** Once its thread has ended: another such trace, or 0. */
   static final int NEXT_SPARE = 120;
 
+  /** The VM's record of the thread that offers it. */
+  static final int THREAD = 128;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
-  static final int REFERENCES = 128;
+  static final int REFERENCES = 136;
 
   static final int ROW = 16;
   static final int MAX_REFERENCES = 1 << 14;

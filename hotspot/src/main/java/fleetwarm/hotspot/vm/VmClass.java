@@ -63,7 +63,7 @@ public final class VmClass extends WeakReference<Class<?>> {
 
   /** The class at an address, which something else keeps loaded during this call. */
   public static Class<?> mirrorAt(long klass) {
-    return (Class<?>) Raw.UNSAFE.getUncompressedObject(Raw.word(klass + MIRROR));
+    return (Class<?>) Roots.at(Raw.word(klass + MIRROR));
   }
 
   /** Tells whether a class has the same name in every process that has it. */

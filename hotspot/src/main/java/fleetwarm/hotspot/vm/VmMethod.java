@@ -4,6 +4,8 @@ import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -175,8 +177,14 @@ public final class VmMethod {
     Word method = p.load(vm.a, 0);
     vm.giveIfZero(method, Word.ZERO);
     Word klass = p.load(p.load(p.load(method, BODY), POOL), HOLDER);
-    p.call(Loaders.KEEP_ALIVE, p.load(klass, VmTables.offset("Klass::_class_loader_data")));
-    vm.give(p.call(VmProcedure.MAKE_HANDLE, p.load(p.load(klass, VmClass.MIRROR), 0)));
+    Word data = p.load(klass, VmTables.offset("Klass::_class_loader_data"));
+    Label alive = p.label();
+    Word boot = Word.of(Libjvm.symbol(Unexported.CLASS_LOADER_DATA_THE_NULL_CLASS_LOADER_DATA));
+    p.jumpIf(data, Test.EQUAL, p.load(boot, 0), alive);
+    // ZGC may have found the loader dead, and not yet cleared the id.
+    vm.giveIfZero(p.call(Loaders.KEEP_ALIVE, data), Word.ZERO);
+    p.mark(alive);
+    vm.give(p.call(VmProcedure.MAKE_HANDLE, Roots.load(p, p.load(klass, VmClass.MIRROR))));
     return vm.finish();
   }
 }

@@ -184,7 +184,7 @@ public final class VmPool {
   }
 
   private Object[] references() {
-    return (Object[]) Raw.UNSAFE.getUncompressedObject(Raw.word(cache() + REFERENCES));
+    return (Object[]) Roots.at(Raw.word(cache() + REFERENCES));
   }
 
   private Transcript writeText(int index, Transcript out) {

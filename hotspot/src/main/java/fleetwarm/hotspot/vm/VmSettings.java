@@ -47,7 +47,8 @@ public final class VmSettings {
           + " LargePage MarkStackSize MarkSweep MinSurvivor MinTLAB NUMA NeverTenure OldPLAB"
           + " OnStackReplacePercentage PLAB PreTouch PretenureSize PromotedPadding ResizePLAB"
           + " ResizeTLAB ShrinkHeap SymbolTable TargetPLAB TenuredGeneration UseAdaptiveGeneration"
-          + " UsePSAdaptive YoungGeneration YoungPLAB";
+          + " UsePSAdaptive YoungGeneration YoungPLAB"
+          + " ZAllocationSpike ZCollectionInterval ZProactive ZUncommit";
 
   /**
    * Without these, C2 would rely on what has no claim: the order of a class's methods, a method
@@ -86,7 +87,8 @@ public final class VmSettings {
       }
       if (!VmFlags.isOn("UseSerialGC")
           && !VmFlags.isOn("UseParallelGC")
-          && !VmFlags.isOn("UseG1GC")) {
+          && !VmFlags.isOn("UseG1GC")
+          && !Zgc.isAllowed()) {
         return new UnsupportedJvm(
             "only G1 and the serial and parallel collectors are supported",
             "Give -XX:+UseG1GC in place of your collector");

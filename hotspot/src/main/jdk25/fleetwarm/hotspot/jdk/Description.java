@@ -117,6 +117,16 @@ public final class Description {
 
     public static final int DIRECTIVE_INLINE_MATCHERS = 0;
 
+    public static final int BARRIERS_OF_CODE = 0x30;
+    public static final int GENERATION_PHASE = 0xB50;
+    public static final int PHASE_OF_MARKING = 0;
+    public static final int WATERMARK_OF_COLLECTOR = 0;
+
+    /** The low bits of a JNI handle tell its kind. A local one has none. */
+    public static final int HANDLE_KIND = 3;
+
+    public static final int HANDLE_IS_GLOBAL = 2;
+
     public static final int STUB_NAME = 0x10;
     public static final int STUB_BEGIN = 0x18;
     public static final int STUB_END = 0x20;
@@ -183,6 +193,41 @@ public final class Description {
     private Unpublished() {}
   }
 
+  /** The types of relocations, and how they are packed. */
+  public static final class Relocation {
+    public static final int NONE = 0;
+    public static final int OBJECT = 1;
+    public static final int VIRTUAL_CALL = 2;
+    public static final int BOUND_CALL = 3;
+    public static final int STATIC_CALL = 4;
+    public static final int STATIC_STUB = 5;
+    public static final int RUNTIME_CALL = 6;
+    public static final int EXTERNAL_WORD = 7;
+    public static final int INTERNAL_WORD = 8;
+    public static final int SECTION_WORD = 9;
+    public static final int POLL = 10;
+    public static final int POLL_AT_RETURN = 11;
+    public static final int METADATA = 12;
+    public static final int DATA_PREFIX = 15;
+    public static final int NOP_AFTER_CALL = 16;
+    public static final int ENTRY_GUARD = 17;
+
+    /** A colour in one of ZGC's barriers, which the collector itself fills in. */
+    public static final int BARRIER = 18;
+
+    /** The VM ignores entry guards, so one of this format marks the base of compressed classes. */
+    public static final int UNUSED_FORMAT = 7;
+
+    /**
+     * A relocation is 16 bits: its type, which operand it is for, and its distance from the last.
+     */
+    public static final int TYPE_SHIFT = 11;
+
+    public static final int LONG_PREFIX = 1 << 10;
+
+    private Relocation() {}
+  }
+
   /** What HotSpot's tables say in a JVM for which the {@link Unpublished} numbers hold. */
   public static final class Neighbours {
     private Neighbours() {}
@@ -232,6 +277,8 @@ public final class Description {
         "_ZN9Assembler5mov64E8RegisterlN9relocInfo9relocTypeEi";
     public static final String ASYNC_HANDSHAKE_CLOSURE_IS_ASYNC =
         "_ZN21AsyncHandshakeClosure8is_asyncEv";
+    public static final String BARRIER_SET_NMETHOD_DISARM =
+        "_ZN17BarrierSetNMethod6disarmEP7nmethod";
     public static final String BUFFER_BLOB_CREATE = "_ZN10BufferBlob6createEPKcj";
     public static final String BYTECODES_JAVA_CODE = "_ZN9Bytecodes10_java_codeE";
     public static final String BYTECODES_LENGTHS = "_ZN9Bytecodes8_lengthsE";
@@ -429,6 +476,7 @@ public final class Description {
     public static final String N_METHOD_STATE_LOCK = "NMethodState_lock";
     public static final String OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK =
         "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
+    public static final String OOP_DESC_OBJ_FIELD_ACQUIRE = "_ZNK7oopDesc17obj_field_acquireEi";
     public static final String OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA =
         "_ZN11OptoRuntime20_slow_arraycopy_JavaE";
     public static final String OS_CREATE_THREAD = "_ZN2os13create_threadEP6ThreadNS_10ThreadTypeEm";
@@ -464,6 +512,8 @@ public final class Description {
         "_ZN13SharedRuntime33_polling_page_return_handler_blobE";
     public static final String SHARED_RUNTIME_WIDE_SAFEPOINT_HANDLER_BLOB =
         "_ZN13SharedRuntime44_polling_page_vectors_safepoint_handler_blobE";
+    public static final String STACK_WATERMARK_SET_START_PROCESSING =
+        "_ZN17StackWatermarkSet16start_processingEP10JavaThread18StackWatermarkKind";
     public static final String STRING_AS_SYMBOL_OR_NULL =
         "_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc";
     public static final String STRING_TABLE_LOOKUP_CHARS = "_ZN11StringTable6lookupEPKti";
@@ -517,6 +567,9 @@ public final class Description {
     public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
     public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
     public static final String VM_VERSION_FEATURES_NAMES = "_ZN10VM_Version15_features_namesE";
+    public static final String Z_COLLECTED_HEAP_REGISTER_NMETHOD =
+        "_ZN14ZCollectedHeap16register_nmethodEP7nmethod";
+    public static final String Z_GENERATION_OLD = "_ZN11ZGeneration4_oldE";
 
     private Unexported() {}
   }

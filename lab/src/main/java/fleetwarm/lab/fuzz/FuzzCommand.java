@@ -67,6 +67,13 @@ public final class FuzzCommand implements Callable<Integer> {
   @Option(names = "--jdk25", description = "With --java: the JDK, if not an installed one.")
   @Nullable Path jdk25;
 
+  @Option(
+      names = "--collectors",
+      split = ",",
+      defaultValue = "G1,Serial,Parallel",
+      description = "With --java: those that batches take in turn. There is also Z.")
+  List<String> collectors = List.of();
+
   public static void main(String[] arguments) {
     Commands.runAndExit(new FuzzCommand(), arguments);
   }
@@ -118,7 +125,7 @@ public final class FuzzCommand implements Callable<Integer> {
     }
     return jdk == null
         ? new Findings(Differential.check(seed), List.of())
-        : Batch.check(jdk, seed / Math.max(1, batch), seed, seeds, inherit);
+        : Batch.check(jdk, collectors, seed / Math.max(1, batch), seed, seeds, inherit);
   }
 
   private Findings await(Future<Findings> result, long seed) throws InterruptedException {

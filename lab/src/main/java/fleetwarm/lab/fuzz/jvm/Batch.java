@@ -60,10 +60,15 @@ public final class Batch {
    *     command to run between the two
    */
   public static Findings check(
-      Jdk jdk, long number, long first, int seeds, @Nullable String between)
+      Jdk jdk,
+      List<String> collectors,
+      long number,
+      long first,
+      int seeds,
+      @Nullable String between)
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("fleetwarm-fuzz-" + first + "-");
-    Batch batch = new Batch(jdk, Setup.ofBatch(number), folder);
+    Batch batch = new Batch(jdk, Setup.ofBatch(collectors, number), folder);
     List<Tenant> tenants = new ArrayList<>();
     LongStream.range(first, first + seeds).forEach(seed -> tenants.addAll(Tenant.of(seed)));
     new Inputs(folder, tenants).write();

@@ -14,11 +14,9 @@ import java.util.List;
  * @param ownLoader whether the builds are in a loader that an instance never asks for a class
  */
 record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean ownLoader) {
-  private static final List<String> COLLECTORS = List.of("G1", "Serial", "Parallel");
-
-  static Setup ofBatch(long number) {
+  static Setup ofBatch(List<String> collectors, long number) {
     return new Setup(
-        COLLECTORS.get(Math.floorMod(number, COLLECTORS.size())),
+        collectors.get(Math.floorMod(number, collectors.size())),
         (number & 1) != 0,
         (number & 2) == 0,
         (number & 4) != 0);
@@ -60,6 +58,15 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
                 "-XX:CompileCommand=dontinline," + Pace.class.getName() + "::" + Pace.HERALD,
                 "-XX:CompileCommand=dontinline," + Jolts.class.getName() + "::" + Jolts.JOLT));
     arguments.addAll(role.flags());
+    if (collector.equals("Z")) {
+      // ZGC verifies by flags of its own, and collects all the time only if it is told to.
+      arguments.addAll(
+          List.of(
+              "-Dfleetwarm.zgc=true",
+              "-XX:+ZVerifyRoots",
+              "-XX:+ZVerifyObjects",
+              "-XX:ZCollectionIntervalMinor=0.1"));
+    }
     arguments.addAll(
         List.of(
             "-cp",
