@@ -59,13 +59,10 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
                 "-XX:CompileCommand=dontinline," + Jolts.class.getName() + "::" + Jolts.JOLT));
     arguments.addAll(role.flags());
     if (collector.equals("Z")) {
-      // ZGC verifies by flags of its own, and collects all the time only if it is told to.
-      arguments.addAll(
-          List.of(
-              "-Dfleetwarm.zgc=true",
-              "-XX:+ZVerifyRoots",
-              "-XX:+ZVerifyObjects",
-              "-XX:ZCollectionIntervalMinor=0.1"));
+      arguments.add("-Dfleetwarm.zgc=true");
+      if (arguments.contains("-XX:+VerifyAfterGC")) {
+        arguments.addAll(List.of("-XX:+ZVerifyRoots", "-XX:+ZVerifyObjects"));
+      }
     }
     arguments.addAll(
         List.of(
