@@ -6,6 +6,7 @@ import fleetwarm.hotspot.code.Dependency;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.install.OwnCode;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Jdk;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Claims what C2 relies on beyond parsed instructions: classes, intrinsics and dependencies. */
 final class Bets {
   /** The one on the method that a call selects, whose third argument is the class that it names. */
-  private static final int SELECTED_METHOD = 5;
+  private static final int SELECTED_METHOD = Unpublished.DEPENDENCY_ON_SELECTED_METHOD;
 
   private final Compilation compilation;
   private final Naming naming;

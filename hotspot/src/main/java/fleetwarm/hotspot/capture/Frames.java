@@ -3,6 +3,7 @@ package fleetwarm.hotspot.capture;
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.claims.DoubledStacks;
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.BitSet;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frames {
   /** What each of the interpreter's frames has beside its locals, operands and monitors. */
-  private static final int FIXED_WORDS = 11;
+  private static final int FIXED_WORDS = Unpublished.INTERPRETER_FRAME_WORDS;
 
   private Frames() {}
 

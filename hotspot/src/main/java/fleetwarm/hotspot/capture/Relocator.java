@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts a hole for each address and object in a compiled method, by HotSpot's relocations. */
 final class Relocator {
-  private static final int HANDLER_BYTES = 12;
+  private static final int HANDLER_BYTES = Unpublished.CODE_HANDLER_BYTES;
 
   /** C2 calls this for a copy that it has not checked. It throws as if from the copy's caller. */
   private static final long SLOW_COPY = Libjvm.symbol(Unexported.OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA);

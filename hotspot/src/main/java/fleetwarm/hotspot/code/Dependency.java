@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.code;
 
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.vm.Unsigned5;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,8 @@ public record Dependency(int kind, List<Integer> arguments) {
   /** How many each kind has. */
   private static final int[] ARGUMENTS = {0, 1, 1, 2, 2, 4, 2, 1, 2};
 
-  private static final int KIND_BITS = 0xF;
-  private static final int LEAVES_OUT_CONTEXT = 0x10;
+  private static final int KIND_BITS = Unpublished.DEPENDENCY_KIND_BITS;
+  private static final int LEAVES_OUT_CONTEXT = Unpublished.DEPENDENCY_LEAVES_OUT_CONTEXT;
 
   /** They stand at the start of {@link Image#SCOPES}. */
   public static List<Dependency> readAll(byte[] bytes, int start) {

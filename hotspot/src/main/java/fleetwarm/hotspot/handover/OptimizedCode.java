@@ -18,7 +18,7 @@ final class OptimizedCode {
   private static final int MOST_METHODS = 512;
 
   /** More than a {@code DeoptimizationScope} takes. */
-  private static final int SCOPE_BYTES = 64;
+  private static final int SCOPE_BYTES = Unpublished.DEOPTIMIZATION_SCOPE_BYTES;
 
   /** Our {@code NMethodClosure} has these behind the address of its one function. */
   private static final int WANTED = 8;

@@ -38,7 +38,7 @@ final class Reliances {
   static final long NAME = Raw.allocate("nmethod");
 
   /** More than a {@code DeoptimizationScope} takes. */
-  private static final int SCOPE_BYTES = 64;
+  private static final int SCOPE_BYTES = Unpublished.DEOPTIMIZATION_SCOPE_BYTES;
 
   /** Our {@code NMethodClosure} has these behind the address of its one function. */
   private static final int VISITOR_RELIANCE = 8;

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.packaging;
 
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -21,7 +22,7 @@ public final class HeapLibrary {
   private static final long ADDED_BYTES = 8 << 20;
 
   /** The place of {@code create_heap} among the virtual functions of {@code GCArguments}. */
-  private static final int CREATE_HEAP = 6 * Long.BYTES;
+  private static final int CREATE_HEAP = Unpublished.VIRTUAL_CREATE_HEAP;
 
   /** More than that class has. */
   private static final int VIRTUAL_FUNCTIONS = 16;

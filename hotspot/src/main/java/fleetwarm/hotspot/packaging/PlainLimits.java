@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.packaging;
 
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -13,16 +14,18 @@ import fleetwarm.hotspot.packaging.JvmSymbols.Needed;
  */
 final class PlainLimits {
   // The fields of HotSpot's MemoryUsage.
-  private static final int USED = 8;
-  private static final int COMMITTED = 16;
-  private static final int LIMIT = 24;
+  private static final int USED = Unpublished.USAGE_USED;
+  private static final int COMMITTED = Unpublished.USAGE_COMMITTED;
+  private static final int LIMIT = Unpublished.USAGE_LIMIT;
 
   // The places of the virtual functions that give one.
-  private static final int POOL_USAGE = 32;
-  private static final int HEAP_USAGE = 224;
+  private static final int POOL_USAGE = Unpublished.VIRTUAL_POOL_USAGE;
+  private static final int HEAP_USAGE = Unpublished.VIRTUAL_HEAP_USAGE;
 
   /** Where a {@code MemoryPool} has its limit: as made, at its peak, and after a collection. */
-  private static final int[] POOL_LIMITS = {32, 96 + LIMIT, 128 + LIMIT};
+  private static final int[] POOL_LIMITS = {
+    Unpublished.POOL_LIMIT, Unpublished.POOL_PEAK + LIMIT, Unpublished.POOL_AFTER_COLLECTION + LIMIT
+  };
 
   private final SharedObject library;
   private final JvmSymbols symbols;

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.packaging;
 
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -14,7 +15,7 @@ import fleetwarm.hotspot.packaging.JvmSymbols.Needed;
  */
 final class WideStacks {
   /** Of HotSpot's {@code os::ThreadType}. */
-  private static final int JAVA_THREAD = 2;
+  private static final int JAVA_THREAD = Unpublished.THREAD_OF_JAVA;
 
   /** The system might refuse twice as much as a larger one. The launcher has the same limit. */
   private static final long LARGEST_DOUBLED = 256 << 20;

@@ -31,7 +31,7 @@ public final class Receivers {
   private static final int BYTES = ROWS + ROW * (int) VmFlags.get("TypeProfileWidth");
 
   /** C2's handle on a record has its address here. */
-  private static final int RECORD = 8;
+  private static final int RECORD = Unpublished.PROFILE_VIEW_RECORD;
 
   /** A receiver is rare below one in 2 to the power of this, unless there are only two. */
   private static final int RARE_BITS = 4;

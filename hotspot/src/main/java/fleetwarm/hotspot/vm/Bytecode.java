@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -24,7 +25,7 @@ public final class Bytecode {
   public static final int INVOKEINTERFACE = 185;
   public static final int INVOKEDYNAMIC = 186;
   public static final int NEW = 187;
-  static final int INVOKEHANDLE = 233;
+  static final int INVOKEHANDLE = Unpublished.OPCODE_INVOKEHANDLE;
   private static final int LDC_W = 19;
   private static final int IDIV = 108;
   private static final int IREM = 112;
@@ -36,7 +37,7 @@ public final class Bytecode {
   private static final int INSTANCEOF = 193;
   private static final int WIDE = 196;
   private static final int MULTIANEWARRAY = 197;
-  private static final int VM_OPCODES = 239;
+  private static final int VM_OPCODES = Unpublished.OPCODES;
 
   /** For each opcode of the VM, as four bytes, the one that a class file has in its place. */
   private static final byte[] OPCODES =

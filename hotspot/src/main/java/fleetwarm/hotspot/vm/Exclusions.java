@@ -26,7 +26,7 @@ public final class Exclusions {
   private static final long FORBIDS_INLINING = forbidsInlining();
 
   /** HotSpot's {@code InlineMatcher::dont_inline}. */
-  private static final int NEVER_INLINE = 1;
+  private static final int NEVER_INLINE = Unpublished.MATCHER_NEVER_INLINES;
 
   private Exclusions() {}
 

@@ -16,7 +16,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 /** Stops a thread for good, as a debugger would. One in native code stops when it comes back. */
 public final class Suspension {
   /** More than a {@code ThreadsListHandle} takes. */
-  public static final int LIST_BYTES = 128;
+  public static final int LIST_BYTES = Unpublished.HANDLE_OF_LIST_BYTES;
 
   /** {@code mov eax, [rsi + OFFSET]}, but for the offset. */
   private static final int LOAD_FIELD = 0x868B;

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
@@ -18,15 +19,15 @@ public final class VmFlags {
   private static final long TYPE = VmTables.offset("JVMFlag::_type");
 
   /** The types, as the VM numbers them: bool, int, uint, four of 64 bits, double, two of text. */
-  private static final int BOOL = 0;
+  private static final int BOOL = Unpublished.FLAG_IS_BOOL;
 
-  private static final int UINT = 2;
-  private static final int DOUBLE = 7;
+  private static final int UINT = Unpublished.FLAG_IS_UINT;
+  private static final int DOUBLE = Unpublished.FLAG_IS_DOUBLE;
 
-  private static final int ORIGIN_MASK = 0xF;
+  private static final int ORIGIN_MASK = Unpublished.FLAG_ORIGIN;
   private static final int DEFAULT = 0;
-  private static final int ERGONOMIC = 5;
-  private static final int WAS_GIVEN = 1 << 17;
+  private static final int ERGONOMIC = Unpublished.FLAG_IS_ERGONOMIC;
+  private static final int WAS_GIVEN = Unpublished.FLAG_WAS_GIVEN;
 
   private static final int[] HEADS = heads();
 

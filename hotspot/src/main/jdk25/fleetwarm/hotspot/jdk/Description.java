@@ -108,6 +108,38 @@ public final class Description {
     public static final int DEPENDENCY_STREAM_KIND = 0x20;
     public static final int DEPENDENCY_ON_CALL_SITE = 8;
 
+    public static final int DEPENDENCY_ON_SELECTED_METHOD = 5;
+    public static final int DEPENDENCY_KIND_BITS = 0xF;
+    public static final int DEPENDENCY_LEAVES_OUT_CONTEXT = 0x10;
+
+    public static final int DEOPTIMIZATION_SCOPE_BYTES = 64;
+    public static final int INTERPRETER_FRAME_WORDS = 11;
+    public static final int CODE_HANDLER_BYTES = 12;
+    public static final int OPCODE_INVOKEHANDLE = 233;
+    public static final int OPCODES = 239;
+    public static final int MATCHER_NEVER_INLINES = 1;
+    public static final int HANDLE_OF_LIST_BYTES = 128;
+    public static final int PROFILE_VIEW_RECORD = 8;
+
+    public static final int FLAG_IS_BOOL = 0;
+    public static final int FLAG_IS_UINT = 2;
+    public static final int FLAG_IS_DOUBLE = 7;
+    public static final int FLAG_ORIGIN = 0xF;
+    public static final int FLAG_IS_ERGONOMIC = 5;
+    public static final int FLAG_WAS_GIVEN = 0x20000;
+
+    // For heap.so.
+    public static final int THREAD_OF_JAVA = 2;
+    public static final int VIRTUAL_CREATE_HEAP = 48;
+    public static final int VIRTUAL_POOL_USAGE = 32;
+    public static final int VIRTUAL_HEAP_USAGE = 224;
+    public static final int USAGE_USED = 8;
+    public static final int USAGE_COMMITTED = 16;
+    public static final int USAGE_LIMIT = 24;
+    public static final int POOL_LIMIT = 32;
+    public static final int POOL_PEAK = 96;
+    public static final int POOL_AFTER_COLLECTION = 128;
+
     public static final int QUEUE_FIRST = 8;
     public static final int QUEUE_SIZE = 0x20;
     public static final int COMPILER_THREAD_ENV = 0x8B0;
@@ -252,6 +284,8 @@ public final class Description {
         "nmethod::_nul_chk_table_offset", 0xC0,
         "nmethod::_state", 0xDB,
         "CompileTask::_osr_bci", 0x18,
+        "CompilerThread::_env", Unpublished.COMPILER_THREAD_ENV,
+        "ciEnv::_task", Unpublished.ENV_TASK,
         "JavaThread", Unpublished.THREAD_BYTES,
         "nmethod", 0xE0,
         "InstanceKlass", 0x1D8,
