@@ -39,8 +39,7 @@ public final class Seeder {
   private final Instance seeder;
 
   /** A bare version, so that a next release without a name is of the same service. */
-  private final List<String> name =
-      List.of("--name", UUID.randomUUID().toString().substring(0, 8));
+  private final List<String> name = List.of("--name", UUID.randomUUID().toString().substring(0, 8));
 
   /** Starts it. */
   public Seeder(Jvm jvm, Checked work, Cache cache, List<String> options) throws IOException {
