@@ -18,6 +18,8 @@ for collector in G1 Serial Parallel; do
 
   # Here the JVM works out the limit by itself.
   set -- "$@" -XX:MaxRAM=96m -XX:-UseGCOverheadLimit -XX:-UseAdaptiveSizePolicy
+  # This one grows a full young generation only if a few kilobytes of survivors happen to fit, so it starts whole.
+  [ $collector != Serial ] || set -- "$@" -XX:InitialRAMPercentage=100
   plain "$@" Brim 1000000
   instance - "$@" Brim "$(head -1 expected)"
   compare "the kilobytes that it holds with $*"
