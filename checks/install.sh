@@ -1,6 +1,8 @@
 # shellcheck shell=sh
-# Installs the programs that the checks need, and exports JAVA25_HOME, OTHER_JDK, OTHER_JDKS and KUBERNETES_BIN.
+# Installs the programs that the checks need, and exports JAVA25_HOME, OTHER_JDK, OTHER_JDKS, KUBERNETES_BIN and PROMTOOL.
 
+sudo=
+[ "$(id -u)" = 0 ] || sudo=sudo
 missing=
 for tool in shellcheck shfmt black flake8 mypy curl git python3 gcc gdb openssl busybox clang-format musl-gcc:musl-tools mvn:maven ip:iproute2 \
   qemu-x86_64:qemu-user systemd-analyze:systemd; do
@@ -10,8 +12,6 @@ done
 [ -e /usr/include/stdio.h ] || missing="$missing libc6-dev"
 if [ -n "$missing" ]; then
   echo "check: installing Debian's$missing" >&2
-  sudo=
-  [ "$(id -u)" = 0 ] || sudo=sudo
   $sudo apt-get update -qq
   # shellcheck disable=SC2086
   $sudo apt-get install -y -qq $missing
@@ -51,3 +51,14 @@ if [ -z "${KUBERNETES_BIN-}" ]; then
   KUBERNETES_BIN=$cache/kubernetes-1.34.3/bin
 fi
 export OTHER_JDK OTHER_JDKS KUBERNETES_BIN
+
+# Debian's package is only unpacked, as installing it would start a server.
+if [ -z "${PROMTOOL-}" ]; then
+  PROMTOOL=$cache/prometheus/usr/bin/promtool
+  [ -x "$PROMTOOL" ] || (
+    mkdir -p "$cache/prometheus" && cd "$cache/prometheus" || exit
+    apt-get download -qq prometheus || { $sudo apt-get update -qq && apt-get download -qq prometheus; }
+    dpkg-deb --extract prometheus_*.deb .
+  )
+fi
+export PROMTOOL

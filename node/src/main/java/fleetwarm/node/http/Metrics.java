@@ -98,6 +98,14 @@ final class Metrics {
     setRoom(now);
     setNotes(status.builds());
     setServices(status.builds());
+    FleetGauge.set(
+        gauge(
+            "instances",
+            "Instances that follow at this node: warm, or why not.",
+            "service",
+            "state"),
+        now.followers(),
+        status.builds());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(out, registry.scrape());
@@ -110,6 +118,8 @@ final class Metrics {
   private void setStatus(NodeStatus status) {
     List<NodeStatus.Build> builds = status.builds();
     gauge("ready", "1 once the node has caught up.").set(status.ready() ? 1 : 0);
+    gauge("members", "The cluster's members, as this node knows them.")
+        .set(status.member().clusterSize());
     gauge("builds", "Builds that have entries.")
         .set((double) builds.stream().filter(build -> build.entries() > 0).count());
     gauge("entries", "Entries stored.")

@@ -1,5 +1,8 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.protocol.Census;
+import java.util.List;
+
 /**
  * What the metrics show beside a node's status.
  *
@@ -10,4 +13,5 @@ public record Gauges(
     long packFileBytes,
     long freeBytes,
     long diskQuotaBytes,
-    Fullness fullness) {}
+    Fullness fullness,
+    List<Census.Group> followers) {}

@@ -349,6 +349,7 @@ public final class Service {
         room.spool.bytes(),
         room.spool.freeBytes(),
         room.quotas.diskBytes(),
-        fullness(Scope.ALL));
+        fullness(Scope.ALL),
+        attendance.groups(shop.nowMs()));
   }
 }

@@ -1,0 +1,105 @@
+"""Has promtool run deploy/monitoring on what a real node and a real instance offer."""
+
+import json
+import os
+import re
+import sys
+from pathlib import Path
+
+from fleet import Fleet, broken, until
+
+f = Fleet(sys.argv[1], nodes=1, beside_agent=False)
+r = f.rig
+monitoring = Path(r.launcher).parent / "deploy/monitoring"
+rules = (monitoring / "alerts.yaml").read_text()
+panels = {
+    p["title"]: p["targets"][0]["expr"] for p in json.loads((monitoring / "dashboard.json").read_text())["panels"]
+}
+WARM = 'fleetwarm_node_instances{service="mart",state="warm"} 1'
+
+
+def scrape(i, *awaited):
+    def with_all():
+        text = r.get(i, "/metrics")[1]
+        return all(sample in text for sample in awaited) and text
+
+    return until(with_all, 120) or broken(f"never: {awaited}")
+
+
+def series(text, job, first_hour):
+    """The same values each minute, for three hours."""
+    return [
+        {
+            "series": f'{name}{{job="{job}",instance="{job}",{labels}}}',
+            "values": f"_x{60 * first_hour + 1} {float(value):f}+0x180",
+        }
+        for name, labels, value in re.findall(r"^(\w+)(?:\{(.*)\})? (\S+)$", text, re.M)
+    ]
+
+
+def gives(query, samples):
+    for variable, value in ("$service", ".*"), ("$__range", "2h"), ("$saved_seconds", "18"):
+        query = query.replace(variable, value)
+    return {"expr": query, "eval_time": "150m", "exp_samples": [{"labels": k, "value": v} for k, v in samples.items()]}
+
+
+def fires(*alerts):
+    return gives(
+        'count by (alertname) (ALERTS{alertstate="firing"})', {f'{{alertname="Fleetwarm{a}"}}': 1 for a in alerts}
+    )
+
+
+def check(what, inputs, *queries):
+    tests = [{"interval": "1m", "input_series": inputs, "promql_expr_test": queries}]
+    Path(r.work, "test.json").write_text(json.dumps({"rule_files": [str(monitoring / "alerts.yaml")], "tests": tests}))
+    code, said = r.run("test", "rules", "test.json", launcher=os.environ["PROMTOOL"])
+    f.expect(what, code == 0, said)
+
+
+def changed(text, **values):
+    for name, value in values.items():
+        text, count = re.subn(rf"^(fleetwarm_\w+_{name}(\{{.*\}})?) .*", rf"\1 {value}", text, count=1, flags=re.M)
+        f.expect(f"there is a metric {name}", count)
+    return text
+
+
+r.up()
+host, port = r.addresses[0].split(":")
+r.addresses.append(f"{host}:{int(port) + 1}")
+f.send("buy")
+f.start("seeder", "--auto-seed", "--name", "mart-1.2.0")
+f.is_done("seeder") or broken("nothing was seeded")
+f.stop("seeder")
+f.starts_warm("warm", "buy", "--metrics", r.addresses[1]) or broken("the instance is cold")
+node = scrape(0, WARM, "\nfleetwarm_node_ready 1")
+instance = scrape(1, "fleetwarm_instance_warm 1", "fleetwarm_instance_cache_reachable 1")
+node = re.sub(r'^fleetwarm_node_instances\{(?!.*"warm").*', "", node, flags=re.M)  # The seeder may linger.
+
+check(
+    "a healthy fleet shows as warm, with no alert",
+    series(node, "node", 0) + series(instance, "mart", 1),
+    fires(),
+    gives(panels.pop("Share of warm starts"), {'{job="mart"}': 1}),
+    gives(panels.pop("Compile time saved, estimated"), {'{job="mart"}': 18}),
+    gives(panels.pop("Ready nodes"), {"{}": 1}),
+)
+node = changed(node, members=4, full=1, stored_bytes=9, disk_quota_bytes=10)
+node += WARM.replace('warm"} 1', 'no entries"} 3') + '\nfleetwarm_node_peer_lag_seconds{peer="b:1"} 99\n'
+check(
+    "a troubled one shows why",
+    series(node, "node", 0) + series(changed(instance, cache_reachable=0), "mart", 0),
+    fires(
+        "ServiceIsCold",
+        "InstancesMissTheCache",
+        "MemberIsAway",
+        "ChangeIsUnfinished",
+        "CacheIsFull",
+        "CacheIsFillingUp",
+    ),
+    gives(panels.pop("Share of instances that are warm"), {'{service="mart"}': 0.25}),
+    gives(panels.pop("Why the others are cold"), {'{service="mart",state="no entries"}': 3}),
+    gives(panels.pop("Quota used"), {'{instance="node",job="node"}': 0.9}),
+)
+check("so does a dead cache", series("fleetwarm_node_ready 0", "node", 0), fires("CacheIsDown", "NodeIsNotReady"))
+f.expect("those were all panels and alerts", not panels and rules.count("alert:") == 8, list(panels))
+f.finish()
