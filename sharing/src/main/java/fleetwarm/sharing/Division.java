@@ -1,6 +1,7 @@
 package fleetwarm.sharing;
 
 import java.util.BitSet;
+import java.util.Random;
 
 /**
  * Lets the seeders of a build divide their work, so that one too many costs the cache and its
@@ -17,7 +18,9 @@ public final class Division {
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int LAST_PLACE = (Integer.MAX_VALUE >> TAG_BITS) - 1;
   private static final int HASH_BITS = 20;
+  private static final int SPREAD = 1024;
 
+  private final Random random = new Random();
   private final boolean divides;
   private final int tag;
   private final BitSet ofAnyCohort = new BitSet();
@@ -47,6 +50,14 @@ public final class Division {
   public synchronized boolean isWanted(String routine, boolean isLukewarm) {
     return published < ALWAYS_PUBLISHED
         || !(isLukewarm ? ofAnyCohort : ofThisCohort).get(hash(routine));
+  }
+
+  /**
+   * Which of so many methods in a queue to take next, from 0. Seeders that all took the first would
+   * each compile what the others are compiling.
+   */
+  public synchronized int next(int queued) {
+    return ofAnyCohort.isEmpty() ? 0 : random.nextInt(Math.min(queued, SPREAD));
   }
 
   /** Counts one of this seeder's own entries. */

@@ -2,6 +2,7 @@ package fleetwarm.sharing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DivisionTest {
@@ -14,6 +15,16 @@ class DivisionTest {
       division.countPublished();
     }
     return division;
+  }
+
+  @Test
+  void next_onceAnotherHasPublished_spreadsOverTheQueue() {
+    Division divided = new Division("", /* divides= */ true);
+    assertThat(IntStream.generate(() -> divided.next(3)).limit(1000)).containsOnly(0);
+
+    divided.saw("r", 1);
+
+    assertThat(IntStream.generate(() -> divided.next(3)).limit(1000)).containsOnly(0, 1, 2);
   }
 
   @Test

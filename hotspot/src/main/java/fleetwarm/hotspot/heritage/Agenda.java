@@ -22,6 +22,9 @@ final class Agenda {
   /** Seeders each go through so many in an order of their own, so as to compile different ones. */
   private static final int BAND = 64;
 
+  private static final long QUIET_NS = 10_000_000_000L;
+  private static final long BUSY_CPU_NS = 2_000_000_000L;
+
   private final Probate probate;
   private final Division division;
   private final int salt = new Random().nextInt(BAND);
@@ -30,6 +33,9 @@ final class Agenda {
   private final BitSet due = new BitSet();
   private final BitSet deferred = new BitSet();
   private final LongMap<Boolean> asked = new LongMap<>();
+  private int ripeAtQuiet = -1;
+  private long quietSinceNs = System.nanoTime();
+  private long cpuAtQuietNs;
 
   Agenda(Probate probate, Division division) {
     this.probate = probate;
@@ -102,8 +108,21 @@ final class Agenda {
     return !due.isEmpty() || !deferred.isEmpty();
   }
 
-  /** Whether it has asked for all but a few. */
-  boolean isThrough() {
-    return !hasMore() && hot > 0 && ripe.cardinality() >= hot - hot / STRAGGLERS;
+  /**
+   * Whether it has asked for all but a few; or for most, and the service has long been busy without
+   * the others. Call it often.
+   */
+  boolean isThrough(long nowNs, long cpuNs) {
+    int count = ripe.cardinality();
+    boolean isStuck = nowNs - quietSinceNs >= QUIET_NS && cpuNs - cpuAtQuietNs >= BUSY_CPU_NS;
+    if (hasMore()
+        || count > ripeAtQuiet
+        || Steering.backlog() > 0
+        || nowNs - quietSinceNs >= QUIET_NS) {
+      ripeAtQuiet = count;
+      quietSinceNs = nowNs;
+      cpuAtQuietNs = cpuNs;
+    }
+    return !hasMore() && hot > 0 && count >= hot - hot / (isStuck ? 2 : STRAGGLERS);
   }
 }

@@ -1,21 +1,19 @@
 package fleetwarm.hotspot.heritage;
 
 import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
-import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.record.VmProfile;
+import fleetwarm.hotspot.vm.VmFlags;
 
 /** The hooks by which C2 decides as it did in the last release, though it starts much sooner. */
 final class Foresight {
-  /** Only a compiler in C2's place would use this field of a profile. */
-  private static final long CODE_BYTES = VmTables.offset("MethodData::_jvmci_ir_size");
-
   /** A fifth of the JVM's usual thresholds for C2, as in its own rule. */
   private static final int CALLS = 1_000;
 
@@ -31,14 +29,6 @@ final class Foresight {
     long size = sizing(Detours.callee(Hook.COMPILED_SIZE));
     detours.redirect(Hook.COMPILED_SIZE, size);
     detours.redirect(Hook.COMPILED_AT_ALL, askingForAny(size));
-  }
-
-  /**
-   * C2 inlines no method whose code is large. Until this one has code, it takes that to be of this
-   * size. Otherwise callers that come first would grow far larger than they were.
-   */
-  static void expectCode(VmProfile profile, int bytes) {
-    Raw.UNSAFE.putInt(profile.address + CODE_BYTES, bytes);
   }
 
   /** C2 would trust no profile while its thresholds are raised to hold it. */
@@ -69,16 +59,32 @@ final class Foresight {
     return p.finish();
   }
 
+  /**
+   * C2 inlines no method whose code is large. Until one has code, that of the last release counts,
+   * or callers that come first would grow far larger than they were.
+   */
   private static long sizing(long original) {
     Procedure p = new Procedure();
+    Label usual = p.label();
     Label known = p.label();
+    Word callee = p.load(p.argument(0), Unpublished.CI_SUBJECT);
+    p.jumpIfZero(Marks.of(p, compiledMethod(p), Marks.FRUGAL), usual);
+    Word body = p.load(callee, VmTables.offset("Method::_constMethod"));
+    Word bytecodes = p.load(body, VmTables.offset("ConstMethod::_code_size"), 2);
+    p.jumpIf(Word.of(VmFlags.get("MaxInlineSize")), Test.NOT_BELOW, bytecodes, usual);
+    p.give(Word.of(Marks.CODE_BYTES));
+    p.mark(usual);
     Word bytes = p.low(p.call(original, p.argument(0)), 4);
     p.jumpUnlessZero(bytes, known);
-    Word profile = p.load(p.load(p.argument(0), Unpublished.CI_SUBJECT), VmProfile.OF_METHOD);
-    p.jumpIfZero(profile, known);
-    p.set(bytes, p.load(profile, CODE_BYTES, 4));
+    p.set(bytes, Marks.of(p, callee, Marks.CODE_BYTES));
     p.mark(known);
     p.give(bytes);
     return p.finish();
+  }
+
+  private static Word compiledMethod(Procedure p) {
+    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    Word task = p.load(p.load(thread, Unpublished.COMPILER_THREAD_ENV), Unpublished.ENV_TASK);
+    return p.load(task, VmTables.offset("CompileTask::_method"));
   }
 }

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.heritage;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
@@ -32,6 +33,8 @@ public final class Heir {
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
   private @Nullable Probate probate;
   private @Nullable Agenda agenda;
+  private @Nullable Respite respite;
+  private boolean hasHooks;
   private boolean hasWaited;
   private boolean wasOver;
   private long nextLookNs = System.nanoTime();
@@ -71,6 +74,26 @@ public final class Heir {
       probate = null;
       agenda = null;
     }
+    if (respite != null && !hasMoreForC2()) {
+      respite.end();
+    }
+  }
+
+  /**
+   * Has a sweep's compile of a method inline little, which takes a third of the time. All that the
+   * last release spent its time in has code by then, so this is needed only during a start.
+   */
+  public void expectLukewarm(VmMethod method) {
+    if (probate != null && probate.numberOf(method) == null) {
+      markFrugal(method, Marks.FRUGAL);
+    }
+  }
+
+  /** Hears of each entry. If its method is compiled again, then because it is hot. */
+  public void hear(VmMethod method) {
+    if (hasHooks) {
+      markFrugal(method, 0);
+    }
   }
 
   /** Whether the service is large enough for its profiles to be worth leaving. */
@@ -89,7 +112,7 @@ public final class Heir {
 
   /** Whether the wait has nothing more to gain. */
   public boolean isThrough() {
-    return agenda != null && !wasOver && agenda.isThrough();
+    return agenda != null && !wasOver && agenda.isThrough(System.nanoTime(), CpuTime.ofProcessNs());
   }
 
   public boolean hasAskedFor(VmMethod method) {
@@ -121,10 +144,12 @@ public final class Heir {
   private void accept(Estate.Profiles profiles) {
     Heritage heritage = new Heritage(profiles.chunk().bytes());
     Foresight.install();
+    hasHooks = true;
     boolean takesCounts = !profiles.isOfOtherTraffic() && !heritage.age.isOver(nowS());
     probate = new Probate(heritage, takesCounts);
     agenda = new Agenda(probate, division);
     if (takesCounts) {
+      respite = new Respite();
       age = new Heritage.Age(heritage.age.countedAtS(), heritage.age.releases() + 1);
     }
   }
@@ -150,6 +175,13 @@ public final class Heir {
     if (wasOver && nowNs - endNs >= 0) {
       this.probate = null;
       this.agenda = null;
+    }
+  }
+
+  private static void markFrugal(VmMethod method, int mark) {
+    VmProfile profile = VmProfile.of(method);
+    if (profile != null) {
+      Marks.set(profile, Marks.FRUGAL, mark);
     }
   }
 

@@ -126,7 +126,7 @@ final class Probate {
       if (number < heritage.hot || anew.get(number)) {
         numbers.put(method.address, number);
       }
-      Foresight.expectCode(profile, bequest.codeBytes());
+      Marks.set(profile, Marks.CODE_BYTES, bequest.codeBytes());
     }
     long calls = MethodState.callsOf(method);
     if (!takesCounts || anew.get(number)) {
@@ -138,6 +138,7 @@ final class Probate {
       ready.set(number);
       grafted.set(number);
       graft.apply();
+      Marks.set(profile, Marks.GRAFTED, Marks.GRAFTED);
       inherited++;
       boolean isOfTheJdk = holder.mirror().getClassLoader() == null;
       addedWork += isOfTheJdk ? 0 : (long) bequest.calls() + bequest.turns();

@@ -11,8 +11,11 @@ final class Pace {
   /** The longest pause, in times that the batch before it took. */
   private static final int WHEN_BUSY = 30;
 
-  /** Shares of the cores. A service that gets only the second may have neighbours on them. */
-  private static final double CALM = 0.3;
+  /**
+   * Shares of the cores. Below the first, the service gets all that it needs beside C2. A service
+   * that gets only the second may have neighbours on them.
+   */
+  private static final double CALM = 0.45;
 
   private static final double BUSY = 0.6;
 

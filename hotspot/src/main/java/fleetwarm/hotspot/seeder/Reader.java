@@ -270,6 +270,7 @@ final class Reader implements Runnable {
         Entry entry = session.capturer.capture(compilation);
         boolean isLukewarm = schedule.stage() == Schedule.Stage.LUKEWARM;
         withheld.add(new Finished(entry, compilation.id(), isLukewarm));
+        heir.hear(method);
         testator.hear(compilation, entry, isLukewarm);
         refusals.shared(method.toString());
       }

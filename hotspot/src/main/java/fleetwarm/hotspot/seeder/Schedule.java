@@ -151,7 +151,7 @@ final class Schedule {
     }
     if (stage == Stage.LUKEWARM && sweep.hasLukewarm()) {
       if (hurries || pace.allows(System.nanoTime(), CpuTime.ofProcessNs())) {
-        sweep.compileSomeLukewarm(vm, division, hurries ? null : profiling.heir);
+        sweep.compileSomeLukewarm(vm, division, profiling.heir, hurries);
         busyNs = System.nanoTime();
       }
     } else if (System.nanoTime() - busyNs < QUIET_NS || (!hurries && Marking.isUnderWay())) {

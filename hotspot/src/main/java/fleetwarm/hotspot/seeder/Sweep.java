@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks C2 for the methods that a seeder would otherwise never hear of: those that it compiled
@@ -35,6 +34,9 @@ final class Sweep {
   private static final long LUKEWARM = 200;
   private static final int MANY_METHODS = 200;
   private static final int BATCH = 32;
+
+  /** An heir's compiles are shorter. */
+  private static final int HEIRS_BATCH = 160;
 
   /** The VM ignores a request for a method that has just been queued for C1. */
   private static final int MOST_REQUESTS = 2;
@@ -139,14 +141,17 @@ final class Sweep {
    * passes over those that other seeders have published meanwhile, and those for which an heir
    * still waits.
    */
-  void compileSomeLukewarm(Vm vm, Division division, @Nullable Heir heir) {
-    for (int taken = 0; taken < BATCH && !lukewarm.isEmpty(); ) {
-      VmMethod method = vm.methodWith(lukewarm.removeLast());
+  void compileSomeLukewarm(Vm vm, Division division, Heir heir, boolean hurries) {
+    int batch = heir.hasHeritage() ? HEIRS_BATCH : BATCH;
+    for (int taken = 0; taken < batch && !lukewarm.isEmpty(); ) {
+      VmMethod method =
+          vm.methodWith(lukewarm.remove(lukewarm.size() - 1 - division.next(lukewarm.size())));
       if (method != null
-          && (heir == null || !heir.isTooEarlyFor(method))
+          && (hurries || !heir.isTooEarlyFor(method))
           && division.isWanted(Routine.of(method).toString(), /* isLukewarm= */ true)) {
         taken++;
         if (lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
+          heir.expectLukewarm(method);
           ask(method);
         }
       }

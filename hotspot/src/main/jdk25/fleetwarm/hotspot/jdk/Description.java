@@ -772,6 +772,9 @@ public final class Description {
         "_ZN15PhaseStringOpts15build_candidateEP18CallStaticJavaNode" + " _ZN15PhaseStringOptsC1E";
     public static final String CONSTANT_FIELD =
         "_ZN4Type24make_constant_from_fieldEP10ciInstanceib9BasicType" + " _ZNK8LoadNode5ValueE";
+    public static final String REPORT_OF_C1 =
+        "_ZN17CompilationPolicy5eventERK12methodHandleS2_ii9CompLevelP7nmethodP10JavaThread"
+            + " _ZN8Runtime116counter_overflowE";
     public static final String MATURE_PROFILE =
         "_ZNK10MethodData9is_matureEv" + " _ZN12ciMethodData9load_dataEv";
     public static final String COMPILED_SIZE =
