@@ -5,11 +5,14 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.Scope;
+import fleetwarm.protocol.SealException;
+import fleetwarm.protocol.Sealer;
 import fleetwarm.protocol.Traits;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Fetches the profiles that a service's last seeder has left, and saves this seeder's for the next.
  * Both are hints, so it gives up after a few tries. Its thread exists while there is work. Any
  * thread may call it, and nothing waits.
+ *
+ * <p>Counts tell more than code does, so they are stored sealed with the key that publishes.
  */
 public final class Estate implements Runnable, AutoCloseable {
   /**
@@ -29,7 +34,11 @@ public final class Estate implements Runnable, AutoCloseable {
    */
   public record Profiles(Chunk chunk, boolean isOfOtherTraffic) {}
 
+  /** The seal takes some of a chunk. */
+  public static final int MOST_BYTES = Limits.CHUNK_BYTES - 64;
+
   private static final int TRIES = 8;
+  private static final byte[] CONTEXT = "profiles".getBytes(StandardCharsets.UTF_8);
 
   private final Callable<CacheClient.Config> source;
   private @Nullable Network network;
@@ -60,7 +69,7 @@ public final class Estate implements Runnable, AutoCloseable {
     return taken;
   }
 
-  /** Saves at most a chunk's worth with this build, in place of any that are not saved yet. */
+  /** Saves at most {@link #MOST_BYTES} with this build, in place of any that are not saved yet. */
   public synchronized void leave(byte[] profiles) {
     wantsProfiles = false;
     unsaved = Chunk.of(profiles);
@@ -120,10 +129,13 @@ public final class Estate implements Runnable, AutoCloseable {
     try {
       Fetcher fetcher = new Fetcher(Links.shuffled(opened), 0);
       Courier courier = new Courier(config, opened, new Unheard());
-      Parcel parcel = profiles == null ? null : parcelOf(profiles, config);
+      Parcel parcel =
+          profiles == null
+              ? null
+              : parcelOf(Chunk.of(opened.sealer().seal(0, CONTEXT, profiles.bytes())), config);
       Backoff backoff = new Backoff();
       for (int tries = 0; tries < TRIES && isOpenWith(opened); tries++) {
-        nodesKeepProfiles = nodesKeepProfiles || fetch(config, fetcher);
+        nodesKeepProfiles = nodesKeepProfiles || fetch(config, fetcher, opened.sealer());
         if (nodesKeepProfiles
             && (parcel == null || courier.deliver(parcel) != Courier.Outcome.FAILED)) {
           return;
@@ -141,26 +153,27 @@ public final class Estate implements Runnable, AutoCloseable {
   }
 
   /** Tells whether a node has answered. */
-  private boolean fetch(CacheClient.Config config, Fetcher fetcher) throws InterruptedException {
+  private boolean fetch(CacheClient.Config config, Fetcher fetcher, Sealer sealer)
+      throws InterruptedException {
     String program = String.valueOf(config.traits().get(Traits.MAIN_CLASS));
     Request request =
         new Request.Inherit(config.fingerprint(), config.cohort(), program, config.name());
     try {
       Answer.Found found = fetcher.fetch(request, Answer.Found.class, Clock.after(Patience.MAX_MS));
       if (found.entries().size() == 1 && found.chunks().size() == 1) {
-        keep(found.entries().get(0), found.chunks().get(0), config);
+        byte[] profiles = sealer.open(CONTEXT, found.chunks().get(0).bytes());
+        keep(found.entries().get(0).label(), Chunk.of(profiles), config);
       }
+      return true;
+    } catch (SealException ofAKeyThatIsGone) {
       return true;
     } catch (IOException | MalformedException nobodyAnswered) {
       return false;
     }
   }
 
-  private synchronized void keep(Entry entry, Chunk chunk, CacheClient.Config config) {
-    Label label = entry.label();
-    if (wantsProfiles
-        && entry.code().equals(chunk.hash())
-        && Scope.ownerOf(label.fingerprint()).equals(Scope.ownerOf(config.fingerprint()))) {
+  private synchronized void keep(Label label, Chunk chunk, CacheClient.Config config) {
+    if (wantsProfiles) {
       boolean isOwn = label.fingerprint().equals(config.fingerprint());
       inherited = new Profiles(chunk, isOwn || !label.cohort().equals(config.cohort()));
     }

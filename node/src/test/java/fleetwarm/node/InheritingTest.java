@@ -92,7 +92,8 @@ class InheritingTest {
     String routine = Note.Kind.PROFILES.routine();
     try (CacheAdmin ofReader = new CacheAdmin(cluster.addresses(), reader, Duration.ofSeconds(1));
         CacheAdmin ofSeeder = admin(cluster.key)) {
-      assertThat(ofSeeder.fetch(seeder.fingerprint(), routine, "").entries()).hasSize(1);
+      byte[] stored = ofSeeder.fetch(seeder.fingerprint(), routine, "").chunks().get(0).bytes();
+      assertThat(new String(stored, UTF_8)).doesNotContain(noise.substring(0, 20));
       assertThatThrownBy(() -> ofReader.fetch(seeder.fingerprint(), routine, ""))
           .isInstanceOf(IOException.class);
     }

@@ -18,7 +18,6 @@ import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
-import fleetwarm.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -114,8 +113,8 @@ public final class Testator {
       }
       bytes = write(methods, map, will, heir.age());
       methods = methods.subList(0, methods.size() * 3 / 4);
-    } while (bytes.length > Limits.CHUNK_BYTES && !methods.isEmpty());
-    if (bytes.length <= Limits.CHUNK_BYTES) {
+    } while (bytes.length > Estate.MOST_BYTES && !methods.isEmpty());
+    if (bytes.length <= Estate.MOST_BYTES) {
       estate.leave(bytes);
     }
     wills++;
