@@ -15,7 +15,6 @@ import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.stock.Checked;
 import fleetwarm.lab.stock.Jvm;
 import fleetwarm.lab.support.Background;
-import fleetwarm.lab.support.LabException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,12 +40,12 @@ final class Succession {
     @Option(names = "--rate", description = "Requests a second for each of those; 0 is full load.")
     double rate;
 
-    @Option(names = "--most-seconds", description = "A seeder fails after this long.")
+    @Option(names = "--most-seconds", description = "A seeder or a run ends after this long.")
     int mostSeconds = 1200;
   }
 
   /** When nine tenths of a release's entries were saved, and when a seeder said it was done. */
-  private record Seeding(int mostlyS, int doneS, long entries, Outcome seeder) {}
+  private record Seeding(int mostlyS, String doneS, long entries, Outcome seeder) {}
 
   private static final String DONE = "has saved the code for its traffic";
   private static final double MOST_ENTRIES = 0.9;
@@ -102,7 +101,7 @@ final class Succession {
                 options.seeders * shape.cores,
                 cores -> seed(variant, seen, node.cache(), code, cores));
         System.err.printf(
-            "%s seeded in %d s; CPU %s %s%n",
+            "%s seeded in %s s; CPU %s %s%n",
             name, seeding.doneS, seeding.seeder.busyThreads(), seeding.seeder.statistics());
         var warm =
             new Entrant(
@@ -154,17 +153,15 @@ final class Succession {
       TimeUnit.NANOSECONDS.sleep(
           startNs + (bySecond.size() + 1) * 1_000_000_000L - System.nanoTime());
       bySecond.add(cache.entries() - before);
-      if (bySecond.size() > options.mostSeconds) {
-        throw new LabException("no seeder was done in time: " + seeders.get(0).messages());
-      }
-    } while (!isOver(seeders));
+    } while (!isOver(seeders) && bySecond.size() < options.mostSeconds);
+    String done = (isOver(seeders) ? "" : ">") + bySecond.size();
     List<Outcome> outcomes = new ArrayList<>();
     for (Instance seeder : seeders) {
       outcomes.add(seeder.terminate().orThrow());
     }
     long entries = Collections.max(bySecond);
     long early = bySecond.stream().takeWhile(count -> count < MOST_ENTRIES * entries).count();
-    return new Seeding((int) early + 1, bySecond.size(), entries, outcomes.get(0));
+    return new Seeding((int) early + 1, done, entries, outcomes.get(0));
   }
 
   private static boolean isOver(List<Instance> seeders) throws IOException {
