@@ -121,10 +121,7 @@ public final class Replica {
   }
 
   public Member member() {
-    boolean isMember =
-        self.identity().isFormed()
-            && !self.members().isGuest()
-            && !self.identity().members().isGuest();
+    boolean isMember = self.standing() != Standing.FORMING && !self.members().isGuest();
     long cluster = isMember ? roster.idIn(self.identity().cluster()) : Identity.NONE;
     return new Member(cluster, roster.size(), self.members().self());
   }
