@@ -14,7 +14,8 @@ public final class JvmOptions {
   public enum Collector {
     SERIAL("-XX:+UseSerialGC"),
     PARALLEL("-XX:+UseParallelGC"),
-    G1("-XX:+UseG1GC");
+    G1("-XX:+UseG1GC"),
+    Z("-XX:+UseZGC");
 
     private final String option;
 
