@@ -17,7 +17,7 @@ The analysis proves nothing, so a service that overwrites the static, or a mista
 | Refuse code with private `Unsafe` offsets | Not needed. The offsets that JCTools names are folded now, and a refusal costs more than a load. |
 
 A model reviewer found that my first reader took the literals of all operands, through any call. So `newUpdater(A.class, pick("first", "second"))` showed which was picked. Now a name, a class or a byte
-order counts only if it is the literal itself, and a second text makes all unknown. An entry still shows that a static which may be null or -1 had its handle or offset.
+order counts only if it is the literal itself, and a second text makes all unknown. That was [not enough](fixed-handles.md).
 
 A getter that was compiled first used to hide a private handle, so that its users were shared with a handle that is no constant. Now such a static is never hidden, and the getter is refused too.
 

@@ -206,7 +206,8 @@ final class Formulas {
     int variable = 0;
     for (Type type : types) {
       if (isUnsafe(type)) {
-        operands.add(Formula.NAMELESS);
+        boolean isReceiver = operands.isEmpty() && call.getOpcode() != INVOKESTATIC;
+        operands.add(isReceiver ? Formula.NAMELESS : Formula.NAMELESS.orNull());
       } else if (!add(in, call, types.size() - 1 - operands.size(), operands)) {
         return null;
       }

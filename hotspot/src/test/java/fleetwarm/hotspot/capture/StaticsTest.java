@@ -74,6 +74,7 @@ class StaticsTest {
     static final int SHIFT = shift();
     static final int SHIFT_IF_SET = SETTING ? 3 : 2;
     static final Unsafe UNSAFE_IF_SET = SETTING ? null : Raw.UNSAFE;
+    static final int SHIFT_IF_OFFERED = shiftBy(UNSAFE_IF_SET);
     static final long PASSED_ON = offsetOf(Library.class, "first");
     static final long LIKE_AN_OFFSET = read(Library.class, "first");
     static final long OFFSET_IF_SET = SETTING ? -1 : offsetOf(Library.class, "first");
@@ -169,6 +170,10 @@ class StaticsTest {
 
     static int shift() {
       return Raw.UNSAFE.arrayIndexScale(Object[].class) == 4 ? 2 : 3;
+    }
+
+    static int shiftBy(Unsafe unsafe) {
+      return unsafe != null && unsafe.arrayIndexScale(Object[].class) == 4 ? 2 : 3;
     }
 
     static <T> T pick(T one, T other) {
@@ -283,6 +288,7 @@ class StaticsTest {
         "BOUND",
         "IF_OFFERED",
         "SHIFT_IF_SET",
+        "SHIFT_IF_OFFERED",
         "LIKE_AN_OFFSET",
         "OFFSET_IF_SET",
         "DEFAULT_INSIDE",
