@@ -22,8 +22,11 @@ final class Frames {
 
   private Frames() {}
 
-  /** The calls are given by where they return to. The blob's header must still be C2's. */
-  static void claimRoom(Compilation compilation, Blob blob, BitSet returns, Naming naming)
+  /**
+   * The calls are given by where they return to. The blob's header must still be C2's. Tells
+   * whether the frame is large.
+   */
+  static boolean claimRoom(Compilation compilation, Blob blob, BitSet returns, Naming naming)
       throws Refusal {
     Scopes scopes = new Scopes(compilation);
     int least = Integer.MAX_VALUE;
@@ -43,6 +46,7 @@ final class Frames {
     if (words > least) {
       naming.claim(new DoubledStacks());
     }
+    return words > least;
   }
 
   /**

@@ -67,7 +67,9 @@ final class Relocator {
         ByteBuffer.allocate(relocationBytes + Long.BYTES * (metadata.size() + 1))
             .order(ByteOrder.LITTLE_ENDIAN);
     follow(tables.position(0).limit(relocationBytes), kept);
-    Frames.claimRoom(compilation, blob, returns, naming);
+    if (Frames.claimRoom(compilation, blob, returns, naming)) {
+      holes.symbol(naming.of(compilation.method()), Image.LARGE_FRAME);
+    }
     kept.position((kept.position() + 7) & ~7);
     blob.put4(Header.RELOCATIONS_SIZE, kept.position());
     for (long address : metadata) {

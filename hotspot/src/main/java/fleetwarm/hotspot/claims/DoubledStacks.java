@@ -7,7 +7,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.names.World;
 
-/** Threads have twice plain {@code java}'s stack, so a frame may be twice the interpreter's. */
+/** All threads have twice plain {@code java}'s stack, so a frame may be twice the interpreter's. */
 public final class DoubledStacks extends Claim<World> {
   @Override
   public Verdict check(World world, Watch watch) {
@@ -27,6 +27,7 @@ public final class DoubledStacks extends Claim<World> {
   @Override
   public String observed(World world) {
     return "this JVM was started without the launcher, with a limit on its address space, or with a"
-        + " stack size that is neither on its command line nor in JAVA_TOOL_OPTIONS";
+        + " stack size that is neither on its command line nor in JAVA_TOOL_OPTIONS; or it"
+        + " has had a thread that native code started, or one of over 256 MB";
   }
 }

@@ -44,6 +44,9 @@ public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, b
   /** A class with a static that the code has folded. It fills no hole. */
   public static final byte FOLDED = 4;
 
+  /** The method once more, if its frame needs a doubled stack. It fills no hole. */
+  public static final byte LARGE_FRAME = 5;
+
   /** Where a part starts in the body. */
   public int start(int part) {
     int start = 0;

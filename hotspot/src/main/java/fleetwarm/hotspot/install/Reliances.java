@@ -28,6 +28,9 @@ final class Reliances {
   /** It has instructions of the class's, and takes what they name for resolved. */
   static final int RESOLUTIONS = 1;
 
+  /** A reliance of no class: its frame is larger than the interpreter's. */
+  static final long WIDE_STACKS = 2;
+
   /** In place of a reliance, for all shared code. */
   static final long ANY = 0;
 
@@ -56,6 +59,8 @@ final class Reliances {
       long reliance = last;
       if (form == Image.FOLDED && symbols[i] instanceof Class<?> holder) {
         reliance = VmClass.addressOf(holder) + STATICS;
+      } else if (form == Image.LARGE_FRAME) {
+        reliance = WIDE_STACKS;
       } else if ((i == 0 || form == Image.INLINED) && symbols[i] instanceof VmMethod method) {
         reliance = VmClass.addressOf(method.holder.mirror()) + RESOLUTIONS;
       }

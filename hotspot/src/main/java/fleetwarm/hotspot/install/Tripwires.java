@@ -58,7 +58,9 @@ public final class Tripwires {
   public static synchronized void lay() {
     layForStatics();
     if (!watchesResolution) {
-      new Tripwires().watchResolution();
+      Tripwires wires = new Tripwires();
+      wires.watchResolution();
+      NarrowThreads.watch(wires.detours, wires.discard);
       watchesResolution = true;
     }
   }

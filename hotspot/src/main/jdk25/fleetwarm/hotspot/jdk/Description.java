@@ -513,6 +513,8 @@ public final class Description {
     public static final String OOP_DESC_OBJ_FIELD_ACQUIRE = "_ZNK7oopDesc17obj_field_acquireEi";
     public static final String OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA =
         "_ZN11OptoRuntime20_slow_arraycopy_JavaE";
+    public static final String OS_CREATE_ATTACHED_THREAD =
+        "_ZN2os22create_attached_threadEP10JavaThread";
     public static final String OS_CREATE_THREAD = "_ZN2os13create_threadEP6ThreadNS_10ThreadTypeEm";
     public static final String OS_FREE = "_ZN2os4freeEPv";
     public static final String OS_POSIX_GET_INITIAL_STACK_SIZE =
@@ -527,6 +529,8 @@ public final class Description {
         "_ZN15PhaseStringOpts11copy_stringER8GraphKitP4NodeS3_S3_S3_";
     public static final String PHASE_STRING_OPTS_REPLACE_STRING_CONCAT =
         "_ZN15PhaseStringOpts21replace_string_concatEP12StringConcat";
+    public static final String POSIX_SIGNALS_HOTSPOT_SIGMASK =
+        "_ZN12PosixSignals15hotspot_sigmaskEP6Thread";
     public static final String PS_GENERATION_POOL_GET_MEMORY_USAGE =
         "_ZN16PSGenerationPool16get_memory_usageEv";
     public static final String REFLECTION_VERIFY_CLASS_ACCESS =
@@ -641,6 +645,11 @@ public final class Description {
             + " _ZN12ConstantPool13klass_at_impl"
             + " <_ZN12ConstantPool12klass_ref_atE"
             + " <_ZN12ConstantPool24resolve_constant_at_impl";
+    public static final String THREAD_START =
+        "_ZN9JavaCalls12call_virtualEP9JavaValue6HandleP5KlassP6SymbolS6_P10JavaThread"
+            + " _ZL12thread_entry";
+    public static final String THREAD_ATTACH =
+        "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
     public static final String LINKING =
         "_ZN13InstanceKlass15link_class_implEP10JavaThread"
             + " _ZN13InstanceKlass10link_classE"

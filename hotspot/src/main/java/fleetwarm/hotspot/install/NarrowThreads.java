@@ -1,0 +1,39 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+
+/**
+ * The tripwire for a thread without a doubled stack: one that native code attaches, or a huge one.
+ * {@code heap.so} has noted it by then, so no claim on doubled stacks holds again. The hooks
+ * discard the shared code with large frames before that thread runs any Java. They run on that
+ * thread, since a discard by its starter would wait for it for ever.
+ */
+final class NarrowThreads {
+  private NarrowThreads() {}
+
+  /** Takes the function of {@link Reliances#discarder}. */
+  static void watch(Detours detours, long discard) {
+    long areWide = Native.ownFunction("has_wide_stacks");
+    if (areWide == 0 || Native.call(areWide, 0, 0, 0) == 0) {
+      return;
+    }
+    Word isGone = Word.of(Raw.allocate(Long.BYTES));
+    for (String hook : new String[] {Hook.THREAD_START, Hook.THREAD_ATTACH}) {
+      Procedure p = new Procedure();
+      Label done = p.label();
+      p.jumpUnlessZero(p.or(p.call(areWide), p.load(isGone, 0)), done);
+      p.call(discard, Word.of(Reliances.WIDE_STACKS));
+      // Only now, for the sake of a second such thread.
+      p.store(isGone, 0, Word.ONE);
+      p.mark(done);
+      p.passTo(Detours.callee(hook));
+      detours.redirect(hook, p.finish());
+    }
+  }
+}
