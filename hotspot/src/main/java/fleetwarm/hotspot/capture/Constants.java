@@ -345,10 +345,14 @@ final class Constants {
 
   private void readField(Path holder, Object object, Read read) throws Refusal {
     VmField field = fieldAt(object, read.offset());
+    if (object instanceof String && field.name().equals(Compilation.MARK_OF_A_PIECE)) {
+      return;
+    }
     if (object instanceof String text && Privacy.isPieceOfASite(text, field, holder.level)) {
-      // Its text is claimed, and so are its encoding and length. C2 reads none of its bytes.
+      // Its text is claimed, and so are its encoding, length and bytes.
       Name bytes = new FieldOf(naming.of(String.class), field.name(), holder.name);
       if (read.value() != null) {
+        Objects.requireNonNull(byConstant.get(read.value())).explained |= isListedPiece(text);
         claim(new Path(bytes, Level.SHAPE, null), read);
       }
       return;
@@ -383,6 +387,16 @@ final class Constants {
       level = Level.SHAPE;
     }
     claim(new Path(name, level, culprit), read);
+  }
+
+  /** Nothing hands out the bytes of such a piece of a concatenation. */
+  private boolean isListedPiece(String text) {
+    for (Node node : nodes) {
+      if (privacy.listsPiece(node.constant.object, text)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void claim(Path path, Read read) throws Refusal {

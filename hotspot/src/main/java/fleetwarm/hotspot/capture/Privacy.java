@@ -50,6 +50,8 @@ final class Privacy {
   /** The arrays of handles and call sites have an element for each parameter, mode or label. */
   private static final int MOST_ELEMENTS = 256;
 
+  private static final String JOINER = "java.lang.StringConcatHelper$StringConcatBase";
+
   private final Vm vm;
   private final Publicity publicity;
   private final Layouts layouts;
@@ -91,6 +93,24 @@ final class Privacy {
     return (level == Level.LINKED || level == Level.DEEP)
         && (field.name().equals("value") || field.name().equals("coder"))
         && !VmStrings.mayBeLiteral(text);
+  }
+
+  /** Tells whether an object is a concatenation with this very string among its pieces. */
+  boolean listsPiece(Object joiner, Object text) {
+    Class<?> base = joiner.getClass().getSuperclass();
+    for (Object piece : base == null ? new String[0] : piecesOf(joiner, base)) {
+      if (piece == text) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String[] piecesOf(Object joiner, Class<?> base) {
+    VmField texts = base.getName().equals(JOINER) ? vm.classOf(base).field("constants") : null;
+    return texts != null && Raw.UNSAFE.getReference(joiner, texts.offset) instanceof String[] pieces
+        ? pieces
+        : new String[0];
   }
 
   /** How much may be published of a value that C2 has read from a field of an object or class. */
@@ -144,12 +164,9 @@ final class Privacy {
   }
 
   /** A concatenation keeps the length of its texts. A record's methods are bound to 0 or 1. */
-  private static boolean isOfItsSite(VmField field, Object holder, long number, Recipes recipes) {
-    if (field.toString().equals("java.lang.StringConcatHelper$StringConcatBase.length")) {
-      VmField texts = field.holder.field("constants");
-      return texts != null
-          && Raw.UNSAFE.getReference(holder, texts.offset) instanceof String[] pieces
-          && recipes.spell(pieces, number);
+  private boolean isOfItsSite(VmField field, Object holder, long number, Recipes recipes) {
+    if (field.toString().equals(JOINER + ".length")) {
+      return recipes.spell(piecesOf(holder, field.holder.mirror()), number);
     }
     return holdsArguments(field.holder.mirror()) && (number == 0 || number == 1);
   }

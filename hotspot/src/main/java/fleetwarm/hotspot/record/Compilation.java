@@ -40,6 +40,9 @@ public record Compilation(
     List<Constant> constants,
     LongMap<Object> references) {
 
+  /** A field of a string's that is read only to mark it as an element of a constant array. */
+  public static final String MARK_OF_A_PIECE = "hashIsZero";
+
   /** A method, and the offsets of the instructions that were parsed. */
   public record Parsed(VmMethod method, BitSet instructions) {}
 

@@ -44,6 +44,7 @@ final class Joining {
     hooks.loadTexts();
     hooks.leaveChainsThatMayBeEmpty();
     hooks.foldLengthsOfPieces();
+    hooks.markListedPieces();
   }
 
   /**
@@ -173,12 +174,63 @@ final class Joining {
     Word hidden = p.call(find, type, offset, Word.ZERO);
     p.call(Native.function("memcpy"), field, hidden, Word.of(Unpublished.CI_FIELD_BYTES));
     p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ONE, 1);
-    p.store(field, Unpublished.CI_FIELD_IS_STABLE, Word.ZERO, 1);
+    p.store(field, Unpublished.CI_FIELD_IS_STABLE, p.call(isListedText(), view, offset), 1);
     long ofField = Libjvm.symbol(Unexported.TYPE_MAKE_CONSTANT_FROM_FIELD);
     p.give(p.call(ofField, field, view, p.argument(3), p.argument(2)));
     p.mark(other);
     p.give(p.call(original, view, offset, p.argument(2), p.argument(3)));
     detours.redirect(Hook.CONSTANT_FIELD, p.finish());
+  }
+
+  /**
+   * One with few operands may share those bytes with its result. All others list their pieces in an
+   * array, and only ever copy them, so C2 may fold the bytes too. The mark of such a piece is that
+   * this compile has read a field of it which C2 itself never does.
+   */
+  private void markListedPieces() {
+    Procedure p = new Procedure();
+    Label wide = p.label();
+    Label done = p.label();
+    Word array = p.argument(0);
+    Word[] arguments = {array, p.argument(1), p.argument(2), p.argument(3), p.argument(4)};
+    Word element = p.call(Detours.callee(Hook.CONSTANT_ELEMENT), arguments);
+    p.jumpIfZero(element, done);
+    Word kind = p.call(Libjvm.symbol(Unexported.CI_OBJECT_KLASS), array);
+    Word strings = Word.of(VmClass.addressOf(String[].class));
+    p.jumpIf(p.load(kind, Unpublished.CI_SUBJECT), Test.UNEQUAL, strings, done);
+    Word type = p.variable(element);
+    p.jumpIf(
+        p.load(type, 0),
+        Test.UNEQUAL,
+        Word.of(RecordReader.kind(Unexported.TYPE_NARROW_OOP_VTABLE)),
+        wide);
+    p.set(type, p.load(type, Unpublished.NARROW_TYPE_POINTER));
+    p.mark(wide);
+    p.jumpIf(
+        p.load(type, 0),
+        Test.UNEQUAL,
+        Word.of(RecordReader.kind(Unexported.TYPE_INST_PTR_VTABLE)),
+        done);
+    long read = Libjvm.symbol(Unexported.CI_INSTANCE_FIELD_VALUE_BY_OFFSET);
+    p.call(read, p.load(type, Unpublished.TYPE_CONSTANT), offsetOf(Compilation.MARK_OF_A_PIECE));
+    p.mark(done);
+    p.give(element);
+    detours.redirect(Hook.CONSTANT_ELEMENT, p.finish());
+  }
+
+  /** Takes the view of a string, and the offset of a field. */
+  private static long isListedText() {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    p.jumpIf(p.argument(1), Test.UNEQUAL, offsetOf("value"), no);
+    Word flag = Word.of(VmTables.constant("T_BOOLEAN"));
+    long find = Libjvm.symbol(Unexported.CI_OBJECT_CHECK_CONSTANT_VALUE_CACHE);
+    Word found = p.call(find, p.argument(0), offsetOf(Compilation.MARK_OF_A_PIECE), flag);
+    p.jumpIf(p.low(found, 1), Test.UNEQUAL, flag, no);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p.finish();
   }
 
   private static long length() {

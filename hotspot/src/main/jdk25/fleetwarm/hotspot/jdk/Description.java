@@ -179,6 +179,7 @@ public final class Description {
     public static final int NODE_FLAGS = 0x30;
     public static final int NODE_IS_CONSTANT = 0x10;
     public static final int TYPE_CONSTANT = 0x30;
+    public static final int NARROW_TYPE_POINTER = 0x18;
 
     /** Of a {@code StringConcat}. */
     public static final int CHAIN_OPERANDS = 0x20;
@@ -319,6 +320,8 @@ public final class Description {
     public static final String C2_COMPILER_VTABLE = "_ZTV10C2Compiler";
     public static final String CHUNK_NEXT_CHOP = "_ZN5Chunk9next_chopEPS_";
     public static final String CI_ENV_COMPILE_ID = "_ZN5ciEnv10compile_idEv";
+    public static final String CI_INSTANCE_FIELD_VALUE_BY_OFFSET =
+        "_ZN10ciInstance21field_value_by_offsetEi";
     public static final String CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET =
         "_ZN15ciInstanceKlass19get_field_by_offsetEib";
     public static final String CI_INSTANCE_KLASS_VTABLE = "_ZTV15ciInstanceKlass";
@@ -326,6 +329,8 @@ public final class Description {
     public static final String CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI =
         "_ZN8ciMethod33get_declared_method_holder_at_bciEi";
     public static final String CI_METHOD_VTABLE = "_ZTV8ciMethod";
+    public static final String CI_OBJECT_CHECK_CONSTANT_VALUE_CACHE =
+        "_ZN8ciObject26check_constant_value_cacheEi9BasicType";
     public static final String CI_OBJECT_FACTORY_GET = "_ZN15ciObjectFactory3getEP7oopDesc";
     public static final String CI_OBJECT_FACTORY_SHARED_CI_METADATA =
         "_ZN15ciObjectFactory19_shared_ci_metadataE";
@@ -597,6 +602,7 @@ public final class Description {
     public static final String TYPE_LONG_LONG = "_ZN8TypeLong4LONGE";
     public static final String TYPE_MAKE_CONSTANT_FROM_FIELD =
         "_ZN4Type24make_constant_from_fieldEP7ciFieldP10ciInstance9BasicTypeb";
+    public static final String TYPE_NARROW_OOP_VTABLE = "_ZTV13TypeNarrowOop";
     public static final String TYPE_NODE_BOTTOM_TYPE = "_ZNK8TypeNode11bottom_typeEv";
     public static final String UNIVERSE_COLLECTED_HEAP = "_ZN8Universe14_collectedHeapE";
     public static final String UNSAFE_GET_INT = "Unsafe_GetInt";
@@ -790,6 +796,9 @@ public final class Description {
         "_ZN8ciMethod24inline_instructions_sizeEv" + " _ZN10InlineTree";
     public static final String COMPILED_AT_ALL =
         "_ZN8ciMethod17has_compiled_codeEv" + " _ZN10InlineTree";
+    public static final String CONSTANT_ELEMENT =
+        "_ZN4Type32make_constant_from_array_elementEP7ciArrayii9BasicTypeb"
+            + " _ZNK8LoadNode5ValueE";
     public static final String RECEIVER_PROFILE =
         "_ZN18ciReceiverTypeData28translate_receiver_data_fromEPK11ProfileData"
             + " _ZN18ciReceiverTypeData14translate_from"

@@ -29,12 +29,22 @@ record Tenant(String name, Scenario scenario, Program program) {
   /** One method in so many starts with a call of {@link Jolts#perhaps}. */
   private static final int JOLTED = 3;
 
+  /** As in source text. C2 copies a concatenation's pieces by their length and encoding. */
+  private static final List<String> PIECES =
+      List.of(":", ", id=", "\\u00e9\\0", "\\u20ac ", " and a piece that is longer ");
+
   static List<Tenant> of(long seed) {
     String name = Jolts.GUESTS + Long.toUnsignedString(seed);
     return List.of(
-        of(name, Generator.scenario(seed)),
+        of(name, withOtherPieces(Generator.scenario(seed), seed)),
         of(name + "u", Upgrade.scenario(seed)),
         of(name + "t", Crowd.scenario(seed)));
+  }
+
+  private static Scenario withOtherPieces(Scenario usual, long seed) {
+    String piece = PIECES.get(Math.floorMod(seed, PIECES.size()));
+    String source = usual.source().replace(" + \":\" + ", " + \"" + piece + "\" + ");
+    return new Scenario(source, usual.publisher(), usual.consumer());
   }
 
   /** A plural, for counts. */
