@@ -19,16 +19,24 @@ what the block had assigned.
 
 Netty's handles and its `Unsafe` are null if a setting says so. A getter that folds one would show that setting.
 
-| Rule | Netty's pooled buffer, in percent of plain `java` (seeders) |
-| --- | --- |
-| Always fold them, as before | 105 (1); an earlier run had 68 to over 116 |
-| Fold a handle if C2 has looked into it, and never a library's `Unsafe` | 54 to 64 (4) |
-| **Fold either if the compiled methods only call it and test it for null** | 87 to 102 (3) among five kernels; 61 to 78 (9) with `BoxMap` as a sixth and the compilers' logs on |
+So either is folded only if the compiled methods do no more than call it and test it for null. Such code has a branch on the null anyway. My first rule asked only whether C2 had looked into the handle,
+which let a called handle vouch for another static that holds the same one.
 
-Such code has a branch on the null anyway. The second rule also let a called handle vouch for another static that holds the same one. These are runs of `lab kernels java` on a busy machine, before
-any hand-over. The old rule was not timed in the last setting, so that gap is not explained.
+## What it costs
 
-A choice among literal numbers is fixed too if every branch of its method is. That folds JCTools' shift for array elements, and its queue went from 85 to 89% (3 seeders) to 91 to 95% (12).
+Netty 4.2 reads a buffer's count of references before each access, at an offset that is -1 under `-Dio.netty.noUnsafe`. That offset is loaded now, and C2 probably fences each such read.
+It and one more such offset are the statics that the new rules make private in the kernel `Buf`. In percent of plain `java`, by `lab kernels java` on a busy machine and before any hand-over:
+
+| Rule | Among six kernels (seeders) | In other sets |
+| --- | --- | --- |
+| The old one | 77 to 124 (4) | 105 (1) |
+| No such offset is folded, and no library's `Unsafe` | | 54 to 64 (4) |
+| **No such offset is folded** | 59 to 78 (13) | 87 to 102 (3) |
+| Every static is folded; unsound | 99 to 124 (3) | |
+
+One could fold an offset at which a compiled method must read, since no correct program reads at -1. But a program that does so runs on, and its entry would show the setting. So that was not built.
+
+A choice among literal numbers is fixed if every branch of its method is. That folds JCTools' shift for array elements. **Wrong guess:** I expected it to mend that queue, which stayed at 93% against 92%.
 
 ## A compiled store at a guessed offset
 
