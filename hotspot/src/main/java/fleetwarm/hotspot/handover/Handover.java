@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.handover;
 
+import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Sample;
 import fleetwarm.hotspot.heat.Sampler;
 import fleetwarm.hotspot.machine.CpuTime;
@@ -52,6 +53,8 @@ public final class Handover {
    */
   private final LongMap<Boolean> confirmed = new LongMap<>();
 
+  private final Excesses excesses = new Excesses();
+  private final Results results = new Results();
   private @Nullable Sampler sampler;
   private @Nullable Transfer transfer;
   private @Nullable Window window;
@@ -76,7 +79,7 @@ public final class Handover {
         window = new Window();
       }
       if (window != null) {
-        tick(window, vm, nowNs);
+        tick(window, vm);
       }
       nextNs = nowNs + (window != null ? TICK_NS : CLOCK_PAUSE_NS);
     }
@@ -85,39 +88,48 @@ public final class Handover {
 
   public void addStatistics(Map<String, Number> statistics) {
     statistics.put("handed_over", transfer == null ? 0 : transfer.methods());
+    statistics.put("handovers_in_vain", results.inVain());
     statistics.put("sampling_ms", samplingNs / 1e6);
   }
 
-  private void tick(Window open, Vm vm, long nowNs) {
+  private void tick(Window open, Vm vm) {
+    long startNs = CpuTime.ofThreadNs();
     sampler = sampler != null ? sampler : new Sampler();
     for (Sample sample : sampler.take()) {
       open.add(sample);
     }
-    windowNs += Math.min(System.nanoTime() - nowNs, TICK_NS / 10) + TICK_OVERHEAD_NS;
+    windowNs += CpuTime.ofThreadNs() - startNs + TICK_OVERHEAD_NS;
     if (sampler.hasSeenDeepStack()) {
       isAble = false;
       window = null;
     } else if (open.size() >= WINDOW_SAMPLES || ++ticks >= MOST_TICKS) {
       window = null;
       long cpuNs = CpuTime.ofProcessNs();
-      long startNs = System.nanoTime();
+      long judgingNs = CpuTime.ofThreadNs();
       boolean hasNews = judge(open, cpuNs / BUDGET_DIVISOR - samplingNs - windowNs, vm);
-      windowNs += Math.min(System.nanoTime() - startNs, windowNs);
+      windowNs += Math.min(CpuTime.ofThreadNs() - judgingNs, windowNs);
       samplingNs += windowNs;
       // News is followed up as soon as sampling keeps within half of the budget.
-      nextWindowCpuNs =
-          hasNews
-              ? 2 * BUDGET_DIVISOR * samplingNs
-              : cpuNs + Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * windowNs);
+      nextWindowCpuNs = hasNews ? 2 * BUDGET_DIVISOR * samplingNs : cpuNs + restNs();
       ticks = 0;
       windowNs = 0;
     }
   }
 
+  /** It is shorter if a group waits only for the budget, which must then hold a window too. */
+  private long restNs() {
+    long usualNs = Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * windowNs);
+    long lackingNs = transfer == null ? usualNs : Math.min(transfer.takeLackingNs(), usualNs);
+    return Math.min(usualNs, BUDGET_DIVISOR * (lackingNs + 2 * windowNs));
+  }
+
   /** Tells whether there is news that the next window must confirm. */
   private boolean judge(Window closed, long budgetNs, Vm vm) {
     List<Integer> before = suspects;
-    suspects = closed.suspects(shared);
+    results.add(closed, shared);
+    List<Integer> excessive =
+        shared.hasHeatMap() ? excesses.add(closed, shared, results.inVain()) : List.of();
+    suspects = closed.suspects(shared, excessive);
     Transfer mover = transfer != null ? transfer : new Transfer(shared);
     transfer = mover;
     for (int code : closed.noticed()) {
@@ -144,8 +156,9 @@ public final class Handover {
       hasNews |= !before.contains(code) && confirmed.get(code) == null;
     }
     for (List<Integer> group : groups) {
-      if (!closed.showsRecursionIn(group)) {
-        mover.move(group, budgetNs, vm);
+      long moved = closed.showsRecursionIn(group) ? 0 : mover.move(group, budgetNs, vm);
+      if (moved != 0) {
+        results.watch(moved, HeatMap.WHOLE * closed.chargesOf(group.getFirst()) / closed.size());
       }
     }
     return hasNews || mover.spentNs() > spentNs;

@@ -19,7 +19,7 @@ final class Transfer {
   /** What profiling and both compilers take for a method, and for each byte of its bytecode. */
   private static final long METHOD_NS = 500_000;
 
-  private static final long BYTE_NS = 60_000;
+  private static final long BYTE_NS = 35_000;
 
   private final Holdings shared;
   private final OptimizedCode optimized = new OptimizedCode();
@@ -30,6 +30,7 @@ final class Transfer {
   private final LongMap<Boolean> handicapped = new LongMap<>();
 
   private long spentNs;
+  private long lackingNs = Long.MAX_VALUE;
   private int methods;
 
   Transfer(Holdings shared) {
@@ -39,6 +40,13 @@ final class Transfer {
   /** An estimate of all that transfers have cost. */
   long spentNs() {
     return spentNs;
+  }
+
+  /** The least that a budget has been too small by since the last call, or the greatest long. */
+  long takeLackingNs() {
+    long leastNs = lackingNs;
+    lackingNs = Long.MAX_VALUE;
+    return leastNs;
   }
 
   int methods() {
@@ -77,8 +85,10 @@ final class Transfer {
   /**
    * Does nothing if the group has no shared code, may be a recursion, or would take all spending
    * past the budget.
+   *
+   * @return the id of the method whose code is the group's first, or 0 if that was not moved
    */
-  void move(List<Integer> group, long budgetNs, Vm vm) {
+  long move(List<Integer> group, long budgetNs, Vm vm) {
     List<VmMethod> members = membersOf(group, vm);
     List<VmMethod> served = new ArrayList<>();
     long costNs = 0;
@@ -88,12 +98,18 @@ final class Transfer {
         served.add(method);
       }
     }
-    if (served.isEmpty() || spentNs + costNs > budgetNs || Recursions.mayBeAmong(members)) {
-      return;
+    if (served.isEmpty() || Recursions.mayBeAmong(members)) {
+      return 0;
+    }
+    if (spentNs + costNs > budgetNs) {
+      lackingNs = Math.min(lackingNs, spentNs + costNs - budgetNs);
+      return 0;
     }
     spentNs += costNs;
     methods += served.size();
+    long first = 0;
     for (VmMethod method : members) {
+      first = shared.optimizedCodeOf(method.id()) == group.getFirst() ? method.id() : first;
       shared.release(method);
     }
     for (VmMethod method : served) {
@@ -102,6 +118,7 @@ final class Transfer {
     for (int compileId : group) {
       outdated.put(compileId, true);
     }
+    return first;
   }
 
   private List<VmMethod> membersOf(List<Integer> group, Vm vm) {

@@ -45,11 +45,22 @@ final class Window {
     return samples.size();
   }
 
-  List<Integer> suspects(Holdings shared) {
+  List<Integer> charged() {
+    return charged;
+  }
+
+  int chargesOf(int code) {
+    int[] count = charges.get(code);
+    return count == null ? 0 : count[0];
+  }
+
+  /** Takes the code that stands out over several windows. */
+  List<Integer> suspects(Holdings shared, List<Integer> excessive) {
     List<Integer> suspects = new ArrayList<>();
     for (int code : charged) {
       int share = shareOf(code);
       if (share >= DOMINANT
+          || excessive.contains(code)
           || (share >= NOTABLE && share >= NOTABLE + shared.seedersShareOf(code) * 3 / 2)) {
         suspects.add(code);
       }
@@ -57,7 +68,7 @@ final class Window {
     // Code that C2 made here could not inline a shared callee, and is of no use until it has.
     List<Integer> callers = new ArrayList<>();
     for (int code : charged) {
-      if (shareOf(code) >= NOTABLE
+      if ((shareOf(code) >= NOTABLE || isMainCallerOfAny(code, excessive))
           && !suspects.contains(code)
           && shared.seedersShareOf(code) == HeatMap.WHOLE
           && !Collections.disjoint(withCallees(code), suspects)) {
@@ -66,6 +77,22 @@ final class Window {
     }
     suspects.addAll(callers);
     return suspects;
+  }
+
+  private boolean isMainCallerOfAny(int caller, List<Integer> callees) {
+    for (int callee : callees) {
+      int calls = 0;
+      for (Sample sample : samples) {
+        int[] frames = sample.compileIds();
+        for (int frame = 1; frame < frames.length; frame++) {
+          calls += frames[frame] == caller && frames[frame - 1] == callee ? 1 : 0;
+        }
+      }
+      if (2 * calls > chargesOf(callee)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The code whose {@link Handicaps} are worth a look. */
@@ -80,8 +107,7 @@ final class Window {
   }
 
   private int shareOf(int code) {
-    int[] count = charges.get(code);
-    return count == null || count[0] < LEAST_CHARGES ? 0 : HeatMap.WHOLE * count[0] / size();
+    return chargesOf(code) < LEAST_CHARGES ? 0 : HeatMap.WHOLE * chargesOf(code) / size();
   }
 
   /** Tells whether any of this code was seen in two frames at once. */

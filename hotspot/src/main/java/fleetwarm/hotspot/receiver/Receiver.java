@@ -137,7 +137,7 @@ public final class Receiver implements Role, Observer<World> {
         tidy(nowNs);
         pauses.endLook(changes);
       }
-      untilSampleNs = handover.work(world.vm, System.nanoTime());
+      untilSampleNs = brake.isOn() ? untilSampleNs : handover.work(world.vm, System.nanoTime());
     } catch (Redefined e) {
       // Rows that were due may have been dropped halfway.
       restart();

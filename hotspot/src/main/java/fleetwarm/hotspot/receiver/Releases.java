@@ -1,7 +1,9 @@
 package fleetwarm.hotspot.receiver;
 
+import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.handover.Holdings;
 import fleetwarm.hotspot.heat.HeatMap;
+import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.sharing.Sharing;
@@ -20,6 +22,16 @@ final class Releases implements Holdings {
   public int seedersShareOf(int compileId) {
     long name = losses.nameOfCode(compileId);
     return name == 0 ? HeatMap.WHOLE : losses.heat.map().shareOf(name);
+  }
+
+  @Override
+  public boolean hasHeatMap() {
+    return losses.heat.map().size() > 0;
+  }
+
+  @Override
+  public int optimizedCodeOf(long method) {
+    return MethodState.levelOf(method) == Header.TOP_LEVEL ? MethodState.compileIdOf(method) : 0;
   }
 
   @Override

@@ -2,17 +2,14 @@ package fleetwarm.hotspot.handover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Sample;
-import fleetwarm.hotspot.vm.VmMethod;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class WindowTest implements Holdings {
+class WindowTest {
   private final Window window = new Window();
-  private final Map<Integer, Integer> seedersShares = new HashMap<>();
+  private final FakeHoldings holdings = new FakeHoldings();
 
   @Test
   void dominantCode_isSuspect_whateverItsSeedersShare() {
@@ -20,35 +17,45 @@ class WindowTest implements Holdings {
     add(15, 1, 2);
     add(60, 1);
 
-    assertThat(window.suspects(this)).containsExactly(1);
+    assertThat(window.suspects(holdings, List.of())).containsExactly(1);
   }
 
   @Test
   void notableCode_isSuspect_onlyIfItsSeederSpentFarLessThere() {
-    seedersShares.putAll(Map.of(1, 30, 2, 50, 3, 0));
+    holdings.seedersShares.putAll(Map.of(1, 30, 2, 50, 3, 0));
     add(100, 1, 1);
     add(100, 1, 2);
     add(30, 1, 3);
     add(770, 1);
 
-    assertThat(window.suspects(this)).containsExactly(1);
+    assertThat(window.suspects(holdings, List.of())).containsExactly(1);
   }
 
   @Test
   void localCallerOfASuspect_isOneToo() {
-    seedersShares.putAll(Map.of(1, 0, 3, 100));
+    holdings.seedersShares.putAll(Map.of(1, 0, 3, 100));
     add(100, 2, 1, 2);
     add(100, 2, 3, 4);
     add(800, 1);
 
-    assertThat(window.suspects(this)).containsExactly(1, 2);
+    assertThat(window.suspects(holdings, List.of())).containsExactly(1, 2);
+  }
+
+  @Test
+  void excessiveCode_isSuspect_withItsMainLocalCaller() {
+    holdings.seedersShares.put(1, 0);
+    add(6, 2, 1, 2);
+    add(2, 2, 1, 3);
+    add(992, 1);
+
+    assertThat(window.suspects(holdings, List.of(1))).containsExactly(1, 2);
   }
 
   @Test
   void fewSamples_proveNothing() {
     add(5, 1, 1);
 
-    assertThat(window.suspects(this)).isEmpty();
+    assertThat(window.suspects(holdings, List.of())).isEmpty();
   }
 
   @Test
@@ -73,22 +80,4 @@ class WindowTest implements Holdings {
       window.add(new Sample(compileIds, charged));
     }
   }
-
-  @Override
-  public int seedersShareOf(int compileId) {
-    return seedersShares.getOrDefault(compileId, HeatMap.WHOLE);
-  }
-
-  @Override
-  public boolean hasServedAny() {
-    return true;
-  }
-
-  @Override
-  public boolean serves(long method) {
-    return true;
-  }
-
-  @Override
-  public void release(VmMethod method) {}
 }
