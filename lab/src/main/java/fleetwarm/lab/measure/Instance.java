@@ -92,6 +92,11 @@ public final class Instance {
   /** Ends the timing and frees the core. The instance lives on with a trickle of requests. */
   public void ease() {
     endCurve();
+    trickle();
+  }
+
+  /** The same, but its curve goes on. */
+  public void trickle() {
     load.ease();
   }
 

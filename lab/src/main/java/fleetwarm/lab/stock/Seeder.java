@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Fills a cache as a user would: a seeder serves until its compilers are all but done. Then come
- * {@code vouch}, {@code await} and SIGTERM.
+ * {@code vouch}, the end of the load, {@code await} and SIGTERM.
  */
 public final class Seeder {
   private static final int PROGRESS_EVERY_S = 15;
@@ -69,6 +69,7 @@ public final class Seeder {
     if (tool("vouch", "--help").isEmpty()) {
       problem = serve(limit);
       problem = problem.isEmpty() ? tool("vouch") : problem;
+      seeder.trickle(); // Beside many busy threads, C2 would get little time for its sweep.
       problem = problem.isEmpty() ? tool("await", "--timeout", SAVING_LIMIT) : problem;
     } else {
       // In a version without that command, the seeder judges its traffic itself.
