@@ -38,7 +38,6 @@ The build's name is a digest of the JDK, the jars' bytes and times, the layout o
 known to be public, or known not to bear on class loading, or else the cache is not carried. The fetching step writes the key itself, from its own jars and options, so a start's checks are those of before.
 
 A fetch starts three JVMs, and took 0.84 to 1.55 s on one core. That is more than the cache saves payments, and a third of what it saves shop. So it pays only for a large service, or in a folder that a host's instances share.
-An `--auto-seed` seeder makes no cache, as the dump's 600 MB could get a serving pod killed.
 
 ## Beside another agent
 
@@ -60,3 +59,11 @@ Our guess from the profile is that the agent skips most matchers only for a clas
 
 So beside that agent a cache holds only the JDK's classes. `patches/aot-classes-beside-an-agent.patch` has the rest, for an agent that it would suit.
 Other agents stay refused: with a cache a supertype is shown before its subtype, and not within the subtype's loading, and we have compared no other agent's work.
+
+## A chosen seeder
+
+With `--auto-seed` there was no cache at all, so the easy way to seed ruled out the fastest start. A start with `--aot` and no fitting cache now lists its classes, and a chosen seeder dumps them once it has saved the code for its traffic.
+The danger was the dump's memory, as a container may end as a whole when one process takes too much. So the launcher reads what the machine and each control group above it have left, and makes no cache if that is too little or unknown.
+
+A fetch for payments took 0.65 to 0.97 CPU-seconds, and in a profile a third of the carrier's time went to its compilers. Without C2 it took 0.60 to 0.89 in five alternating runs. Giving C2 only SHA-256 was no better.
+The rest is mostly inflating, the JDK's ciphers and three starts of a JVM. We did not have a start fetch for its successors in the background: the service would see that process, and pay for its memory.

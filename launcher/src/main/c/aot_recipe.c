@@ -3,6 +3,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "aot_key.h"
@@ -37,13 +39,29 @@ Recipe recipe_for(const Jdk *jdk, const JvmOptions *jvm, const char *words) {
   return recipe;
 }
 
+bool is_told_to_seed(Recipe recipe) { return MATCHES(format(";%s;", recipe.words), "*;--seed;*"); }
+
 const char *drafts_in(const char *folder) {
   const char *drafts = format("%s/fleetwarm.drafts", folder);
   make_folder(drafts);
   return drafts;
 }
 
+// Starts that are never chosen to seed leave theirs, in a folder that may outlive them.
+// So this removes old ones, and tells whether there is room for more.
+static bool tidy_drafts(const char *drafts) {
+  enum { DAY_S = 86400, MOST_FILES = 64 };
+  List names = names_in(drafts);
+  for (size_t i = 0; i < names.count; i++) {
+    const char *path = format("%s/%s", drafts, names.items[i]);
+    struct stat file;
+    if (lstat(path, &file) == 0 && file.st_mtime < time(NULL) - DAY_S) unlink(path);
+  }
+  return names_in(drafts).count < MOST_FILES;
+}
+
 const char *keep_recipe(const char *folder, Recipe recipe) {
+  if (!tidy_drafts(drafts_in(folder)) && !is_told_to_seed(recipe)) return NULL;
   // Options may be private, and such a file is for its owner alone.
   char *path = (char *)format("%s/XXXXXX", drafts_in(folder));
   int descriptor = recipe.options_sum ? mkstemp(path) : -1;

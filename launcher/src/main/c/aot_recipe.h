@@ -29,3 +29,6 @@ const char *drafts_in(const char *folder);
 const char *keep_recipe(const char *folder, Recipe recipe);
 
 Recipe recipe_beside(const char *class_list);
+
+// Whether it is of a JVM with --seed, and not of one that may be chosen.
+bool is_told_to_seed(Recipe recipe);

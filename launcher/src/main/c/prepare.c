@@ -5,11 +5,13 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "aot_carrier.h"
 #include "aot_key.h"
 #include "files.h"
+#include "free_memory.h"
 #include "messages.h"
 #include "own_options.h"
 #include "processes.h"
@@ -99,11 +101,25 @@ static void make_from_a_run(const char *home, const char *java, const char *fold
   puts(folder);
 }
 
+// A chosen seeder has real traffic, and its container ends as a whole if memory runs out.
+static void spare_the_service(const char *classes) {
+  enum { LEAST_MB = 400, CLASSES_PER_MB = 25 };
+  long long needed_mb = LEAST_MB + (long long)split(classes, '\n').count / CLASSES_PER_MB;
+  long long free_mb = free_memory() >> 20;
+  if (free_mb < needed_mb) {
+    fail(format(
+        "made no AOT cache: that takes %lld MB of free memory, and %lld are known to be free.",
+        needed_mb, free_mb));
+  }
+  setpriority(PRIO_PROCESS, 0, 10);
+}
+
 // For a seeder, whose JVM has listed its classes. The first seeder's cache serves them all.
 static void make_from_a_seeder(const char *home, const char *class_list, const char *build) {
   const char *folder = folder_of(folder_of(class_list));
   Recipe recipe = recipe_beside(class_list);
   const char *classes = read_file(class_list, NULL);
+  if (!is_told_to_seed(recipe)) spare_the_service(classes);
   lock_folder(folder, true);
   Making making = begin_making(home, folder, recipe);
   bool is_fetched = fetch_draft(&making, build);

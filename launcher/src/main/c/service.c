@@ -16,7 +16,7 @@ enum { VISIBLE_BYTES = 4096 };
 // The JVM lists its classes, and AotTraining has the cache made once the traffic is enough.
 static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
                          const OwnOptions *own) {
-  if (!own->seeds || jvm->unfit_option || strchr(own->aot, '%')) return false;
+  if (!own->may_seed || jvm->unfit_option || strchr(own->aot, '%')) return false;
   if (own->examines) return true;
   const char *class_list = keep_recipe(own->aot, recipe_for(jdk, jvm, agent_words(own)));
   if (class_list) ADD(command, format("-XX:DumpLoadedClassList=%s", class_list));
@@ -27,7 +27,7 @@ static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const 
   const char *folder = own->aot;
   AotFit fit = check_aot_key(folder, jdk, jvm);
   if (fit.misfit) {
-    if (!add_training(command, jdk, jvm, own)) {
+    if (!add_training(command, jdk, jvm, own) || !own->seeds) {
       say(format("starting without the AOT cache in %s: %s", folder, fit.misfit));
     }
     return;

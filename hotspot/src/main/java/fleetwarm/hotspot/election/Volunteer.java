@@ -89,6 +89,9 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     Stance stance =
         progress.judge(output.methods(), output.hasMoreToCome(), CpuTime.ofProcessNs(), nowNs);
     report(output.isComplete() ? Stance.DONE : stance, seeder.sharing());
+    if (stance == Stance.DONE) {
+      seeder.hasHadTraffic();
+    }
   }
 
   /** For a seeder that has done all that it does at its exit. */

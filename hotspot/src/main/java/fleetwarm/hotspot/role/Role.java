@@ -33,6 +33,9 @@ public interface Role extends AutoCloseable {
     return new Output(0, false, false);
   }
 
+  /** Tells a chosen seeder that it has had its traffic, and has saved the code for that. */
+  default void hasHadTraffic() {}
+
   /** Does all that is due, and returns for how many nanoseconds nothing more will be. */
   long work(long nowNs);
 

@@ -40,7 +40,7 @@ final class AotTraining {
   }
 
   /** The first call, which must come once the traffic is enough, starts the work. */
-  boolean isDone() {
+  void begin() {
     if (classList != null) {
       File engine = (File) ((Supplier<?>) AotTraining.class.getClassLoader()).get();
       String launcher = engine.getParent() + "/../../fleetwarm";
@@ -60,10 +60,19 @@ final class AotTraining {
       }
       classList = null;
     }
+  }
+
+  /** It begins the work if that is still to do. */
+  boolean isDone() {
+    begin();
+    reap();
+    return maker == null;
+  }
+
+  void reap() {
     if (maker != null && maker.status() != Child.RUNNING) {
       maker = null;
     }
-    return maker == null;
   }
 
   void close() {

@@ -111,6 +111,11 @@ public final class Seeder implements Role {
   }
 
   @Override
+  public void hasHadTraffic() {
+    aot.begin();
+  }
+
+  @Override
   public long work(long nowNs) {
     for (boolean more = true; more; ) {
       more = sharing.work(nowNs);
@@ -123,6 +128,7 @@ public final class Seeder implements Role {
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
       sharing.shrink();
+      aot.reap();
       if (reader.starved && !gaveUp && !isSeeded) {
         gaveUp = true;
         setup.unable().accept("the heap was full");
