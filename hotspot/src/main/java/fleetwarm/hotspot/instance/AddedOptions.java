@@ -50,11 +50,15 @@ final class AddedOptions {
 
   /** Takes the record from before {@link #hide}, in which one agent is ours. */
   static boolean haveOtherAgent(List<String> options) {
+    return countAgents(options) > 1;
+  }
+
+  static int countAgents(List<String> options) {
     int agents = 0;
     for (String option : withoutHeapLibrary(options)) {
       agents += option.startsWith("-javaagent:") || option.startsWith("-agent") ? 1 : 0;
     }
-    return agents > 1;
+    return agents;
   }
 
   /** That library only has the form of an agent, and makes no other build. */

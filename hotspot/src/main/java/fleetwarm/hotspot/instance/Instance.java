@@ -76,6 +76,10 @@ public final class Instance implements Runnable {
   private final OwnThreads threads = new OwnThreads(log);
   private final Thread gate = threads.newThread("gate", this);
   private final Monitor monitor = new Monitor();
+
+  /** Whether the gate's thread has started ahead of later agents. For the main thread. */
+  private boolean isAhead;
+
   private volatile @Nullable Options given;
   private volatile @Nullable SignOfLife awaited;
   private volatile @Nullable Fingerprint fingerprint;
@@ -109,6 +113,13 @@ public final class Instance implements Runnable {
       throw e;
     }
     if (AddedOptions.haveOtherAgent(arguments) && LaterAgents.canBeAwaited(instrumentation)) {
+      if (!instance.isExamined && Retransformers.areAllOtherAgents(arguments)) {
+        if (!instance.prepare()) {
+          return;
+        }
+        instance.isAhead = true;
+        instance.gate.start();
+      }
       instrumentation.addTransformer(new LaterAgents(instance));
     } else {
       instance.begin();
@@ -117,6 +128,19 @@ public final class Instance implements Runnable {
 
   /** On the main thread, before the service's main method. */
   void begin() {
+    if (isAhead) {
+      addExitHook(); // Not sooner, as it loads a class to which OpenTelemetry adds a field.
+    } else if (prepare()) {
+      if (isExamined) {
+        Doctor.await(gate);
+      }
+      addExitHook();
+      gate.start();
+    }
+  }
+
+  /** Tells whether the gate's thread can start. */
+  private boolean prepare() {
     try {
       Ancestry.mark(words);
       JdkClasses.start();
@@ -126,19 +150,19 @@ public final class Instance implements Runnable {
       }
     } catch (RuntimeException | LinkageError e) {
       if (runsPlainFor(e)) {
-        return;
+        return false;
       }
       throw e;
     }
-    if (isExamined) {
-      Doctor.await(gate);
-    }
+    return true;
+  }
+
+  private void addExitHook() {
     Runtime.getRuntime()
         .addShutdownHook(
             Options.maySeed(words)
                 ? ExitHook.create(threads, this, gate)
                 : threads.newThread("exit", this));
-    gate.start();
   }
 
   @SuppressWarnings("unchecked")
