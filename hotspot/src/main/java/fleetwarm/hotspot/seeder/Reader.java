@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread that takes each record from the tap, and makes an entry of it or steers C2. */
 final class Reader implements Runnable {
-  /** An entry, HotSpot's number for its compile, and whether a sweep for lukewarm code was on. */
-  record Finished(Entry entry, int compileId, boolean isLukewarm) {}
+  /**
+   * An entry, HotSpot's number for its compile, its place in a pack, and whether a sweep for
+   * lukewarm code was on.
+   */
+  record Finished(Entry entry, int compileId, int place, boolean isLukewarm) {}
 
   private static final int IDLE_MS = 250;
   private static final int SWEEPING_MS = 50;
@@ -269,7 +272,9 @@ final class Reader implements Runnable {
       if (schedule.hear(compilation)) {
         Entry entry = session.capturer.capture(compilation);
         boolean isLukewarm = schedule.stage() == Schedule.Stage.LUKEWARM;
-        withheld.add(new Finished(entry, compilation.id(), isLukewarm));
+        withheld.add(
+            new Finished(
+                entry, compilation.id(), schedule.debuts.placeOf(compilation), isLukewarm));
         heir.hear(method);
         testator.hear(compilation, entry, isLukewarm);
         refusals.shared(method.toString());

@@ -34,6 +34,7 @@ final class Schedule {
   /** A seeder sweeps again each time that its age has doubled, from this on. */
   private static final long FIRST_SWEEP_NS = 120_000_000_000L;
 
+  final Debuts debuts = new Debuts();
   private final Profiling profiling;
   private final Division division;
   private Replacements replacements = new Replacements();
@@ -83,6 +84,9 @@ final class Schedule {
 
   void advance(Vm vm) {
     boolean isHeld = profiling.phase() == Phase.PROFILING;
+    if (isHeld != wasHeld) {
+      debuts.note(sweep.compiled(vm));
+    }
     if (isHeld && !wasHeld) {
       sweep = new Sweep();
       recompiles = new LongMap<>();

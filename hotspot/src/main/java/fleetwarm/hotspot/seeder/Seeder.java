@@ -187,7 +187,7 @@ public final class Seeder implements Role {
         || sharing.bestGrade(number) == Grade.NONE
         || setup.division.isWanted(routine, finished.isLukewarm())) {
       int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
-      long hotness = setup.division.hotness(finished.compileId());
+      long hotness = setup.division.hotness(finished.place());
       sharing.publish(number, finished.entry(), grade, hotness, nowNs);
       setup.division.countPublished();
       unsaved.set(number);

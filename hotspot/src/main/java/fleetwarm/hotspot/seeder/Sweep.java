@@ -190,6 +190,10 @@ final class Sweep {
     return true;
   }
 
+  List<VmMethod> compiled(Vm vm) {
+    return compiledOrCalled(vm, Long.MAX_VALUE);
+  }
+
   private List<VmMethod> compiledOrCalled(Vm vm, long calls) {
     List<VmMethod> methods = new ArrayList<>();
     for (Class<?> type : LoadedClasses.all()) {
