@@ -31,6 +31,7 @@ public final class OwnRequests {
     Word level = p.argument(2);
     Word thread = p.argument(5);
     OwnCode.keepFromC2(p, method, level);
+    Stopgaps.dropProfile(p, method, p.argument(1), level);
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), ask);
     Word asker = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
     p.jumpIfZero(asker, ask);

@@ -27,6 +27,8 @@ final class Brake {
 
   private final long[] usual = new long[addresses.length];
   private boolean on;
+  private boolean hasBeenOn;
+  private long pulledNs;
   private int progress;
   private long untilNs = System.nanoTime();
 
@@ -50,12 +52,18 @@ final class Brake {
     if (progress >= PROGRESS) {
       progress = 0;
       untilNs = nowNs + HOLD_NS;
+      hasBeenOn = true;
+      pulledNs = nowNs;
       set(true);
     }
   }
 
   boolean isOn() {
     return on;
+  }
+
+  boolean wasOnSince(long thenNs) {
+    return hasBeenOn && pulledNs - thenNs >= 0;
   }
 
   /** When it must next hear of progress, if it is on. */

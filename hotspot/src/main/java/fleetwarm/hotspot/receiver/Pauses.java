@@ -27,6 +27,7 @@ final class Pauses {
   private long nextNs = lastNs;
   private long rungNs = lastNs;
   private boolean hasAlarm;
+  private boolean hasEbbed;
 
   long nextNs() {
     return nextNs;
@@ -50,6 +51,11 @@ final class Pauses {
     nextNs = Math.min(nextNs, System.nanoTime() + pauseNs);
   }
 
+  /** After a large service's start, a trickle of rare methods is not worth frequent looks. */
+  void ebb() {
+    hasEbbed = true;
+  }
+
   void putOffUntil(long laterNs) {
     nextNs = laterNs;
   }
@@ -65,7 +71,7 @@ final class Pauses {
   void endLook(int changes) {
     pauseNs = changes >= BUSY ? Math.min(pauseNs / 2, LONGEST_BUSY_PAUSE_NS) : pauseNs * 9 / 8;
     pauseNs = Math.clamp(pauseNs, SHORTEST_PAUSE_NS, LONGEST_PAUSE_NS);
-    stirredNs = changes > 0 ? FIRST_STIRRED_NS : stirredNs;
+    stirredNs = changes >= (hasEbbed ? BUSY : 1) ? FIRST_STIRRED_NS : stirredNs;
     lastNs = System.nanoTime();
     nextNs = lastNs + pauseNs;
   }

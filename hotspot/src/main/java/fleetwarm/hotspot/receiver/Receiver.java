@@ -7,6 +7,7 @@ import fleetwarm.hotspot.handover.Handover;
 import fleetwarm.hotspot.install.Installation;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.Stopgaps;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.install.VmEvents;
 import fleetwarm.hotspot.machine.CpuTime;
@@ -87,6 +88,7 @@ public final class Receiver implements Role, Observer<World> {
   private long lastInstallNs = nextRecheckNs;
   private long cpuAtInstallNs;
   private int namesAfterShed;
+  private boolean hasStopgaps;
   private boolean shrunk;
   private boolean redeployed;
 
@@ -135,6 +137,7 @@ public final class Receiver implements Role, Observer<World> {
         drain();
         recheck();
         tidy(nowNs);
+        noteWaiting(nowNs);
         pauses.endLook(changes);
       }
       untilSampleNs = brake.isOn() ? untilSampleNs : handover.work(world.vm, System.nanoTime());
@@ -226,11 +229,24 @@ public final class Receiver implements Role, Observer<World> {
     }
   }
 
+  private void noteWaiting(long nowNs) {
+    boolean isStarting = brake.wasOnSince(nowNs - SHED_NS);
+    for (int i = 0; isStarting && i < wanted.size(); i++) {
+      MethodSlot slot = wanted.get(i);
+      Stopgaps.set(slot.method, slot.outcome == null && sharing.hasEntries(slot.number));
+    }
+    if (hasStopgaps && !isStarting) {
+      Stopgaps.clear();
+    }
+    hasStopgaps = isStarting;
+  }
+
   private void tidy(long nowNs) {
     if (looks++ % 8 == 0) {
       dropServed();
     }
     if (ebb.hasCome(totals.of(Installation.Outcome.INSTALLED), nowNs)) {
+      pauses.ebb();
       sharing.dropInstalled();
       shed();
       HeapSizing.reconsider();
@@ -343,6 +359,7 @@ public final class Receiver implements Role, Observer<World> {
   public void close() {
     pauses.close();
     brake.set(false);
+    Stopgaps.clear();
     world.vm.release();
   }
 }
