@@ -163,7 +163,7 @@ public final class CompareCommand implements Callable<Integer> {
           new Background<>("brood", () -> attempt(tally, variant.name(), () -> heat.run(variant))));
       Thread.sleep(QUEUEING_MS);
     }
-    if (effort.timePlain && variants.stream().anyMatch(Variant::hasAot)) {
+    if (effort.timesPlain(tally.heat()) && variants.stream().anyMatch(Variant::hasAot)) {
       all.add(new Background<>("rival", () -> attempt(tally, Tally.TWINS, heat::runRival)));
     }
     for (int i = 0; effort.latencyPercent > 0 && i < effort.twins; i++) {

@@ -2,6 +2,8 @@ package fleetwarm.lab.compare;
 
 import fleetwarm.lab.measure.Patience;
 import fleetwarm.lab.support.LabException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How many runs a comparison makes of each service, shape and variant, and how long they are. */
@@ -20,10 +22,14 @@ final class Effort {
 
   @Option(
       names = "--time-plain",
+      arity = "0..1",
+      paramLabel = "REGEX",
+      fallbackValue = ".",
       description =
           "Time the twins' starts too, and with a variant that has aot, plain starts with an AOT"
-              + " cache. Otherwise a twin's compilers get more cores, which is much faster.")
-  boolean timePlain;
+              + " cache. Otherwise a twin's compilers get more cores, which is much faster."
+              + " A pattern limits it to where 'SERVICE SHAPE' has a match.")
+  @Nullable Pattern timedPlain;
 
   @Option(
       names = "--floor",
@@ -61,6 +67,10 @@ final class Effort {
     if (seconds < 2 || mostSeconds < seconds) {
       throw new LabException("--seconds must be from 2 to --most-seconds");
     }
+  }
+
+  boolean timesPlain(String heat) {
+    return timedPlain != null && timedPlain.matcher(heat).find();
   }
 
   Patience patience() {

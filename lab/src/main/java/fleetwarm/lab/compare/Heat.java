@@ -40,6 +40,7 @@ final class Heat {
 
   private static final int STARTING = 1;
   private static final int PREPARING = 2;
+  private static final int EXTRA = 3;
 
   /** What all heats share. */
   record Venue(CorePool pool, Function<Cores, Lane> lanes, Notebook notebook, Effort effort) {}
@@ -160,7 +161,7 @@ final class Heat {
     CorePool.Task<Floor> sampling =
         cores ->
             Floor.measure(entrant, jvm.scratch(), venue.lanes().apply(cores), effort.patience());
-    Floor floor = venue.pool().run(STARTING, shape.cores, sampling);
+    Floor floor = venue.pool().run(EXTRA, shape.cores, sampling);
     System.err.printf("%s: %s%n", entrant.name(), floor);
     tally.floors().add(new Tally.Reading(variant, floor.seconds()));
   }
@@ -181,7 +182,7 @@ final class Heat {
           instance.finish().orThrow();
           return latenciesMs;
         };
-    double[] latenciesMs = venue.pool().run(STARTING, shape.cores, timing);
+    double[] latenciesMs = venue.pool().run(EXTRA, shape.cores, timing);
     double p99 = Figures.percentile(Arrays.stream(latenciesMs), 0.99);
     System.err.printf(
         "%s %s: the p99 of %d requests was %s ms%n",
@@ -208,7 +209,7 @@ final class Heat {
             .pool()
             .run(
                 PREPARING,
-                effort.timePlain ? shape.cores : shape.cores + 1,
+                effort.timesPlain(name) ? shape.cores : shape.cores + 1,
                 cores -> {
                   Cores rest = cores.without(shape.cores);
                   return venue

@@ -25,7 +25,7 @@ final class Scoreboard {
   }
 
   void add(Tally tally, List<Variant> variants) {
-    if (effort.timePlain && !tally.plain().isEmpty()) {
+    if (effort.timesPlain(tally.heat()) && !tally.plain().isEmpty()) {
       addStarts(tally, Tally.TWINS, List.of(List.copyOf(tally.plain())));
     } else if (effort.latencyPercent > 0) {
       addStarts(tally, Tally.TWINS, List.of());
@@ -71,13 +71,15 @@ final class Scoreboard {
         format(median(starts, run -> run.timeline().curve().secondsToFirstAnswer()), 2),
         format(100 * median(starts, Timed::residentMb) / tally.twinsResidentMb(), 0));
     addIfWanted(
-        format(median(judge(tally.plain()), byOwn) / lost, 1),
+        effort.timesPlain(tally.heat())
+            ? format(median(judge(tally.plain()), byOwn) / lost, 1)
+            : "-",
         format(Tally.median(tally.floors(), name), 2),
         format(Tally.median(tally.p99s(), name), 0));
   }
 
   private void addIfWanted(String timesLess, String floor, String p99) {
-    if (effort.timePlain) {
+    if (effort.timedPlain != null) {
       grid.cells(timesLess);
     }
     if (effort.floor) {
