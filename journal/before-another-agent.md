@@ -14,6 +14,8 @@ C2's own code then kept 733 entries out for good.
 **The comparison.** With `otel.javaagent.debug`, version 2.34.0 logs each class that it transforms: 242 up to the end of Spring's refresh under plain `java`. Our first try had 241.
 Our shutdown hook had loaded `ApplicationShutdownHooks$1`, a `Runnable` to which that agent can add its field only at loading. So the hook still waits, and the two lists are the same.
 
+**Result.** In [alternating starts](shortening-a-start.md) on one core, the first answer came after 15.0 s in place of 20.6.
+
 **Costs.** That agent's pass over the loaded classes meets about 390 of ours in place of 22. It cannot read them, changes none, and says so only in its debugging log. Its two redefinitions discard about 390 installs.
 
 **Left.** An agent that `JAVA_TOOL_OPTIONS` names starts before anything on the command line, so its `premain` still runs without shared code.
