@@ -2,9 +2,8 @@
 # A thread that keeps the size of its stack overflows on shared code's large frames, at a depth that the interpreter serves.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-compile classes "$here/../large-frames-overflow-another-thread/Worker.java"
-# Each level then has a frame of its own, with the spills of its callees.
-jvm="$jvm -XX:MaxRecursiveInlineLevel=0 -XX:CompileCommand=quiet -XX:CompileCommand=inline,Worker::sign -XX:CompileCommand=dontinline,Worker::far"
+. "$here/../../lib/large-frames.sh"
+compile classes "$worker"
 seed -cp classes Worker 3000000 10 0
 plain -Xint -cp classes Worker 3 2100000 $((256 << 20))
 grep -q signed expected || broken "the interpreter overflows too"

@@ -2,12 +2,10 @@
 # Shared code whose frames are larger than the interpreter's overflows a thread that has not got twice its stack.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-compile classes "$here/Worker.java"
-# Each level then has a frame of its own, with the spills of its callees.
-jvm="$jvm -XX:MaxRecursiveInlineLevel=0 -XX:CompileCommand=quiet -XX:CompileCommand=inline,Worker::sign -XX:CompileCommand=dontinline,Worker::far"
+. "$here/../../lib/large-frames.sh"
+compile classes "$worker"
 seed -cp classes Worker 3000000 10 0
-has_entry Worker.walk || broken "the recursion has no entry"
-grep -q 'twice their usual stack' entry.txt || broken "its frame is small: $(cat entry.txt)"
+require_large_frame Worker.walk
 
 # try TITLE ARGUMENT...: the interpreter alone serves each depth, so no run depends on C1.
 try() {
