@@ -7,8 +7,8 @@ compile classes "$worker"
 seed -cp classes Worker 3000000 10 0
 plain -Xint -cp classes Worker 3 2100000 $((256 << 20))
 grep -q signed expected || broken "the interpreter overflows too"
-warm Worker.walk -cp classes Worker 3 2100000 $((256 << 20))
+warm Worker.walk "$never_hot" -cp classes Worker 3 2100000 $((256 << 20))
 control "on a thread of 256 MB"
-warm Worker.walk -cp classes Worker 3 2100000 $((257 << 20))
+warm Worker.walk "$never_hot" -cp classes Worker 3 2100000 $((257 << 20))
 compare "on a thread of 257 MB"
 finish

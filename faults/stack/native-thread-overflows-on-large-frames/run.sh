@@ -12,6 +12,6 @@ seed "$@" 3000000
 require_large_frame Worker.walk
 plain -Xint "$@" 3
 grep -q signed expected || broken "the interpreter overflows too"
-warm Worker.walk "$@" 3
+warm Worker.walk "$never_hot" "$@" 3
 compare "on an attached thread of 1 MB"
 finish
