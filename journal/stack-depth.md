@@ -69,7 +69,43 @@ through an inlined method of another class. A recursion within the discarded cod
 | With doubled stacks | 1 | 0 | 2 |
 | With a second compile too, which calls the largest method of the deepest chain | 0 | 0 | 0 |
 
-**What it costs.** A recursion that needs between one and two stacks now finishes, where plain `java` throws. A runaway one touches twice the memory. Threads that native code starts keep their size.
+**What it costs.** A recursion that needs between one and two stacks now finishes, where plain `java` throws. A runaway one touches twice the memory.
 The callee that a second compile leaves out stays uninlined in all its later callers too.
 
 **Wrong guess.** I expected the cases on discarded code to need no change. They passed, but twice the stack would also have hidden their faults. Each now runs a second time with usual stacks.
+
+## Threads that keep their size
+
+**Problem.** The claim held for the process, though a thread that native code attaches, or that asks for over 256 MB, has no doubled stack. Both overflowed in shared code at depths that the interpreter serves.
+
+| Option | Result |
+| --- | --- |
+| Double huge stacks too | Not built. The system may refuse, and attached threads would remain. |
+| Test the thread at each entry of a large frame | Not built. It changes C2's prologue, though it would keep the code for all other threads. |
+| **The claim is about all threads, and a tripwire discards the code that has it** | Chosen. `heap.so` notes such a thread, and that thread discards the code before it runs any Java. |
+
+The main thread attaches itself again when `main` returns, so it does not count. Any other attached thread, such as a profiler's, costs the instance its large frames for good. Those had about 8% of the samples' time, and the loss was not timed.
+
+**What failed.** The first hook ran on the starting thread. The new one was already on the VM's list and could not answer a handshake, so the JVM hung. The case with the huge thread showed that.
+
+**Wrong guess.** I took the cases for steady once the code was gone. But one run in ten overflowed, and a later one that was logged did so in the instance's own C1 code, whose profiling frame is also larger than the interpreter's.
+Plain `java` overflowed in two of six runs of that program, and with `-Xbatch`. Both cases now keep the local compilers from the recursion, and both still fail at f57a4e7b.
+
+`large-frames-overflow-any-cycle` has the shapes of four older cases that pass without the doubling. On a build that claims it and does not double, all four of its trials overflow.
+
+## A recursion that finishes
+
+A doubled stack lets a recursion finish where plain `java` overflows. `java faults/lib/Depth.java KIND` prints how deep one method gets on a usual thread under plain `java`. Three runs of its compiled class gave the same number each time.
+
+| Kind | Levels | Against the interpreter |
+| --- | --- | --- |
+| `cold` with `-Xint` (one run) | 7,867 | 1 |
+| `cold` | 14,529 | 1.8 |
+| `hot` | 39,341 | 5 |
+| `after-a-larger`, where the C library hands out the stack of a thread that has ended | 126,721 | 16 |
+
+So whether a recursion of between one and two of the interpreter's stacks finishes depends, under plain `java` too, on when it is compiled. The last row shows that plain `java` can also give a thread three times the stack that it asked for, with no option.
+
+That does not cover everything. On the main thread, a recursion that needs between one and two stacks even in C2's smallest frames always overflows under plain `java`, and finishes here.
+Usual stacks would narrow that range but not close it, as any code that inlines otherwise than the local C2 moves the limit. Keeping the guard pages at the usual depth, and moving them only when an overflow finds large shared frames
+on the stack, would narrow it as much. That needs a walk of the stack in the signal handler and changes to the VM's explicit checks of the limit, and was not built.
