@@ -48,7 +48,7 @@ public final class VmSettings {
           + " OnStackReplacePercentage PLAB PreTouch PretenureSize PromotedPadding ResizePLAB"
           + " ResizeTLAB ShrinkHeap SymbolTable TargetPLAB TenuredGeneration UseAdaptiveGeneration"
           + " UsePSAdaptive YoungGeneration YoungPLAB"
-          + " ZAllocationSpike ZCollectionInterval ZProactive ZUncommit";
+          + " ZAllocationSpike ZCollectionInterval ZProactive ZUncommit ZVerifyObjects ZVerifyRoots";
 
   /**
    * Without these, C2 would rely on what has no claim: the order of a class's methods, a method
