@@ -17,7 +17,7 @@
 
 All were on Temurin 25.0.3, on three busy cores.
 
-- **The fuzzer:** seeds 0 to 9 gave no fault, with 10,118 installs and 2,701 verified collections. They took 161 s, so 2,000 need a free machine.
+- **The fuzzer:** seeds 0 to 9 gave no fault, with 10,118 installs and 2,701 verified collections. Nor did seeds 25 to 49, with 15,066 installs. Those took 154 s on one core, so 2,000 need a free machine.
 - **The area `claims`:** 54 passed, 10 are open, and 2 failed. In `joined-text-keeps-its-old-value` plain `java` crashes too, in the case's own use of `Unsafe`. In `dead-locals-fill-the-heap`
   the control, which has no shared code, already differs from plain `java`. Both need a form that fits ZGC.
 

@@ -27,6 +27,8 @@ says 1 'No: .*no cache is named' --cache= -- $jvm -jar Main.jar
 says 1 'No: cannot read the fleet key' --key-file missing -- $jvm -jar Main.jar
 says 1 'No: no node serves' --cache "127.0.0.1:$((port + 200))" -- $jvm -jar Main.jar
 says 1 'No: --code needs' --code missing -- $jvm -jar Main.jar
+says 1 'No: the main class cannot be loaded.*Missing' --auto-seed -- $jvm -cp Main.jar Missing
+says 0 'Yes: this JVM can seed' --auto-seed -- $jvm -cp Main.jar Main
 says 2 'jar or main class' -- -version
 says 0 'Usage: fleetwarm doctor' --help
 "$launcher" status >status.txt || broken "$(cat status.txt)"

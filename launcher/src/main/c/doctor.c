@@ -11,7 +11,8 @@
 #include "service.h"
 
 // How the start ends once it has told its verdict. Doctor has the same numbers.
-enum { SHARES = 70, DOES_NOT_SHARE = 71 };
+// Neither a signal nor sysexits.h gives one of them.
+enum { SHARES = 213, DOES_NOT_SHARE = 214 };
 
 static void tell(Obstacle obstacle) {
   printf("No: %s.\n", in_words(obstacle));

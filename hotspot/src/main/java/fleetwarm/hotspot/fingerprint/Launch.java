@@ -110,6 +110,15 @@ public final class Launch {
         : null;
   }
 
+  /** The class that the java command loads, unless it runs a module. Empty if a jar names none. */
+  public String firstClass() throws IOException {
+    Manifest jar = mainJar();
+    String command = property("sun.java.command") + " ";
+    String name =
+        jar != null ? jar.attribute("Main-Class") : command.substring(0, command.indexOf(' '));
+    return name.trim().replace('/', '.');
+  }
+
   /** Without the service's own arguments, which may be secret. */
   String mainClass(@Nullable Manifest mainJar) {
     if (mainJar != null) {

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.seeder.Rehearsal;
 import fleetwarm.hotspot.vm.Conformance;
@@ -24,8 +25,8 @@ import java.util.Optional;
  */
 final class Doctor {
   // The launcher has the same numbers.
-  private static final int SHARES = 70;
-  private static final int DOES_NOT_SHARE = 71;
+  private static final int SHARES = 213;
+  private static final int DOES_NOT_SHARE = 214;
 
   private static final List<String> COLLECTORS = List.of("UseG1GC", "UseSerialGC", "UseParallelGC");
 
@@ -62,8 +63,9 @@ final class Doctor {
   }
 
   /** Never returns. */
-  void examine() throws InterruptedException {
+  void examine(Launch launch) throws InterruptedException {
     try {
+      requireMainClass(launch.firstClass());
       examineJvm();
       if (!options.cache.namesACache()) {
         refuse("this JVM is fit, but no cache is named", "Give --cache, or set FLEETWARM_CACHE");
@@ -73,6 +75,18 @@ final class Doctor {
       }
     } catch (IOException | UncheckedIOException | UsageException e) {
       end("No: " + e.getMessage(), DOES_NOT_SHARE);
+    }
+  }
+
+  private static void requireMainClass(String name) {
+    try {
+      if (System.getProperty("jdk.module.main") == null) {
+        Class.forName(name, /* initialize= */ false, ClassLoader.getSystemClassLoader());
+      }
+    } catch (ClassNotFoundException | LinkageError e) {
+      refuse(
+          name.isEmpty() ? "the jar has no Main-Class" : "the main class cannot be loaded: " + e,
+          "Give the arguments with which plain java starts the service");
     }
   }
 

@@ -230,7 +230,7 @@ public final class Instance implements Runnable {
     Fingerprint build = new Fingerprint(launch, engine, VmSettings.traits(), options.seed);
     fingerprint = build;
     if (isExamined) {
-      new Doctor(this, options, build).examine();
+      new Doctor(this, options, build).examine(launch);
     }
     options.seedOnlyIfAble(log);
     if (sharing) {
