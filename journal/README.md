@@ -39,6 +39,16 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [An AOT cache from a list of classes](aot-cache-from-a-list.md)
 - [Choosing seeders](choosing-seeders.md)
 - [Revoking a build's code](revoking.md)
+- [Starting ahead of OpenTelemetry's agent](before-another-agent.md)
+- [Entries that wait through the boot](boot-variants.md)
+- [Describing a JDK](describing-a-jdk.md)
+- [Handles and offsets that no setting can choose](fixed-handles.md)
+- [The order of a pack](pack-order.md)
+- [Porting to JDK 21, and beyond](porting-to-jdk-21.md)
+- [The right of way for installs, which was not kept](right-of-way.md)
+- [Fifteen variants of a start, side by side](shortening-a-start.md)
+- [What is left to gain by folding](what-folding-is-left.md)
+- [ZGC](zgc.md)
 
 ## Claims and sharing
 
@@ -78,6 +88,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A company's load on five nodes](a-companys-load.md)
 - [Relays and near nodes](relays-and-near-nodes.md)
 - [Letting old builds expire](expiry.md)
+- [Changing the members](changing-members.md)
 
 ## The small runtime
 
@@ -111,6 +122,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Testing the promises under faults](fault-testing.md)
 - [The independent check](independent-check.md)
 - [Checks in under 20 minutes](faster-checks.md)
+- [Finding unsteady tests](unsteady-tests.md)
 
 ## Earlier figures
 

@@ -86,8 +86,20 @@ and a class that fails goes to the host's verifier. We had put that off because 
 
 A warm start pays more, since it now decodes routines that it never interprets. `prepare -cp` stores the verdicts, so a prepared build runs no `TypeFlow` at all.
 
-A model then tried 39 stale shapes, and nine still differ from `java`, alike in every tier. `TypeFlow` reads neither handlers' types nor stack map frames, and a method reference or lambda does not link
-its class when it is made. Only the host's verifier on every class would close the first two.
+A model then tried 39 stale shapes, and nine still differed from `java`, alike in every tier. `TypeFlow` read neither handlers' types nor stack map frames, and a method reference or lambda did not link
+its class when it was made. We thought that only the host's verifier on every class would close the first two, for 244 ms.
+
+That was wrong. `StackMap` reads the frames in a hundred lines, and the class of a site now has its target and interfaces verified before it is initialized. `TypeFlow` then meets every pair of classes that `java`'s verifier compares,
+so it also finds the strangers that matter, and the search of each pool is gone. The fuzzer found no fault in 600 programs.
+
+We hoped that this would win back the start, and it showed no gain. Lanternpay's start and 200 requests, not prepared, took this much CPU time on a very busy machine, in 11 alternating runs:
+
+| Version | Median and best |
+| --- | --- |
+| ad5bf258 | 1,060 and 880 ms |
+| f57a4e7b | 1,180 and 950 ms |
+| With frames, handlers and sites | 1,220 and 1,030 ms |
+| The same without the search (chosen, as it is less code) | 1,260 and 990 ms |
 
 ### Other checks
 

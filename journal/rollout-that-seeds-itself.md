@@ -74,4 +74,9 @@ Starts from 120 s on lost a median of 4.4 to 5.2 s, but for those in the outage,
 - When the partition healed, the nodes used about 2.5 cores each for 15 s. By the outage they had refused 139 boots and 2,312 polls as busy. This run has no check of the 2 s, and they may have been broken then.
 - The nodes' 2.2 s a start is nearly half of what a late start loses. A node reached 861 MB.
 - An instance rejected ten entries for their bytecode, where the first run had none.
-- No next release has run, as profiles do not cross builds yet.
+- No next release has run at this size.
+
+## A rehearsal of a next release, at 381612e8
+
+Four instances of build 2 started over two minutes on two cores of a busy machine, after a canary of build 1 (`--seeded --seeded-builds 1 --builds 2`). All answers were right.
+By their medians the two seeders lost 35 s, the two others 5.8 s, and plain `java` 31 s; one of the four did not hold 90% within its 55 s. The nodes used 125 CPU-seconds for 15,938 publishes.

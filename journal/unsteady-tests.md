@@ -1,0 +1,27 @@
+# Finding unsteady tests
+
+## The problem
+
+`ExportsIT` failed once in a run of f57a4e7b, after two full runs had passed. Repeating the whole suite finds such a test slowly: a run takes seven core-hours, and this test had passed in many.
+
+## What we tried
+
+| Method | Cost | Found |
+| --- | --- | --- |
+| Pause the tests' driver for 0.4 s before its calls and after the fourth, so that the agent wins every race | One run of 213 tests | The failure of `ExportsIT`, word for word, and nothing else |
+| Hold up single running threads at random, with `ptrace` (`checks/stall.py`, chosen) | One run of all 548 cases, eight at a time, in about 50 minutes | Three cases |
+| The same for the integration tests | One run | Four classes, each by a time limit or by a line that the cache was away |
+
+The first is surer, but knows only one race. The second needs no busy cores, and reaches the product's own threads.
+
+| Test | Cause | Cure |
+| --- | --- | --- |
+| `ExportsIT` | Its calls took a branch that the seeder had never taken. If the code went in before them, it trapped, and C1 took over. | It waits for the install without calls. |
+| `guarded-final-is-published` | A bug of the seeder's, in 3 of 79 stalled runs. By the compile log and by reading, starting over twice lost the list of methods that waited for a recompile. Their demoted code looked trivial to each later sweep. | The list is kept. No test forces this order of events. |
+| `keep-last-drops-build-in-use` | It hung once. By reading, a late node had seen the builds used in another order. | Each build reaches every node before the next. |
+| `forgetting-a-profile-crashes-the-seeder` | Its debugger met no breakpoint. Probably it could not attach to a thread that the tool held. | None needed, but it now also waits for the debugger's word. |
+
+## What it cannot tell
+
+The tool holds up nodes too, so a test that expects no line about the cache fails without a bug. We left those tests and their limits as they are, but for the time that plain `java` gets to replay a seeder's input.
+One run shows a race only if the tool happens to hit it.
