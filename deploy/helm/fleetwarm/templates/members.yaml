@@ -26,6 +26,9 @@ spec:
           args:
             - members
             - {{ ternary "remove" "add" $shrinks }}
+            {{- if $shrinks }}
+            - --if-member
+            {{- end }}
             {{- range ternary (untilStep $count 7 1) (until $count) $shrinks }}
             - {{ $name }}-{{ . }}.{{ $name }}:7400
             {{- end }}

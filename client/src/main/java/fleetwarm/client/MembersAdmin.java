@@ -78,16 +78,23 @@ public final class MembersAdmin {
     return finish(now, names);
   }
 
-  /** Returns once the others have all that was saved, so that these can be switched off. */
-  public RollCall remove(List<String> names, Duration patience)
+  /**
+   * Returns once the others have all that was saved, so that these can be switched off.
+   *
+   * @param mayBeUnknown whether a name is in order that is no member, and was not lately removed
+   */
+  public RollCall remove(List<String> names, boolean mayBeUnknown, Duration patience)
       throws IOException, InterruptedException {
     RollCall now = begin(patience);
     List<String> left = new ArrayList<>();
     for (String name : names) {
-      if (now.roster().seatOf(name) == null) {
+      if (now.roster().seatOf(name) != null) {
+        left.add(now.votes(name) ? left.size() : 0, name); // The dead go first.
+      } else if (mayBeUnknown || now.roster().former().contains(name)) {
         progress.accept(name + " is no member");
       } else {
-        left.add(now.votes(name) ? left.size() : 0, name); // The dead go first.
+        throw new IOException(
+            name + " is not among the members, " + String.join(",", now.roster().names()));
       }
     }
     checkCount(now.roster(), -left.size());

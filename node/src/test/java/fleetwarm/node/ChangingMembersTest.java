@@ -81,7 +81,7 @@ class ChangingMembersTest {
     cluster.stop(2);
     start(names(0, 1, 3), 3);
     add(3);
-    remove(2);
+    assertThat(remove(2).roster()).isEqualTo(remove(2).roster());
     try (CacheAdmin admin = tool(0)) {
       assertThat(admin.retire(BUILD)).isEqualTo(1);
     }
@@ -105,8 +105,28 @@ class ChangingMembersTest {
   }
 
   @Test
+  void lostMajority_afterAChange_isAcceptedUnderTheNewMembers() throws Exception {
+    start(names(0, 1, 3), 3);
+    add(3);
+    remove(2);
+    cluster.stop(2);
+    cluster.wipe(1);
+    try (TestInstance publisher = instance(cluster.key)) {
+      publisher.save("r", 1);
+    }
+    cluster.wipe(0);
+    cluster.acceptLoss = true;
+    start(names(0, 1, 2), 0, 1);
+    cluster.awaitReady(0, 1);
+    try (CacheAdmin admin = tool(0)) {
+      assertThat(admin.fetch(BUILD, "r0", "").entries()).hasSize(1);
+    }
+  }
+
+  @Test
   void change_thatWouldHarm_isRefused() throws Exception {
     assertThatThrownBy(() -> remove(0)).hasMessageContaining("at least 3 members");
+    assertThatThrownBy(() -> remove(5)).hasMessageContaining("is not among the members");
     start(names(3), 3);
     cluster.awaitReady(3);
     assertThatThrownBy(() -> add(3)).hasMessageContaining("is of another cluster");
@@ -146,7 +166,7 @@ class ChangingMembersTest {
 
   private RollCall remove(int... nodes) throws Exception {
     try (CacheAdmin admin = tool(0)) {
-      return admin.members(line -> {}).remove(names(nodes), PATIENCE);
+      return admin.members(line -> {}).remove(names(nodes), /* mayBeUnknown= */ false, PATIENCE);
     }
   }
 

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param generation 0 for the members that founded the cluster
  * @param seats in the order of their indexes
  * @param newcomerRun if this generation has added a member, the id of the process that was invited
+ * @param former the names that were removed last, by which a repeated removal is told from a
+ *     misspelt one
  */
-public record Roster(int generation, List<Seat> seats, long newcomerRun) {
+public record Roster(int generation, List<Seat> seats, long newcomerRun, List<String> former) {
   /** The HTTP header with the generation. It only tells a client that it should ask. */
   public static final String GENERATION_HEADER = "fleetwarm-generation";
 
@@ -42,7 +44,7 @@ public record Roster(int generation, List<Seat> seats, long newcomerRun) {
     for (String name : names) {
       seats.add(new Seat(seats.size(), name, 0));
     }
-    return new Roster(0, seats, 0);
+    return new Roster(0, seats, 0, List.of());
   }
 
   public int size() {
@@ -89,19 +91,24 @@ public record Roster(int generation, List<Seat> seats, long newcomerRun) {
     }
     List<Seat> more = new ArrayList<>(seats);
     more.add(index, new Seat(index, name, generation + 1));
-    return new Roster(generation + 1, more, run);
+    return new Roster(generation + 1, more, run, former);
   }
 
   /** The next generation, without that member. */
   public Roster without(String name) {
     List<Seat> fewer = new ArrayList<>(seats);
     fewer.remove(names().indexOf(name));
-    return new Roster(generation + 1, fewer, 0);
+    List<String> gone = new ArrayList<>(former);
+    gone.add(name);
+    if (gone.size() > MOST_MEMBERS) {
+      gone.remove(0);
+    }
+    return new Roster(generation + 1, fewer, 0, gone);
   }
 
   public static Roster read(ByteReader in) {
     int generation = in.below(LAST_GENERATION + 1);
-    Roster roster = new Roster(generation, new ArrayList<>(), in.unsigned());
+    Roster roster = new Roster(generation, new ArrayList<>(), in.unsigned(), new ArrayList<>());
     int lastIndex = -1;
     for (int left = in.below(MOST_MEMBERS + 1); left > 0; left--) {
       Seat seat = new Seat(in.below(MOST_MEMBERS), in.string(), in.below(generation + 1));
@@ -114,6 +121,9 @@ public record Roster(int generation, List<Seat> seats, long newcomerRun) {
     if (roster.size() < (generation == 0 ? 1 : FEWEST_TO_CHANGE)) {
       throw new MalformedException("a list of members is too short");
     }
+    for (int left = in.below(MOST_MEMBERS + 1); left > 0; left--) {
+      roster.former.add(in.string());
+    }
     return roster;
   }
 
@@ -121,6 +131,10 @@ public record Roster(int generation, List<Seat> seats, long newcomerRun) {
     out.unsigned(generation).unsigned(newcomerRun).unsigned(size());
     for (Seat seat : seats) {
       out.unsigned(seat.index()).string(seat.name()).unsigned(seat.since());
+    }
+    out.unsigned(former.size());
+    for (String name : former) {
+      out.string(name);
     }
   }
 

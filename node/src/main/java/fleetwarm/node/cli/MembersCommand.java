@@ -56,6 +56,11 @@ final class MembersCommand implements Callable<Integer> {
       description = "Give up a change after so long. Default: 10m.")
   Duration timeout = Duration.ofMinutes(10);
 
+  @Option(
+      names = "--if-member",
+      description = "With remove: pass over names that were never members.")
+  boolean ifMember;
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
@@ -93,7 +98,9 @@ final class MembersCommand implements Callable<Integer> {
     if (cache.service != null || !cache.key.read().scope().equals(Scope.ALL)) {
       throw new IOException("only the fleet key can change the members");
     }
-    return action.equals("add") ? members.add(names, timeout) : members.remove(names, timeout);
+    return action.equals("add")
+        ? members.add(names, timeout)
+        : members.remove(names, ifMember, timeout);
   }
 
   private static String state(String name, RollCall now, MembersAdmin members) {

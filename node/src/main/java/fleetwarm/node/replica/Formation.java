@@ -60,7 +60,7 @@ final class Formation {
       hasExplained = true;
       host.log()
           .accept(
-              "no member has a cluster; to found one, restart all with the same 1, 3, 5 or 7 --peers");
+              "no member has a cluster; to found one, stop any removed node, and restart all with the same 1, 3, 5 or 7 --peers");
     }
   }
 

@@ -105,7 +105,7 @@ final class SimChanger {
         next.with(last, 0).seats().stream()
             .map(seat -> new Roster.Seat(seat.index(), seat.name(), Math.min(seat.since(), 1)))
             .toList();
-    return new Roster(1, seats, next.newcomerRun());
+    return new Roster(1, seats, next.newcomerRun(), next.former());
   }
 
   private void send() {
