@@ -62,6 +62,20 @@ No run has lost an entry or given a wrong read. These stalled a cluster, or trip
 
 The simulation missed one bug that the first test on real nodes found. A status looked a peer's name up by its seat in a list without gaps, and stopped the node.
 
+## What it costs
+
+All processes shared three cores of a busy machine, over loopback. One publisher, which was given one address, saved an entry of 4 kB after each pause of 5 ms. Each row has three runs.
+
+| | The command, with its JVM's start, s | Median publish, ms | Slowest publish, ms |
+| --- | --- | --- | --- |
+| No change | | 8.2, 5.7, 5.3 | 26, 32, 19 |
+| Three to five | 3.1, 3.4, 3.7 | 9.6, 9.0, 7.2 | 135, 118, 59 |
+| Five to three | 2.1, 2.0, 2.3 | 12.3, 7.7, 9.5 | 90, 62, 32 |
+
+All 3,525 entries were fetched afterwards. No change has been timed on a large store or across regions.
+
+In twelve alternating pairs of real starts with a tiny pack, `pack_fetch_ms` was 41 (33 to 75) with one address of three, and 43 (31 to 101) with all.
+
 ## What remains
 
 - An earlier list [can come back](../docs/guarantees.md#outside-the-promises) if most of it is on lost and old disks and cut off. No message tells that from a restart of the earlier cluster.
