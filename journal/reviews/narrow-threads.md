@@ -12,3 +12,10 @@ In the one overflow that was logged, C1 had compiled the method after the shared
 
 By reading: an install cannot slip past the discard, since that counts as a redefinition. One attached thread, such as a profiler's, costs an instance all code with large frames for good. That cost was not measured.
 The commit changes no existing script.
+
+## Later changes to the cases
+
+| Change | Judgement |
+| --- | --- |
+| f7a4f6cf keeps an instance's own compilers from the recursion in the two cases on narrow threads | As strict about shared code: the depths are the same, and both fail at f57a4e7b in one run each. They no longer notice if an instance's C1 comes sooner than plain `java`'s. |
+| 0f2fecb1 has cases share one `Chain.java` and one set of flags | By reading: the same arithmetic, flags, depths and checks. |
