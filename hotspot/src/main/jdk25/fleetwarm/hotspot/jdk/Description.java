@@ -285,8 +285,6 @@ public final class Description {
         "nmethod::_nul_chk_table_offset", 0xC0,
         "nmethod::_state", 0xDB,
         "CompileTask::_osr_bci", 0x18,
-        "CompilerThread::_env", Unpublished.COMPILER_THREAD_ENV,
-        "ciEnv::_task", Unpublished.ENV_TASK,
         "JavaThread", Unpublished.THREAD_BYTES,
         "nmethod", 0xE0,
         "InstanceKlass", 0x1D8,
