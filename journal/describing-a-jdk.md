@@ -22,6 +22,7 @@ We listed every caller of every hooked function in five builds of 25: Temurin 25
 
 - **We guessed that inlining would be the trouble, and that Debian's library was stripped. Both were wrong.** The builds differ in two inlined callers, and all have their symbols.
 - **An update was the trouble.** 25.0.5 has replaced `ConstantPool::_operands` with two arrays, so the newest JDK 25 got no code at all. Try each quarterly update.
+  We then broke 25.0.1 ourselves, by checking two fields that only later updates publish. The new area `jdks` found that.
 - **A hook was content with one call in any of its callers.** A copy of a caller, inlined elsewhere, would have gone unheard. That does happen: in conda-forge's 21.0.10, `load_klass` has the `mov64` of
   `decode_klass_not_null`. Now each caller must be accounted for, and a hook names the *hosts* that may have inlined it. The other way was to search the whole library for unknown callers.
   That tells nothing for a callee such as `AllocateHeap`, with 1,259 of them.

@@ -80,7 +80,8 @@ final class Doctor {
 
   private static void requireMainClass(String name) {
     try {
-      if (System.getProperty("jdk.module.main") == null) {
+      // A source file is run by a class of that module.
+      if (System.getProperty("jdk.module.main") == null && !name.startsWith("jdk.compiler.")) {
         Class.forName(name, /* initialize= */ false, ClassLoader.getSystemClassLoader());
       }
     } catch (ClassNotFoundException | LinkageError e) {
