@@ -34,6 +34,8 @@ It and one more such offset are the statics that the new rules make private in t
 | **No such offset is folded** | 59 to 78 (13) | 87 to 102 (3) |
 | Every static is folded; unsound | 99 to 124 (3) | |
 
+One seeder of quotes beside OpenTelemetry refused no method for a private handle. It loaded four of Netty's offsets, and what that costs was not measured.
+
 One could fold an offset at which a compiled method must read, since no correct program reads at -1. But a program that does so runs on, and its entry would show the setting. So that was not built.
 
 A choice among literal numbers is fixed if every branch of its method is. That folds JCTools' shift for array elements. **Wrong guess:** I expected it to mend that queue, which stayed at 93% against 92%.
