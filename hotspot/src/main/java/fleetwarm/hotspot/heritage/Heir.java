@@ -33,7 +33,7 @@ public final class Heir {
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
   private @Nullable Probate probate;
   private @Nullable Agenda agenda;
-  private @Nullable Respite respite;
+  public final Respite respite = new Respite();
   private boolean hasHooks;
   private boolean hasWaited;
   private boolean wasOver;
@@ -74,8 +74,8 @@ public final class Heir {
       probate = null;
       agenda = null;
     }
-    if (respite != null && !hasMoreForC2()) {
-      respite.end();
+    if (!hasMoreForC2()) {
+      respite.grant(false);
     }
   }
 
@@ -149,7 +149,7 @@ public final class Heir {
     probate = new Probate(heritage, takesCounts);
     agenda = new Agenda(probate, division);
     if (takesCounts) {
-      respite = new Respite();
+      respite.grant(true);
       age = new Heritage.Age(heritage.age.countedAtS(), heritage.age.releases() + 1);
     }
   }

@@ -4,6 +4,8 @@ import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.VmClass;
@@ -70,6 +72,11 @@ public final class Steering {
   public static int backlog() {
     long queue = Raw.word(QUEUE);
     return queue == 0 ? 0 : Raw.i4(queue + Unpublished.QUEUE_SIZE);
+  }
+
+  /** The same for a hook. */
+  public static Word backlog(Procedure p) {
+    return p.load(p.load(Word.of(QUEUE), 0), Unpublished.QUEUE_SIZE, 4);
   }
 
   /** The compilers keep their own copy of the fields of well-known classes. */

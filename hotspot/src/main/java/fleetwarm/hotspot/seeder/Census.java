@@ -12,6 +12,7 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmProcedure;
+import java.util.List;
 
 /**
  * The sums over all profiles at one moment. Taking them allocates nothing, and keeps no class
@@ -54,6 +55,13 @@ record Census(long work, long facts, long bytes) {
     addTo(p, WORK, p.shift(p.load(profile, Unpublished.PROFILE_CALLS, 4), -1));
     addTo(p, WORK, p.shift(p.load(profile, Unpublished.PROFILE_TURNS, 4), -1));
     addTo(p, FACTS, filledCells(p, profile));
+    // Code that has stopped profiling counts here.
+    Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
+    p.jumpIfZero(counters, done);
+    for (String counter : List.of("_invocation_counter", "_backedge_counter")) {
+      long at = VmTables.offset("MethodCounters::".concat(counter));
+      addTo(p, WORK, p.shift(p.load(counters, at, 4), -1));
+    }
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();

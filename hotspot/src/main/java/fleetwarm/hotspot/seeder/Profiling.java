@@ -21,6 +21,7 @@ final class Profiling implements AutoCloseable {
 
   final Heir heir;
   private final Thresholds thresholds = new Thresholds();
+  private final FullProfiles fullProfiles;
   private final Settling settling = new Settling(Runtime.getRuntime().availableProcessors());
   private final @Nullable PrintStream log;
   private final long metaspaceLimit;
@@ -34,6 +35,7 @@ final class Profiling implements AutoCloseable {
   /** An operator who is to vouch should hear when it is too early for that. */
   Profiling(@Nullable PrintStream log, Heir heir) {
     this.heir = heir;
+    fullProfiles = new FullProfiles(heir.respite);
     this.log = log;
     metaspaceLimit = VmFlags.isGiven("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     Thresholds.profileFromTheFirstCall();
@@ -106,9 +108,11 @@ final class Profiling implements AutoCloseable {
     phase = next;
     if (next == Phase.PROFILING && before != Phase.PROFILING) {
       thresholds.hold(true);
+      fullProfiles.hold(true);
       tell("fleetwarm: this seeder is profiling the service, and C2 waits for that");
     } else if (next != Phase.PROFILING && before == Phase.PROFILING) {
       thresholds.hold(false);
+      fullProfiles.hold(false);
       tell("fleetwarm: this seeder's profiles have settled, and C2 compiles them");
     }
   }
@@ -122,6 +126,7 @@ final class Profiling implements AutoCloseable {
   @Override
   public void close() {
     thresholds.hold(false);
+    fullProfiles.hold(false);
     phase = Phase.SETTLED;
   }
 }
