@@ -35,7 +35,21 @@ C1's frames are larger than C2's, though. A reviewing model wrote a recursion of
 (`faults/stack/handed-over-recursion-overflows`). Now a group stays as it is if its bytecode has a cycle of calls, or a sample shows it in two frames. One deep stack in C2's code ends all hand-overs. This costs recursive code
 its cure, and wrappers count as recursive. It is no proof: a cycle through other methods that is deep only now and then can escape all three.
 
-Nothing checks afterwards whether the new code is faster. It is what plain `java` would have made, so a needless hand-over loses only the seeder's lead on those methods, and its cost.
+## Small shares
+
+With all 43 kernels in one JVM, each of the three with other traffic has 5 to 7% of the time, against 1 to 2% in its seeder. That is right at the second rule's limit. One set of runs handed nothing over, and a later one nearly all.
+We could not repeat the first. But sampling was charged by the clock, so on a busy machine it could use up the budget, and put off the next window by minutes. It is now charged by the thread's CPU time.
+
+| Change | Why |
+| --- | --- |
+| `Excesses` sums, over windows, each code's samples beyond twice its seeder's share plus 0.4% | More samples in a window would cost every instance. A sum costs nothing, and finds 1% against 0.2% in a few minutes. |
+| A group that only lacks budget gets a window as soon as that has grown | Reflect had waited 27 s, and so missed the minute in one run of two. |
+| A byte of bytecode counts 35 µs in place of 60 | A seeder's C2 took 22 µs for each, and C1 took 4. |
+| `Results` compares the share of the new code with the old one's | Each hand-over that gains under a quarter doubles the 0.4%. |
+
+Samples cannot tell slower code from code that is called more, nor see a loss of a few percent. So nothing is taken back: the new code is what plain `java` would have made, and a futile hand-over only makes the next one rarer.
+A real gain can pass for futile when much else gets faster at once. Of 41 starts of payments with its seeder's kind of traffic, none handed anything over in its first half minute.
+KERNELS
 
 ## Measured
 

@@ -95,14 +95,14 @@ whose speed is taken for full. C1's code with full profiles serves at 4% of full
 The sweep would add as much again, so it is paced. Its first rule took any quarter of an idle core for spare. In [a rollout](rollout-that-seeds-itself.md) the load's tunnels shared the seeders' cores, and those lost 270%.
 The pause now grows from 30% of the cores on. That rollout was not run again for this entry.
 
-**Its latency is not bounded.** Payments on one core, at a fixed rate from its first answer on, counted from when each request was due. One run each, and the answers were only counted:
+**Its latency was not bounded.** Payments on one core, at a fixed rate from its first answer on, counted from when each request was due. One run each, and the answers were only counted:
 
 | Requests a second | p99 of the first minute: plain; seeder | Of the second |
 | --- | --- | --- |
 | 200 | 2.4 s; 1.7 s | 6 ms; 8 ms |
 | 1,000, a twelfth of full speed | 8.7 s; 22.8 s | 7 ms; 1.3 s |
 
-Above what C1's code can serve, requests queue for the whole wait. The next thing to try is C1's code without profiles for the few methods that have had a million calls.
+Above what C1's code can serve, requests queue for the whole wait. [A later entry](a-seeder-under-traffic.md) has what was done about it.
 
 ## What the wider rows broke
 

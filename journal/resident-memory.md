@@ -37,5 +37,10 @@ The ebb is measured in CPU time, so a service that idles after its boot keeps it
 One start each, on a busy machine. Shop was resident with 447 MB against 456, and documents with 371 against 379. After a full collection documents held 0.9 MB more than plain `java`. Shop held 5.5 MB more, of which at least
 1.5 MB was the JDK's softly held data on reflection, which the older plain JVM had dropped.
 
+**The live heap,** by `lab bench java` with the serial collector and `-XX:MarkSweepAlwaysCompactCount=1`, without which fillers count as live. Quotes beside OpenTelemetry held 34.7 MB against 33.3, and was resident with 106%.
+Shop held 33.5 and 33.4 MB in two starts, and their plain twins 27.9 and 31.4. So the twins differ by more than the gate allows us. We take that for softly held data again, but did not count it.
+
+**Not done.** `malloc_trim` gave back 8 MB in a warm payments, and 30 MB in a plain one that was still compiling. So it would be no gain of ours.
+
 **What remains.** G1's size after a marking depends on what was allocated during it and on the next few pauses, so single pairs still differ either way. Shop's heap came out at 174 MB against 137. A warm instance's peak, before
 the marking, is that of its whole initial heap. The catalog of claims stays, with 10 to 20 MB.
