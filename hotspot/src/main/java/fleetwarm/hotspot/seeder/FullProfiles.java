@@ -23,8 +23,8 @@ import fleetwarm.hotspot.vm.VmMethod;
  * on to C2, so no method is left behind if the seeder stops. See journal/a-seeder-under-traffic.md.
  */
 final class FullProfiles {
-  /** Calls that fill a profile. A service that is still settling may yet show something new. */
-  private static final long WHILE_SETTLING = 1_000_000;
+  /** Calls that fill a profile. A boot alone gives some methods millions. */
+  private static final long WHILE_SETTLING = 10_000_000;
 
   private static final long ONCE_SETTLED = 5_000;
 
