@@ -23,14 +23,14 @@ We chose that over C1's code with no counters, because the VM takes it on to C2 
 The first versions made slower code. Steady speed is in percent of plain `java`, for payments in the small shape, by `lab compare` with one core for each seeder and every answer checked.
 Each cell is a mean, with its number of seeders. Seeders of one variant spread by 2 points either way. Compare only within a column.
 
-| After the wait | Quiet machine | Quiet machine | Busy machine | FINAL |
+| After the wait | Quiet machine | Quiet machine | Busy machine | Busy machine |
 | --- | --- | --- | --- | --- |
-| Methods profile until C2 takes them | 98.1 (4) | 99.0 (9) | 100.8 (6) | F1 |
+| Methods profile until C2 takes them | 98.1 (4) | 99.0 (9) | 100.8 (6) | 100.9 (2) |
 | They stop at 5,000 calls, and all join C2's queue | | 94.4 (8) | 98.0 (6) | |
 | The same after a far longer wait | | 93.7 (8) | | |
 | They stop at 50,000, and all join | | 96.8 (9) | 101.2 (5) | |
 | They stop at 5,000, and join by chance when under 16 wait | 95.7 (4) | | | |
-| **They stop at 5,000, and need 2,048 calls for each that waits** | | | | F2 |
+| **They stop at 5,000, and need 2,048 calls for each that waits** | | | | 101.8 (3) |
 
 We first blamed the thinner profiles, but the longer wait won nothing back. The cause was the order. The VM raises C2's thresholds with the length of its queue, so the most called methods get in first, and callees mostly
 precede their callers. Code that only counts is exempt from that rule. Within the queue, the VM prefers any method with a loop. Our explanation is that callers then came first, and inlined all below them, since C2 stops only at a callee that has large code already.
@@ -38,7 +38,16 @@ The pack grew by 3%, and raising that limit made it worse.
 
 ## What it gains
 
-GAINS
+A script sent payments 1,000 requests a second from its first answer on, timed each from when it was due, and checked every answer. The JVM had one core of a busy machine.
+
+| p99 of the first minute, s | Each run |
+| --- | --- |
+| Plain `java` | 6.7 |
+| A seeder before | 18.6 |
+| A seeder now | 8.5 |
+
+The wait itself is as slow as it was, so requests beyond about a fourteenth of full speed still queue during it. The seeding takes as long as before. Shop was not timed with this design.
+Starts from these seeders lost 2.5 to 3.4 s, and from the earlier ones 2.0 to 2.9 s. They dropped as much code and had packs as large, so we take that for noise, but have not shown it.
 
 ## What else was tried for steady speed
 

@@ -49,7 +49,10 @@ We could not repeat the first. But sampling was charged by the clock, so on a bu
 
 Samples cannot tell slower code from code that is called more, nor see a loss of a few percent. So nothing is taken back: the new code is what plain `java` would have made, and a futile hand-over only makes the next one rarer.
 A real gain can pass for futile when much else gets faster at once. Of 41 starts of payments with its seeder's kind of traffic, none handed anything over in its first half minute.
-KERNELS
+
+With these changes, the three kernels ran at 95 to 119% among all 43 in one run, and BoxSum, Modulo, Optionals, Proxied and Reflect at 93% or more. A run with only the sum and the check had all eight at 90% or more.
+**A third run missed the minute,** with 9 to 24% for the three. It had the lowest priority on a crowded core, and had handed over 40 methods by its end, against the first run's 56. Our guess is that its windows were too thin,
+since one ends after 2,048 ticks however few samples came. Pacing the ticks by the samples is the next thing to try. Buf stayed at 60 to 81%, and BoxMap and Plus were near 80.
 
 ## Measured
 
