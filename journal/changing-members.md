@@ -51,7 +51,8 @@ We first took the members' names as they are. But the chart's nodes call themsel
 `ChangingSchedule` has seven machines, of which three or five found the cluster. Tools compete, die and are replayed, and three in ten skip the checks for a healthy cluster. Publishers keep old lists, and removed nodes run on. All faults of the older schedules apply.
 A schedule passes through about ten generations. Three planted bugs are caught by seed 0 or 1: counting across generations, overlooking other ballots, and adding two members at once.
 
-No run has lost an entry or given a wrong read. These stalled a cluster, or tripped a check:
+The last run passed 8,000 schedules, with 77,465 generations, 689,850 saved entries and 44,281 lost disks, old disks and twins.
+No run has lost an entry or given a wrong read. In earlier ones these stalled a cluster, or tripped a check:
 
 | Schedules | Cause | Remedy |
 | --- | --- | --- |
