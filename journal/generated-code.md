@@ -28,12 +28,33 @@ is too small to time.
 **What failed.** The first entries were slow. Reflection binds a 0 to its unboxing handle, which passed for a private value, so the seeder hid the form's own handle from C2. An accessor's handle now counts as the JDK's work, like a call site's.
 A form that does hold a private value is refused.
 
-**What is left.** The JDK orders the conversions of several arguments by hash codes. So the form of a member with two kinds of them often has other bytecode in an instance, and its claim keeps the code out. Forms that many handles share have no name.
+**What is left.** The JDK orders the conversions of several arguments by hash codes. So the form of a member with two kinds of them often has other bytecode in an instance, and its claim keeps the code out. A test confirmed it: a method that takes an `int` and a `long` got its form's code in an instance that had drawn as many identity hashes as its seeder, and failed `SameBytecode` after three or seven more. Methods with only references kept theirs. Forms that many handles share have no name.
 
-## Loops and proxies
+## Loops
 
-Neither is built. The dear loops are in ordinary methods that the boot runs before their code has come, such as `StringLatin1.replace`, so an entry for the loop would come too late as well. A proxy numbers its statics in any order, so its code
-would need a name for each by the method that it holds.
+They are not built. The dear loops are in ordinary methods that the boot runs before their code has come, such as `StringLatin1.replace`, so an entry for the loop would come too late as well.
+
+## The JDK's proxies
+
+[A patch](patches/inlined-proxies.patch) against f0f1c555 lets shared code inline a proxy's method. It is not applied.
+
+Each process numbers a proxy's statics and orders its constant pool in its own way. So the patch names a `Method` by the proxy's method that loads it, and leaves that operand out of the bytecode's digest. It refuses code that holds
+a static's offset, reads from the `Method`, or may have a trap with a place in the pool. A proxy's methods get no entries of their own, and those of CGLIB and ByteBuddy are not covered.
+
+| Check | Result |
+| --- | --- |
+| The kernel `Proxied`, in percent of plain `java` (two seeders each, on an overloaded machine) | 90 and 98 without the patch, and 100 and 105 with it |
+| Its case, whose instances have the statics in another order than their seeder | The same answers and exceptions as plain `java`, in one run |
+| Twelve random programs with 24 proxied methods each | The same |
+| Twenty of the fuzzer's programs, which have no proxies | No fault |
+
+**Why it is not applied.** No service was timed with it. A seeder then no longer keeps C2 from proxies beforehand, so a caller whose handler reads its `Method` uses up one of its six compiles, and Spring's handlers do read it.
+A reviewer also noted that the digest leaves the operand out for any subclass of `Proxy`. That is safe only while a seeder refuses those that the JDK did not make.
+
+## Woven methods
+
+Claims do not keep them out, since `SameBytecode` already covers a method as it is after all agents. Privacy does: an agent can choose the instructions that it weaves by a setting, and an entry would show them. Checking only their names and literals
+would leave that open, so it was not added. A sound rule would match the woven instructions against the advice in the agent's jar. A run to time the weaker rule on quotes did not finish, so the gain is not known.
 
 ## What is still refused
 
