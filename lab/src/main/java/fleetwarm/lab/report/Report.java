@@ -7,6 +7,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -69,7 +70,7 @@ public final class Report {
     Files.writeString(
         folder.resolve("report.html"),
         PAGE.formatted(
-            escape(results.plan() + machines(results)),
+            escape(results.plan() + machines(results) + events(results)),
             failures.isEmpty() ? "passed" : "failed",
             summary.verdict(),
             failures.isEmpty() ? "" : "<pre>" + escape(String.join("\n", failures)) + "</pre>",
@@ -103,6 +104,13 @@ public final class Report {
     return included == results.shares()
         ? " Machines with instances: " + included + "."
         : " This is only share " + results.sharesIncluded() + " of " + results.shares() + ".";
+  }
+
+  /** The plot has only those that came while an instance was timed. */
+  private static String events(Results results) {
+    return results.marks().stream()
+        .map(mark -> String.format(Locale.ROOT, " At %.1f s: %s.", mark.seconds(), mark.text()))
+        .collect(Collectors.joining());
   }
 
   private static String html(List<List<String>> table) {
