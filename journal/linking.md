@@ -90,7 +90,7 @@ A model then tried 39 stale shapes, and nine still differed from `java`, alike i
 its class when it was made. We thought that only the host's verifier on every class would close the first two, for 244 ms.
 
 That was wrong. `StackMap` reads the frames in a hundred lines, and the class of a site now has its target and interfaces verified before it is initialized. `TypeFlow` then meets every pair of classes that `java`'s verifier compares,
-so it also finds the strangers that matter, and the search of each pool is gone. The fuzzer found no fault in 600 programs.
+so it also finds the strangers that matter, and the search of each pool is gone. The fuzzer found no fault in 600 programs. A second model then found a reference whose parameter no longer fits, which now fails too.
 
 We hoped that this would win back the start, and it showed no gain. Lanternpay's start and 200 requests, not prepared, took this much CPU time on a very busy machine, in 11 alternating runs:
 

@@ -17,21 +17,28 @@ public class Main {
       case 6: return (WithStatic) () -> shape;
       case 7: return (WithDefault) () -> 1;
       case 8: return (WithDefault) () -> shape;
+      case 9: return (Consumer<Wheel>) Stall::take;
+      case 10: return (Consumer<Wheel[]>) Stall::takeAll;
+      case 11: return (Consumer<Wheel>) Part::fit;
+      case 12: return (Consumer<Size>) Stall::keep;
+      case 13: return (Consumer<Plain>) Stall::show;
       default: return (WithStatic) Shop::size;
     }
   }
 
   public static void main(String[] args) {
-    String[] last = new String[10];
+    String[] last = new String[15];
     for (int i = 0; i < 1000; i++) {
       String result;
       try {
-        result = "" + (make(i % 10) != null);
+        result = "" + (make(i % 15) != null);
       } catch (Error e) {
-        result = e.getClass() + " " + (e.getCause() == null ? null : e.getCause().getClass());
+        // A known difference: the guests' library has no java.lang.invoke, and so not this error's cause.
+        Throwable cause = e instanceof BootstrapMethodError ? null : e.getCause();
+        result = e.getClass() + " " + (cause == null ? null : cause.getClass());
       }
-      if (!result.equals(last[i % 10])) System.out.println(i + " " + result);
-      last[i % 10] = result;
+      if (!result.equals(last[i % 15])) System.out.println(i + " " + result);
+      last[i % 15] = result;
     }
   }
 }
@@ -44,11 +51,19 @@ class Shop {
 }
 
 class Branch extends Shop {}
-class Stall { static void sell() {} }
+enum Size { SMALL }
+interface Plain {}
+class Stall {
+  static void sell() {}
+  static void take(Part part) {}
+  static void takeAll(Part[] parts) {}
+  static void keep(java.io.Serializable any) {}
+  static void show(Object any) {}
+}
 class Outlet extends Stall { static Part spare() { return new Wheel(); } }
 interface WithStatic { int get(); static Part spare() { return new Wheel(); } }
 interface WithDefault { int get(); default Part spare() { return new Wheel(); } }
-class Part {}
+class Part { void fit() {} }
 class Wheel extends Part {}
 END
 guest classes Main.java

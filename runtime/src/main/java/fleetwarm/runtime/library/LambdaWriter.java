@@ -2,7 +2,9 @@ package fleetwarm.runtime.library;
 
 import static org.objectweb.asm.Opcodes.*;
 
+import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.LinkException;
+import fleetwarm.runtime.model.Modules;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,12 +114,14 @@ final class LambdaWriter {
       wanted.add(0, owner);
     }
     for (int i = 0; i < captured.length; i++) {
+      checkFit(captured[i], wanted.get(i));
       code.visitVarInsn(ALOAD, 0);
       code.visitFieldInsn(GETFIELD, writer.name, "captured" + i, captured[i].getDescriptor());
     }
     Type[] given = signature.getArgumentTypes();
     for (int i = 0, slot = 1; i < given.length; slot += given[i++].getSize()) {
       code.visitVarInsn(given[i].getOpcode(ILOAD), slot);
+      checkFit(instantiated[i], wanted.get(captured.length + i));
       Conversions.cast(code, given[i], instantiated[i]);
       Conversions.convert(code, instantiated[i], wanted.get(captured.length + i));
     }
@@ -128,6 +132,28 @@ final class LambdaWriter {
       Conversions.cast(code, result, signature.getReturnType());
     }
     SiteWriter.end(code, signature.getReturnType());
+  }
+
+  /** Only a class of the guest's can have lost a supertype since the site was compiled. */
+  private void checkFit(Type given, Type wanted) {
+    if (given.getSort() == Type.ARRAY && wanted.getSort() == Type.ARRAY) {
+      checkFit(
+          Type.getType(given.getDescriptor().substring(1)),
+          Type.getType(wanted.getDescriptor().substring(1)));
+    } else if (isOfTheGuest(given) && wanted.getSort() == Type.OBJECT) {
+      Modules modules = site.module.modules;
+      // The site has resolved it, unless it is one that the library lacks.
+      GuestModule supertype = modules.peek(wanted.getInternalName());
+      if (supertype != null && !modules.require(given.getInternalName()).isSubtypeOf(supertype)) {
+        throw new LinkException(
+            "BootstrapMethodError",
+            "a method reference takes " + given.getClassName() + " for " + wanted.getClassName());
+      }
+    }
+  }
+
+  private static boolean isOfTheGuest(Type type) {
+    return type.getSort() == Type.OBJECT && !type.getInternalName().startsWith("java");
   }
 
   private int callOpcode() {
