@@ -2,6 +2,7 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.MalformedException;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * How sealed segments go through a relay. A follower still asks a node, whose sealed answer names
@@ -16,6 +17,9 @@ public final class Relaying {
 
   /** With a nonce in hex, where a relay or a node has that segment's frame. */
   public static final String PATH = "/segments/";
+
+  /** Where a relay lists the nodes, with commas, in the order in which to ask them for a pack. */
+  public static final String NODES_PATH = "/nodes";
 
   /** The address of the node that named the segment. */
   public static final String NODE_HEADER = "Fleetwarm-Node";
@@ -32,6 +36,15 @@ public final class Relaying {
 
   public static String hex(byte[] nonce) {
     return HexFormat.of().formatHex(nonce);
+  }
+
+  /** The {@link #NEXT_HEADER} of the request for one of these segments. */
+  public static String next(List<byte[]> nonces, int index) {
+    StringBuilder next = new StringBuilder();
+    for (int i = index + 1; i < Math.min(nonces.size(), index + 1 + MOST_NEXT); i++) {
+      next.append(hex(nonces.get(i))).append(',');
+    }
+    return next.toString();
   }
 
   /** Throws {@link MalformedException} if the text is no nonce. */

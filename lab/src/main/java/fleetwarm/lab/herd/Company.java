@@ -48,6 +48,9 @@ final class Company extends Scenario {
   @Option(names = "--rate", description = "Entries a second of each seeder.")
   int rate = 100;
 
+  @Option(names = "--seconds", description = "The longest that the seeders go on.")
+  int seconds = 120;
+
   @Option(names = "--herd", description = "Downloads of one pack at once, during the seeding.")
   int herd = 800;
 
@@ -94,6 +97,10 @@ final class Company extends Scenario {
     }
     notePeak(stage);
     System.out.printf("peak resident memory of a node: %s MB%n", format(peakMb, 0));
+  }
+
+  private int seededRoutines() {
+    return Math.min(routines, rate * seconds);
   }
 
   private int routinesOf(int build) {
@@ -152,14 +159,14 @@ final class Company extends Scenario {
 
   private void serve(Stage stage, List<Child> crowds) throws Exception {
     Traffic traffic = new Traffic(stage, builds, this::routinesOf);
-    long thirdMs = 1_000L * routines / rate / 3;
+    long thirdMs = 1_000L * seededRoutines() / rate / 3;
     double cpuBefore = stage.nodes.cpuSeconds();
     long startNs = System.nanoTime();
     Parallel.run(
         seeders + 2,
         worker -> {
           if (worker < seeders) {
-            traffic.seed(FIRST_SEEDED + worker, routines, rate);
+            traffic.seed(FIRST_SEEDED + worker, seededRoutines(), rate);
           } else if (worker == seeders) {
             traffic.probe(3 * thirdMs);
           } else {
@@ -179,7 +186,7 @@ final class Company extends Scenario {
     if (IntStream.range(kill, nodeCount).anyMatch(node -> !stage.nodes.isRunning(node))) {
       throw new LabException("a node has died by itself");
     }
-    Staff.collect(crowds, traffic.probes(), routines);
+    Staff.collect(crowds, traffic, seededRoutines());
   }
 
   private static void timeReturn(Stage stage) throws IOException, InterruptedException {
@@ -195,7 +202,7 @@ final class Company extends Scenario {
         packs,
         worker -> {
           long startMs = System.currentTimeMillis();
-          stage.boot(1 + worker, routines);
+          Stage.boot(stage.config(1 + worker), routines);
           delays.add(System.currentTimeMillis() - startMs, 1);
         });
     delays.print("unbuilt pack");

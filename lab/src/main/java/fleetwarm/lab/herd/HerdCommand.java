@@ -14,6 +14,8 @@ import picocli.CommandLine.Command;
       Publishes.class,
       Followers.class,
       Company.class,
+      Relays.class,
+      Release.class,
       Crowd.class,
       Staff.class
     },
@@ -25,6 +27,7 @@ public final class HerdCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    throw new LabException("name a scenario: downloads, publishes, followers or company");
+    throw new LabException(
+        "name a scenario: downloads, publishes, followers, company, relays or release");
   }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class LightFollower {
       Hash fingerprint,
       SegmentIndex index,
       Delays delays,
+      ObjLongConsumer<Integer> onArrival,
       CountDownLatch booted,
       AtomicLong failures) {}
 
@@ -118,6 +120,10 @@ final class LightFollower {
       if (contents.publishedAtMs()[i] >= STARTED_MS && !routines.get(contents.routines()[i])) {
         routines.set(contents.routines()[i]);
         oldestMs = Math.min(oldestMs, contents.publishedAtMs()[i]);
+        shared
+            .onArrival()
+            .accept(
+                contents.routines()[i], System.currentTimeMillis() - contents.publishedAtMs()[i]);
         fresh++;
       }
     }

@@ -50,6 +50,7 @@ final class Staff implements Callable<Integer> {
   @Parameters(index = "5")
   int seeded;
 
+  private final Arrivals arrivals = new Arrivals();
   private final Delays ofOld = new Delays();
   private final Delays ofSeeded = new Delays();
 
@@ -61,13 +62,15 @@ final class Staff implements Callable<Integer> {
     CountDownLatch following = new CountDownLatch(Arrays.stream(counts).sum());
     Random random = new Random();
     for (int i = 0; i < counts.length; i++) {
-      Hash fingerprint = Stage.fingerprint(i < builds ? i : firstSeeded + i - builds);
+      int build = i < builds ? i : firstSeeded + i - builds;
+      Hash fingerprint = Stage.fingerprint(build);
       LightFollower.Shared shared =
           new LightFollower.Shared(
               sealer,
               fingerprint,
               new SegmentIndex(fingerprint),
               i < builds ? ofOld : ofSeeded,
+              (routine, ms) -> arrivals.add(build, routine, ms),
               following,
               new AtomicLong());
       for (int n = 0; n < counts[i]; n++) {
@@ -84,6 +87,7 @@ final class Staff implements Callable<Integer> {
     long routines = Long.parseLong(in.readLine());
     report(ofOld, probes * (counts[Traffic.POPULAR] + counts[Traffic.quietOf(builds)]));
     report(ofSeeded, routines * seeded * FOLLOWERS_OF_A_NEW_BUILD);
+    System.out.println(arrivals.export());
     // The rest of the scenario has these followers too.
     in.readLine();
     return 0;
@@ -111,9 +115,9 @@ final class Staff implements Callable<Integer> {
   }
 
   /** In the scenario's process: prints the delays of all, and fails if a delivery is missing. */
-  static void collect(List<Child> crowds, int probes, int routines) throws IOException {
+  static void collect(List<Child> crowds, Traffic traffic, int routines) throws IOException {
     for (Child crowd : crowds) {
-      crowd.tell(probes + "\n" + routines);
+      crowd.tell(traffic.probes() + "\n" + routines);
     }
     long missing = 0;
     for (String title : List.of("feed, other build", "feed, seeded build")) {
@@ -124,6 +128,11 @@ final class Staff implements Callable<Integer> {
       }
       delays.print(title);
     }
+    Arrivals last = new Arrivals();
+    for (Child crowd : crowds) {
+      last.merge(crowd.readLine());
+    }
+    last.since(traffic.saves).print("saved to last feed");
     if (missing != 0) {
       throw new LabException(missing + " deliveries are missing, or came unasked");
     }

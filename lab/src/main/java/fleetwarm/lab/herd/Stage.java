@@ -3,7 +3,9 @@ package fleetwarm.lab.herd;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
+import fleetwarm.client.Counters;
 import fleetwarm.client.Publication;
+import fleetwarm.client.Receiver;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Loopback;
@@ -15,10 +17,12 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -44,8 +48,11 @@ final class Stage {
 
   private static final int READY_POLL_MS = 100;
 
+  /** A client refuses publishes once far more are queued. */
+  private static final int MOST_QUEUED = 4_096;
+
   /** For the nodes to pull from each other and to build their packs. */
-  private static final int SETTLE_MS = 5_000;
+  static final int SETTLE_MS = 5_000;
 
   final Scratch scratch;
   final int serverCores;
@@ -98,24 +105,32 @@ final class Stage {
   /** Saves the first routines of a build, as a canary does. */
   void save(int buildNumber, int routines) throws InterruptedException {
     try (CacheClient canary = CacheClient.startWithoutReceiving(config(buildNumber))) {
-      List<Publication> publications = new ArrayList<>();
+      Queue<Publication> queued = new ArrayDeque<>();
       for (int routine = 0; routine < routines; routine++) {
-        publications.add(publish(canary, routine, routines - routine));
-      }
-      for (Publication publication : publications) {
-        requireSaved(publication, canary);
+        queued.add(publish(canary, routine, routines - routine));
+        while (queued.size() > (routine == routines - 1 ? 0 : MOST_QUEUED)) {
+          requireSaved(queued.remove(), canary);
+        }
       }
     }
   }
 
-  /** Starts a real client, and fails unless its pack has so many entries. */
-  void boot(int buildNumber, int routines) throws InterruptedException {
-    CountDownLatch left = new CountDownLatch(routines);
-    try (CacheClient client =
-        CacheClient.start(config(buildNumber), batch -> batch.forEach(entry -> left.countDown()))) {
-      if (!left.await(PATIENCE_MS, TimeUnit.MILLISECONDS)) {
+  /** Starts a real client, and fails unless its pack has so many routines. */
+  static Counters boot(CacheClient.Config config, int routines) throws InterruptedException {
+    CountDownLatch whole = new CountDownLatch(1);
+    BitSet got = new BitSet();
+    Receiver receiver =
+        batch -> {
+          batch.forEach(entry -> got.set(SyntheticBuild.number(entry.routine())));
+          if (got.nextClearBit(0) >= routines) {
+            whole.countDown();
+          }
+        };
+    try (CacheClient client = CacheClient.start(config, receiver)) {
+      if (!whole.await(PATIENCE_MS, TimeUnit.MILLISECONDS)) {
         throw new LabException("a pack did not come whole: " + client.counters().problem());
       }
+      return client.counters();
     }
   }
 

@@ -34,6 +34,7 @@ final class Traffic {
   private final Delays freshFetches = new Delays();
   private final Delays oldFetches = new Delays();
   private final Delays downloads = new Delays();
+  final Arrivals saves = new Arrivals();
   private int probes;
 
   Traffic(Stage stage, int builds, IntUnaryOperator routinesOf) {
@@ -59,9 +60,10 @@ final class Traffic {
         Thread.sleep(Math.max(0, startMs + routine * 1_000L / rate - System.currentTimeMillis()));
         publications.add(stage.publish(seeder, routine, System.currentTimeMillis()));
       }
-      for (Publication publication : publications) {
+      for (int routine = 0; routine < routines; routine++) {
+        Publication publication = publications.get(routine);
         Stage.requireSaved(publication, seeder);
-        seederSaves.add(publication.elapsedNs() / 1_000_000, 1);
+        noteSave(build, routine, publication, seederSaves);
       }
     }
   }
@@ -80,14 +82,19 @@ final class Traffic {
             Publication second = publishProbe(toQuiet, probe);
             Stage.requireSaved(first, toPopular);
             Stage.requireSaved(second, toQuiet);
-            probeSaves.add(first.elapsedNs() / 1_000_000, 1);
-            probeSaves.add(second.elapsedNs() / 1_000_000, 1);
+            noteSave(POPULAR, FIRST_PROBE + probe, first, probeSaves);
+            noteSave(quiet, FIRST_PROBE + probe, second, probeSaves);
             fetch(quiet, FIRST_PROBE + probe, freshFetches);
             Random random = new Random(probe);
             int build = random.nextInt(builds);
             fetch(build, random.nextInt(routinesOf.applyAsInt(build)), oldFetches);
           });
     }
+  }
+
+  private void noteSave(int build, int routine, Publication publication, Delays delays) {
+    delays.add(publication.elapsedNs() / 1_000_000, 1);
+    saves.add(build, routine, publication.elapsedNs() / 1_000_000);
   }
 
   private Publication publishProbe(CacheClient client, int probe) {

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -90,7 +91,18 @@ public final class HttpCaller extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Posts a sealed request to a node, and hands over the pieces of the response's body. */
   public CompletableFuture<Long> post(byte[] body, Consumer<ByteBuf> pieces) {
-    return stream(request(HttpMethod.POST, Request.PATH, body), pieces);
+    return post("", body, pieces);
+  }
+
+  public CompletableFuture<Long> post(String query, byte[] body, Consumer<ByteBuf> pieces) {
+    return stream(request(HttpMethod.POST, Request.PATH + query, body), pieces);
+  }
+
+  public CompletableFuture<Long> get(
+      String path, Map<String, String> headers, Consumer<ByteBuf> pieces) {
+    FullHttpRequest request = request(HttpMethod.GET, path, new byte[0]);
+    headers.forEach(request.headers()::set);
+    return stream(request, pieces);
   }
 
   public EventLoopGroup loop() {
