@@ -32,7 +32,7 @@ def sent_by(*nodes: int) -> float:
     return sum(float(re.findall(r"follow_bytes_total (\S+)", r.get(i, "/metrics")[1])[-1]) for i in nodes)
 
 
-def fake(port: int, send: Callable[[socket.socket, bytes], None]) -> str:
+def fake(port: int, send: Callable[[socket.socket, bytes], None], advises: bool = True) -> str:
     """A relay that gets each true frame from a node, and passes it on in its own way."""
     server = socket.create_server(("127.0.0.1", port))
 
@@ -40,6 +40,9 @@ def fake(port: int, send: Callable[[socket.socket, bytes], None]) -> str:
         while True:
             with contextlib.suppress(OSError), server.accept()[0] as client:
                 while asked := client.recv(8192).decode():
+                    if asked.split()[1] == "/nodes" and advises:
+                        client.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nx:1,")
+                        continue
                     frame = true_frame(asked.split()[1])
                     send(client, b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(frame) + frame)
 
@@ -86,6 +89,7 @@ def check(title: str, relay: str, is_left: bool) -> None:
 
 check("a dead relay", f"127.0.0.1:{first_port + 1}", True)
 check("a silent one", fake(first_port + 2, lambda client, answer: None), True)
+check("one that names no nodes", fake(first_port + 5, lambda client, answer: None, advises=False), True)
 check("a slow one", fake(first_port + 3, trickle), True)
 check("one that forges", fake(first_port + 4, forge), True)
 r.stop(2)

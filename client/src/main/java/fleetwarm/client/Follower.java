@@ -62,6 +62,9 @@ final class Follower implements Runnable {
   private Pace pace;
   private byte[] position = Cursor.START.position();
   private String toldState = "";
+  private @Nullable List<Link> advised;
+  private @Nullable Link lastAnswered;
+  private int nodesFailedAtTheRelay;
   private int node;
   private int failures;
   private int emptyAnswers;
@@ -134,6 +137,7 @@ final class Follower implements Runnable {
       return moveOn(PROBE_WIDTH);
     }
     node = call.link.index;
+    lastAnswered = call.link;
     Answer.Segments answer;
     try {
       // A long poll's wait says nothing of the nodes' load.
@@ -214,9 +218,36 @@ final class Follower implements Runnable {
   }
 
   private void chooseWay() {
+    advised = null;
+    if (relay != null && position.length == 0 && !connected && relay.isUsable()) {
+      takeAdvice(relay);
+    }
     String query = relay != null && relay.isUsable() ? Relaying.QUERY : "";
     for (Link link : links.all()) {
       link.query = query;
+    }
+  }
+
+  private void takeAdvice(RelayLink from) {
+    try {
+      List<Link> order = from.order(links.all());
+      // The relay may not know yet that a node has failed this instance.
+      if (lastAnswered != null && order.remove(lastAnswered)) {
+        order.add(lastAnswered);
+      }
+      advised = order;
+    } catch (IOException | MalformedException e) {
+      leave(from, e);
+    } finally {
+      from.end();
+    }
+  }
+
+  private void leave(RelayLink failed, Exception cause) {
+    String words = failed.shun(cause);
+    nodesFailedAtTheRelay = 0;
+    if (!closed) {
+      inbox.warn(words);
     }
   }
 
@@ -233,7 +264,9 @@ final class Follower implements Runnable {
   }
 
   private Call ask() throws IOException, InterruptedException {
-    Race race = new Race(links.all(), node, widthAfter(failures, links), patience.begin());
+    List<Link> order = advised != null ? advised : links.all();
+    Race race =
+        new Race(order, advised != null ? 0 : node, widthAfter(failures, links), patience.begin());
     try {
       if (connected) {
         // A pack may be partial, or have taken long, so the poll after one is not a long poll.
@@ -270,7 +303,9 @@ final class Follower implements Runnable {
         && call.frames().bodyLeft() == 0
         && !answer.nonces().isEmpty()) {
       call.release();
+      relay.begin(answer.crowd() >= HERD, network.meters.roundTripNs());
       takeFrom(relay, call, answer.nonces());
+      nodesFailedAtTheRelay = 0;
       return answer;
     }
     for (byte[] nonce : answer.nonces()) {
@@ -288,19 +323,18 @@ final class Follower implements Runnable {
     return answer;
   }
 
-  /** If the relay fails, the same node is asked for the rest. */
+  /** If the relay fails, the same node is asked for the rest, and if the node does, another. */
   private void takeFrom(RelayLink from, Call call, List<byte[]> nonces) throws IOException {
-    from.begin();
     try {
       for (int i = 0; i < nonces.size() && !closed; i++) {
         Segment segment;
         try {
           segment = call.openSegment(nonces.get(i), from.fetch(call.link.address, nonces, i));
         } catch (IOException | MalformedException | SealException e) {
-          String words = from.shun(e);
-          if (!closed) {
-            inbox.warn(words);
+          if (e instanceof RelayLink.NodeFailed && ++nodesFailedAtTheRelay < links.size()) {
+            throw new Download.Outpaced(call.link, (call.link.index + 1) % links.size());
           }
+          leave(from, e);
           throw new Download.Outpaced(call.link, call.link.index);
         }
         take(segment);

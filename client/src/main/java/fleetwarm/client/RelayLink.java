@@ -1,8 +1,11 @@
 package fleetwarm.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Relaying;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +14,30 @@ import org.jspecify.annotations.Nullable;
  * only the waiting for bytes. It belongs to the follower's thread, but any may close it.
  */
 final class RelayLink {
+  /** The relay works, but the node is dead or slow, and no other has its segments. */
+  static final class NodeFailed extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NodeFailed() {
+      super("no node gives it the segments");
+    }
+  }
+
+  private static final int HTTP_BAD_GATEWAY = 502;
+  private static final int MOST_ADVICE_BYTES = 8_192;
+
   /** What a relay may cost an answer, beyond the time that its bytes would take at 1 Gbit/s. */
   private static final long ALLOWANCE_NS = 100_000_000;
 
   private static final long NS_PER_BYTE = 8;
 
   /** The time in which a relay says that it waits for the node is not its own, up to so much. */
-  private static final long NODE_ALLOWANCE_NS = 1_000_000_000;
+  private static final long NODE_ALLOWANCE_NS = 175_000_000;
+
+  /** To leave a relay because the nodes' links are full would fill them all the more. */
+  private static final long HERD_ALLOWANCE_NS = 1_000_000_000;
+
+  private static final int NODE_ROUND_TRIPS = 4;
 
   private static final long NODE_NS_PER_BYTE = 500;
 
@@ -32,6 +52,7 @@ final class RelayLink {
   private long shunnedUntilNs = System.nanoTime();
   private long leftNs;
   private long nodeLeftNs;
+  private long nodeAllowanceNs;
 
   RelayLink(Address address, Resolver resolver) {
     this.address = address;
@@ -52,21 +73,49 @@ final class RelayLink {
     return target != null;
   }
 
-  /** Call before the first segment of each answer. */
-  void begin() {
+  /**
+   * The same links, in the order in which the relay's other instances ask too. So they share one
+   * pack, even where the nodes' packs differ.
+   */
+  List<Link> order(List<Link> links) throws IOException {
     leftNs = ALLOWANCE_NS;
-    nodeLeftNs = NODE_ALLOWANCE_NS;
+    Connection open = connection != null ? connection : connect();
+    open.get(address, Relaying.NODES_PATH, "Accept: text/plain");
+    long deadlineNs = System.nanoTime() + leftNs;
+    open.readHead(deadlineNs);
+    byte[] names = new byte[(int) Math.max(0, Math.min(open.bodyLeft(), MOST_ADVICE_BYTES))];
+    open.readSome(names, 0, names.length, deadlineNs);
+    if (open.bodyLeft() != 0) {
+      throw Frames.timeout();
+    }
+    List<Link> ordered = new ArrayList<>();
+    List<Link> others = new ArrayList<>(links);
+    for (String name : new String(names, UTF_8).split(",", -1)) {
+      for (Link link : links) {
+        if (link.address.toString().equals(name) && others.remove(link)) {
+          ordered.add(link);
+        }
+      }
+    }
+    ordered.addAll(others);
+    return ordered;
+  }
+
+  /** Call before the first segment of each answer. */
+  void begin(boolean mayBeAHerd, long roundTripNs) {
+    nodeAllowanceNs =
+        (mayBeAHerd ? HERD_ALLOWANCE_NS : NODE_ALLOWANCE_NS) + NODE_ROUND_TRIPS * roundTripNs;
+    leftNs = ALLOWANCE_NS;
+    nodeLeftNs = nodeAllowanceNs;
   }
 
   /** Returns the response that holds one of the segments, once its frame is whole. */
   Frames fetch(Address node, List<byte[]> nonces, int index) throws IOException {
     Connection open = connection != null ? connection : connect();
-    StringBuilder headers = new StringBuilder(Relaying.NODE_HEADER).append(": ").append(node);
-    headers.append("\r\n").append(Relaying.NEXT_HEADER).append(": ");
-    for (int i = index + 1; i < Math.min(nonces.size(), index + 1 + Relaying.MOST_NEXT); i++) {
-      headers.append(Relaying.hex(nonces.get(i))).append(',');
-    }
-    open.get(address, Relaying.PATH + Relaying.hex(nonces.get(index)), headers.toString());
+    String headers =
+        (Relaying.NODE_HEADER + ": " + node + "\r\n")
+            + (Relaying.NEXT_HEADER + ": " + Relaying.next(nonces, index));
+    open.get(address, Relaying.PATH + Relaying.hex(nonces.get(index)), headers);
     long startNs = System.nanoTime();
     long status = open.readHead(startNs + leftNs);
     for (; status == Heartbeat.HTTP_STATUS; status = open.readHead(startNs + leftNs)) {
@@ -76,7 +125,9 @@ final class RelayLink {
         throw new IOException("its download from the node is too slow");
       }
     }
-    if (status != Connection.HTTP_OK) {
+    if (status == HTTP_BAD_GATEWAY) {
+      throw new NodeFailed();
+    } else if (status != Connection.HTTP_OK) {
       throw new IOException("it answers with HTTP status " + status);
     }
     long bytes = open.bodyLeft();
@@ -85,7 +136,7 @@ final class RelayLink {
       throw Frames.timeout();
     }
     charge(startNs, NS_PER_BYTE * bytes);
-    nodeLeftNs = Math.min(NODE_ALLOWANCE_NS, nodeLeftNs + NODE_NS_PER_BYTE * bytes);
+    nodeLeftNs = Math.min(nodeAllowanceNs, nodeLeftNs + NODE_NS_PER_BYTE * bytes);
     return frames;
   }
 

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -26,15 +27,18 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** One running relay. */
 public final class Relay implements AutoCloseable {
   private static final int IDLE_SECONDS = 60;
 
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          2, new DefaultThreadFactory("relay", true), NioIoHandler.newFactory());
+  private final EventLoopGroup loops = loops("relay", 2);
+  private final EventLoopGroup upstreamLoop = loops("upstream", 1);
+  private final ExecutorService lookups =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("lookup", true));
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Counter downloaded = counter("downloaded_bytes_total", "From the nodes.");
   private final Counter served = counter("served_bytes_total", "To instances.");
@@ -46,7 +50,7 @@ public final class Relay implements AutoCloseable {
   public Relay(InetSocketAddress address, List<Address> nodes, long memoryBytes)
       throws IOException {
     pantry = new Pantry(memoryBytes);
-    upstream = new Upstream(nodes);
+    upstream = new Upstream(nodes, upstreamLoop.next(), lookups);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -61,16 +65,33 @@ public final class Relay implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + why);
     }
+    CompletableFuture<Void> probed = upstream.start();
     warmUp((InetSocketAddress) bound.channel().localAddress());
+    probed.thenApply(done -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
   }
 
   /** Loading its classes would take the first instance's whole patience. */
-  private static void warmUp(InetSocketAddress own) {
+  private void warmUp(InetSocketAddress own) {
     String host = own.getAddress().isAnyLocalAddress() ? "localhost" : own.getHostString();
-    new Upstream(List.of(new Address(host, own.getPort())))
-        .download(new byte[Sealer.NONCE_BYTES], "")
-        .handle((frame, failure) -> failure)
-        .join();
+    EventLoop loop = loops.next();
+    Source self = new Source(new Address(host, own.getPort()), loop);
+    self.lookUp();
+    String segment = Relaying.PATH + Relaying.hex(new byte[Sealer.NONCE_BYTES]);
+    for (String path : List.of(Relaying.NODES_PATH, segment)) {
+      CompletableFuture.completedFuture(path)
+          .thenComposeAsync(self::get, loop)
+          .handle((response, failure) -> failure)
+          .join();
+    }
+  }
+
+  CompletableFuture<String> advice() {
+    return upstream.advice();
+  }
+
+  private static EventLoopGroup loops(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
   }
 
   private Counter counter(String name, String help) {
@@ -112,6 +133,8 @@ public final class Relay implements AutoCloseable {
   @Override
   public void close() {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    upstreamLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    lookups.shutdown();
   }
 
   private final class Pipeline extends ChannelInitializer<Channel> {

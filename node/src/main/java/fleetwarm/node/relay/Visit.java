@@ -47,6 +47,9 @@ final class Visit extends SimpleChannelInboundHandler<FullHttpRequest> {
     try {
       if (uri.startsWith(Relaying.PATH)) {
         serve(context, request);
+      } else if (uri.equals(Relaying.NODES_PATH)) {
+        var unused =
+            relay.advice().thenAcceptAsync(nodes -> say(context, OK, nodes), context.executor());
       } else if (uri.equals("/live") || uri.equals("/ready")) {
         say(context, OK, "live\n");
       } else if (uri.equals("/metrics")) {

@@ -283,7 +283,7 @@ public final class Service {
 
   /** Gives null if no pack or feed has a segment under that nonce. */
   public void findSegment(byte[] nonce, Consumer<@Nullable Stretch> then) {
-    shop.bulk().execute(() -> then.accept(shop.room().spool.find(nonce)));
+    shop.workers().execute(() -> then.accept(shop.room().spool.find(nonce)));
   }
 
   /** Whoever reads a {@link Stretch} waits for the disk. */
