@@ -130,6 +130,9 @@ final class Election {
         List.copyOf(places.keySet()).forEach(this::dismiss);
         reseedsAtMs = nowMs + pauseMs(2 * reseedings++);
         takesRunning = false;
+      } else if (!isOpen && !hasCode) {
+        // After a restart it cannot know whether the other seeder was lost, and no start may come.
+        takesRunning = true;
       }
       isOpen = true;
       reports = 0;

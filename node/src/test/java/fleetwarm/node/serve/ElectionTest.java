@@ -121,6 +121,20 @@ class ElectionTest {
   }
 
   @Test
+  void seeder_lostWhileAllNodesRestart_isReplacedByARunningInstance() {
+    forEachSeed(
+        sim -> {
+          sim.start(20, true);
+          sim.run(5_000);
+          sim.hasCode = true;
+          sim.seeders().get(0).isCutOff = true;
+          IntStream.range(0, SimElection.NODES).forEach(sim::restart);
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).hasSize(3);
+        });
+  }
+
+  @Test
   void seeder_cutOff_isReplacedByARunningInstance() {
     forEachSeed(
         sim -> {
