@@ -21,15 +21,18 @@ final class SideFeed implements Runnable {
   private static final int INTERVAL_MS = 250;
   private static final int ANSWER_MS = 3_000;
 
+  /** Another node may have had an entry for so long before it was saved. */
+  private static final long OVERLAP_NS = 2_000_000_000L;
+
   private final CacheClient.Config config;
   private final Meters meters;
   private final Inbox inbox;
-  private final long sinceNs;
   private final Links links;
   private final SegmentReader reader;
   private final Pace pace;
   private final Lock turn = new ReentrantLock(/* fair= */ true);
   private final Backoff backoff = new Backoff();
+  private long sinceNs;
   private int node;
   private int failures;
   private volatile boolean closed;
@@ -80,6 +83,7 @@ final class SideFeed implements Runnable {
   }
 
   private void poll() throws IOException, InterruptedException {
+    long nextSinceNs = System.nanoTime() - OVERLAP_NS;
     Cursor cursor = Cursor.lookingBack(reader.chain(), Clock.msSince(sinceNs));
     Request request = new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0);
     Race race =
@@ -95,6 +99,8 @@ final class SideFeed implements Runnable {
       read(Download.ofAnyLength(call, pace));
       call.release();
       pace.end();
+      // Or a node that does not know its chain would send it all again.
+      sinceNs = nextSinceNs - sinceNs > 0 ? nextSinceNs : sinceNs;
     } catch (IOException | MalformedException | SealException e) {
       call.fail(e);
       throw e;

@@ -73,7 +73,9 @@ final class ClientReply implements Reply {
   public void answer(Answer meant) {
     boolean fits = !(meant instanceof Answer.Found found) || responder.reserve(size(found));
     Answer answer = fits ? meant : TOO_MUCH_TO_SEND;
-    timer.stop(answer instanceof Answer.Refused refused ? refused.reason() : null);
+    // A client hangs up when another node has answered it, and that is no refusal.
+    timer.stop(
+        answer instanceof Answer.Refused refused && !isAbandoned() ? refused.reason() : null);
     responder.frames(() -> incoming.answer(answer), null);
   }
 

@@ -45,6 +45,9 @@ final class Editions {
     final long sinceMs;
     long usedAtMs;
 
+    /** It may be read to its end, but its readers then go on in a newer one. */
+    boolean isSuperseded;
+
     Side(Edition edition, long nowMs) {
       this.edition = edition;
       sinceMs = nowMs;
@@ -83,6 +86,10 @@ final class Editions {
     if (old != null && addSide(old) == null) {
       old.close();
     }
+    // Each edition compresses every new entry again, so all earlier followers now meet in one.
+    if (sides.stream().filter(side -> !side.isSuperseded).count() > 1) {
+      sides.forEach(side -> side.isSuperseded |= side.edition.state().isWhole());
+    }
   }
 
   /** The pack that a booting follower has begun to read. */
@@ -95,7 +102,15 @@ final class Editions {
    * can stand for different stretches of log, so both must fit.
    */
   @Nullable Edition continuing(long chain, Need need) {
-    return find(edition -> edition.knows(chain) && edition.meets(need));
+    return find(
+        edition -> edition.knows(chain) && edition.meets(need) && !endsAt(edition, chain, need));
+  }
+
+  private boolean endsAt(Edition edition, long chain, Need need) {
+    Edition.State state = edition.state();
+    return sides.stream().anyMatch(side -> side.isSuperseded && side.edition.equals(edition))
+        && edition.read(chain, state) == state.segments()
+        && need.after() >= state.covered();
   }
 
   private @Nullable Edition find(Predicate<Edition> fits) {
@@ -142,7 +157,7 @@ final class Editions {
             || shop.nowMs() - side.sinceMs < JOINABLE_MS
             || edition.bytes() < JOINABLE_BYTES
             || !edition.state().isWhole();
-    return !edition.hasPack && edition.meets(need) && wastesLittle;
+    return !edition.hasPack && !side.isSuperseded && edition.meets(need) && wastesLittle;
   }
 
   private @Nullable Edition use(Predicate<Side> fits) {

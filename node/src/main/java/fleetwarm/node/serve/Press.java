@@ -21,7 +21,15 @@ final class Press {
   private static final long MAX_UNASKED_ENTRIES = 100_000;
   private static final int PAUSE_IF_MUCH_CHANGED = 4;
   private static final int PAUSE_IF_LITTLE_CHANGED = 30;
+
+  /** That pause doubles with each such pack in a row: in a rollout, reports never stop. */
+  private static final int MOST_DOUBLINGS = 4;
+
+  /** A large pack is soon stale again while its build grows, and new entries reach it anyway. */
+  private static final long PAUSE_WHILE_SEEDED_MS = 60_000;
+
   private static final long MIN_COST_MS = 10;
+  private static final long HARDLY_BEGUN_BYTES = 6 << 20;
 
   /** What a pack was begun with. */
   private record Basis(long entries, long reports) {}
@@ -39,6 +47,7 @@ final class Press {
   private long lastAtMs;
   private long entriesSeen;
   private long grewAtMs;
+  private int doublings;
 
   /** {@code afterSlice} must lead to a call of {@link #collect}. */
   Press(Workshop shop, Editions editions, Reports reports, Runnable afterSlice) {
@@ -69,6 +78,7 @@ final class Press {
       servedDigest = printing.digest();
       if (!isServed) {
         editions.install(printing.edition);
+        doublings = hasChangedMuch(begun.entries()) ? 0 : Math.min(doublings + 1, MOST_DOUBLINGS);
       }
     } else if (isServed && !printing.edition.isClosed()) {
       isStuck = !shop.room().spool.hasRoom(/* forPack= */ true);
@@ -99,16 +109,23 @@ final class Press {
     }
     long quietMs = Math.max(QUIET_MS, entriesSeen / ENTRIES_PER_QUIET_MS);
     boolean isQuiet = shop.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
-    boolean isDue =
-        editions.current() == null ? isQuiet : (isQuiet || bootedAtMs > lastAtMs) && isStale();
+    boolean hasWaited =
+        !shop.room().isLarge(build) || shop.nowMs() - lastAtMs >= PAUSE_WHILE_SEEDED_MS;
+    boolean isWanted = isQuiet || (bootedAtMs > lastAtMs && hasWaited);
+    boolean isDue = editions.current() == null ? isQuiet : isWanted && isStale();
     if (isDue && running == null && shop.room().hasRoomForUnasked(build, shop.nowMs())) {
       start(build, view);
     }
   }
 
+  private boolean hasChangedMuch(long entries) {
+    return entries - last.entries() > last.entries() / 4;
+  }
+
   private boolean isStale() {
     long gained = entriesSeen - last.entries();
-    int pause = gained > last.entries() / 4 ? PAUSE_IF_MUCH_CHANGED : PAUSE_IF_LITTLE_CHANGED;
+    int pause =
+        hasChangedMuch(entriesSeen) ? PAUSE_IF_MUCH_CHANGED : PAUSE_IF_LITTLE_CHANGED << doublings;
     return (gained > 0 || reports.version() != last.reports())
         && shop.nowMs() - lastAtMs >= pause * lastCostMs;
   }
@@ -130,6 +147,21 @@ final class Press {
       editions.install(running.edition);
     }
     running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+  }
+
+  /**
+   * Gives up a first pack that has hardly begun, if others wait for its permit. A waiting client
+   * asks every node, so several may begin its pack at once, of which it reads one.
+   */
+  void makeWay() {
+    if (running != null
+        && running.edition.equals(editions.current())
+        && running.progress() == Progress.MORE
+        && running.edition.bytes() < HARDLY_BEGUN_BYTES
+        && !running.edition.isDownloaded()
+        && shop.room().permits.areAwaited()) {
+      close();
+    }
   }
 
   /** Any thread may call this. */

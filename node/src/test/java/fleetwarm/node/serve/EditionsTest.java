@@ -124,6 +124,25 @@ class EditionsTest {
     assertThat(editions.meeting(Need.allAfter(view.end() - 1), view)).isNotIn(written);
   }
 
+  @Test
+  void continuing_twoPacksLater_bringsTheRestOfAnOldPackAndNoMore() {
+    Edition old = installAPack();
+    long chain = lastChainOf(view.end() - 1);
+    Need upToDate = Need.allAfter(view.end());
+    editions.install(new Edition(shop, BUILD, upToDate));
+    assertThat(editions.continuing(chain, upToDate)).isSameAs(old);
+
+    editions.install(new Edition(shop, BUILD, upToDate));
+
+    assertThat(editions.continuing(chain, upToDate)).isNull();
+    assertThat(editions.continuing(chain, Need.allAfter(view.end() - 1))).isSameAs(old);
+  }
+
+  private long lastChainOf(long after) {
+    Names names = new Names(List.of(), shop.shelf(), BUILD, Need.allAfter(after), view.end());
+    return new Scribe(shop, BUILD).write(names, /* isHurried= */ false).get(0).chain();
+  }
+
   private Edition installAPack() {
     Edition pack = new Edition(shop, BUILD, Need.allAfter(view.end() - 1));
     assertThat(pack.extendTo(view, /* isHurried= */ false)).isEqualTo(Edition.Progress.DONE);
