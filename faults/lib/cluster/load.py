@@ -10,6 +10,7 @@ from signal import SIGCONT, SIGSTOP, SIGTERM
 from time import sleep
 from check import Record, blind_spots
 import contextlib
+import operations
 import hashlib
 import itertools
 import os
@@ -32,7 +33,7 @@ class Trial(Rig):
         for service in "pay", "shop", "idle":
             self.tool("keygen", "--key-file", self.key, "--service", service, f"{self.key}.{service}", check=True)
         self.tool("keygen", "--key-file", f"{self.key}.pay", "--reader", f"{self.key}.pay-reader", check=True)
-        self.clients = Clients(self, "1500m")
+        self.clients = Clients(self, "1500m", main="Features")
 
     def note(self, *fields):
         self.notes.append(" ".join(map(str, fields)))
@@ -410,10 +411,18 @@ def control(t):
         t.note("control", began, now())
 
 
+def run_job(job, t, *more):
+    try:
+        job(t, *more)
+    except Exception as failure:
+        t.note("crash", now(), f"the job {job.__name__}:", *repr(failure).split())
+
+
 def main(count="3", seed=None, *names):
     assert not blind_spots(), blind_spots()
     random.seed(seed := seed or str(random.randrange(10**6)))
-    faults = [globals()[name] for name in names] or random.sample(FAULTS, len(FAULTS))
+    known = {fault.__name__: fault for fault in FAULTS + operations.FAULTS}
+    faults = [known[name] for name in names] or random.sample(FAULTS, len(FAULTS)) + operations.FAULTS
     t, service = Trial(int(count)), WORK / "service"
     t.tool("lab", "generate", "--size", "small", "--late-changes", "--work", WORK / "lab", service, check=True)
     for build, entries in ("seeded", 1500), ("pay/seeded", 1500), ("pay/blue", 1), ("idle/blue", 50):
@@ -422,14 +431,17 @@ def main(count="3", seed=None, *names):
     pinned = t.admin("pin", "--service", "pay", t.pinned)
     assert pinned.returncode == 0, pinned.stderr
     t.clients("builds", "pay/blue", "shop/blue")  # The same code as "blue".
+    operations.prepare_expiry(t)
+    operations.begin(t)
     jobs = [
         (instances, service),
         (control,),
         (operator,),
         (watch_proxies,),
         *((watch_readiness, slot) for slot in t.members),
+        *((job,) for job in operations.JOBS),
     ]
-    threads = [threading.Thread(target=job, args=[t, *more], daemon=True) for job, *more in jobs]
+    threads = [threading.Thread(target=run_job, args=[job, t, *more], daemon=True) for job, *more in jobs]
     for thread in threads:
         thread.start()
     for group in GROUPS:
@@ -453,14 +465,16 @@ def main(count="3", seed=None, *names):
         t.heal()
     t.done.set()
     t.clients("stop")
-    threads[0].join(150)
+    for thread in threads:
+        thread.join(150)
     with t.window("fault", "recount"):
         for slot in t.members:
             t.clients("recount", at=[slot])
+            t.releases("recount", at=[slot])
     for slot, node in t.nodes.items():
         if node.poll() is not None:
             t.note("crash", now(), f"node {slot} ended with status {node.returncode}")
-    lines = t.clients.lines() + t.notes
+    lines = t.clients.lines() + t.releases.lines() + t.notes
     if os.environ.get("RECORD"):
         Path(os.environ["RECORD"]).write_text("\n".join(lines) + "\n")
     print(f"{count} nodes, seed {seed}:", *(fault.__name__ for fault in faults))
@@ -468,6 +482,9 @@ def main(count="3", seed=None, *names):
     wrong = record.report()
     assert record.counts["saved"] and record.counts["polls"] and record.counts["small installs"], "the run was idle"
     assert record.counts["requests with a right key served"], "no derived key was served"
+    if not wrong and not names:
+        for what in "revokes", "lifts", "expired builds", "bytes through relays", "starts with no majority":
+            assert record.counts[what], f"the run had no {what}"
     return wrong
 
 

@@ -165,12 +165,11 @@ class Route:
 class Clients:
     """One JVM of Clients.java. Calling it sends a command, and returns its answer's words."""
 
-    def __init__(self, rig, heap="1g", record=None):
+    def __init__(self, rig, heap="1g", record=None, main="Clients"):
         classes = WORK / "classes"
-        if not classes.exists():
-            subprocess.run(
-                [JAVA.with_name("javac"), "-nowarn", "-d", classes, "-cp", rig.jar, HERE / "Clients.java"], check=True
-            )
+        if not (classes / f"{main}.class").exists():
+            sources = {HERE / "Clients.java", HERE / f"{main}.java"}
+            subprocess.run([JAVA.with_name("javac"), "-nowarn", "-d", classes, "-cp", rig.jar, *sources], check=True)
         self.rig, self.record = rig, record or rig.work / f"record{len(children)}"
         self.process = spawn(
             JAVA,
@@ -180,7 +179,7 @@ class Clients:
             "-Dhttp.maxConnections=200",
             "-cp",
             f"{classes}:{rig.jar}",
-            "Clients",
+            main,
             rig.key,
             self.record,
             text=True,
@@ -192,11 +191,10 @@ class Clients:
         self.lock = threading.Lock()
         self("stop")
 
-    def __call__(self, command, *words, group=NEAR, at=None):
+    def __call__(self, command, *words, group=NEAR, at=None, direct=False):
         with self.lock:
-            print(
-                command, "far" if group == FAR else "near", self.rig.cache(group, at), *words, file=self.process.stdin
-            )
+            cache = self.rig.cache(group, at, direct)
+            print(command, "far" if group == FAR else "near", cache, *words, file=self.process.stdin)
             answer = self.process.stdout.readline()
         if not answer or answer.startswith("error"):
             raise RuntimeError(f"{command}: {answer or 'the clients died'}")
@@ -220,6 +218,7 @@ class Rig:
         self.members, self.proxies, self.disks, self.words = list(range(count)), proxies, disks, {}
         self.all, self.work = [*self.members, TWIN, NEAR, FAR], Path(tempfile.mkdtemp(dir=WORK))
         self.key, self.routes, self.java_options = self.work / "fleet.key", {}, ""
+        self.node_key, self.has_grown = None, False
         self.tool("keygen", self.key, check=True)
         self.ports = {slot: free_port() for slot in [*self.members, TWIN]}
         self.names = [f"{HOST}:{self.ports[b]}" for b in self.members]
@@ -234,6 +233,17 @@ class Rig:
         if start:
             self.restart(*self.members)
 
+    def add_slot(self):
+        """For a node that is to join, behind proxies."""
+        slot, self.has_grown = len(self.names), True
+        self.ports[slot] = free_port()
+        self.all.append(slot)
+        for a, b in itertools.product(self.all, range(slot + 1)):
+            self.routes.setdefault((a, b), Route(self.ports[b]))
+        self.doors |= {(a, slot): listen(self.routes[a, slot].serve) for a in (NEAR, FAR)}
+        self.names.append(f"{HOST}:{listen(self.sort_callers(slot))}")
+        return slot
+
     def tool(self, *words, check=False):
         return subprocess.run([str(w) for w in (self.cli, *words)], check=check, capture_output=True, text=True)
 
@@ -247,13 +257,15 @@ class Rig:
                 for slot, node in list(self.nodes.items()):
                     if node.poll() is None and end in open_files(node.pid):
                         return await self.routes[slot, member].serve(reader, writer)
+            if self.has_grown:  # Clients have learnt the members' own names.
+                return await self.routes[NEAR, member].serve(reader, writer)
             writer.close()
 
         return serve
 
-    def cache(self, group=NEAR, at=None):
+    def cache(self, group=NEAR, at=None, direct=False):
         def port(b):
-            return self.doors[group, b] if self.proxies and b != TWIN else self.ports[b]
+            return self.doors[group, b] if self.proxies and b != TWIN and not direct else self.ports[b]
 
         return ",".join(f"{HOST}:{port(b)}" for b in (self.members if at is None else at))
 
@@ -286,7 +298,7 @@ class Rig:
                 "--data",
                 self.data(slot),
                 "--key-file",
-                self.key,
+                self.node_key or self.key,
                 *self.flags,
                 *flags,
                 cwd=self.work,
