@@ -87,6 +87,14 @@ def far_end(writer):
         return f"socket:[{struct.unpack_from('I', kernel.recv(4096), 84)[0]}]"
 
 
+async def is_from_a_peer(reader: asyncio.StreamReader) -> bool:
+    """Far cheaper than looking through the nodes' files. It leaves the request unread."""
+    request = await reader.read(1 << 30)
+    if not reader.at_eof():
+        reader.feed_data(request)
+    return request.startswith(b"POST /peer")
+
+
 def open_files(pid):
     for number in reversed(os.listdir(f"/proc/{pid}/fd")):
         with contextlib.suppress(OSError):
@@ -218,7 +226,7 @@ class Rig:
         self.members, self.proxies, self.disks, self.words = list(range(count)), proxies, disks, {}
         self.all, self.work = [*self.members, TWIN, NEAR, FAR], Path(tempfile.mkdtemp(dir=WORK))
         self.key, self.routes, self.java_options = self.work / "fleet.key", {}, ""
-        self.node_key, self.has_grown = None, False
+        self.node_key, self.has_grown, self.founders = None, False, count
         self.tool("keygen", self.key, check=True)
         self.ports = {slot: free_port() for slot in [*self.members, TWIN]}
         self.names = [f"{HOST}:{self.ports[b]}" for b in self.members]
@@ -253,12 +261,12 @@ class Rig:
     def sort_callers(self, member):
         async def serve(reader, writer):
             with contextlib.suppress(OSError, TypeError, struct.error):  # The caller is gone.
+                if self.has_grown and not await is_from_a_peer(reader):  # Clients now know the members' names.
+                    return await self.routes[NEAR, member].serve(reader, writer)
                 end = far_end(writer)
                 for slot, node in list(self.nodes.items()):
                     if node.poll() is None and end in open_files(node.pid):
                         return await self.routes[slot, member].serve(reader, writer)
-            if self.has_grown:  # Clients have learnt the members' own names.
-                return await self.routes[NEAR, member].serve(reader, writer)
             writer.close()
 
         return serve
@@ -294,7 +302,7 @@ class Rig:
                 "--advertise",
                 self.names[slot if member is None else member],
                 "--peers",
-                ",".join(self.names),
+                ",".join(self.names if self.founders <= slot < TWIN else self.names[: self.founders]),
                 "--data",
                 self.data(slot),
                 "--key-file",
