@@ -82,3 +82,8 @@ Three came after the outage: one seeder of a cohort was done, its twin still sai
 - I thought that a restarted node would learn of the seeders in time. In the simulation it gave both places away again before their next word. It now takes no question for 5 s after a start, an outage or a freeze, unless it has never had a build.
 - I judged progress by all entries. The agent's own work keeps making the JDK's methods hot, so a small service took about three minutes to look done.
 - I first let each seeder's state decide whether the build is done. Then of two batch jobs the slower one would bring in a third, and so on for ever. One seeder that is done now ends the round.
+
+## A seeder that was lost during a restart
+
+[The record of requests](independent-check.md) twice left a place vacant for over two minutes. A restarted node heard of the round from the one seeder that was left, and had never known of the other. So it saw no loss, and kept the place for a start that did not come.
+Such a node now gives the place to a running instance too. In a round that a lack has called for, that can cost one running instance its warmth.

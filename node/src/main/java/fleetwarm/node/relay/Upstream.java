@@ -54,15 +54,18 @@ final class Upstream {
 
   private final EventLoop loop;
   private final Executor lookups;
+  private final int givenCount;
 
   /** In an order of this relay's own, so that hosts spread over the nodes. */
   private final List<Node> nodes = new ArrayList<>();
 
   private List<String> members = List.of();
+  private String domain = "";
 
   Upstream(List<Address> addresses, EventLoop loop, Executor lookups) {
     this.loop = loop;
     this.lookups = lookups;
+    givenCount = addresses.size();
     addresses.forEach(address -> nodes.add(new Node(new Source(address, loop))));
     Collections.shuffle(nodes);
   }
@@ -104,18 +107,39 @@ final class Upstream {
               // A proxy that passes only the cache's paths says 4xx.
               if (failure == null && response.status() < 500) {
                 node.health.answeredAProbeIn((System.nanoTime() - startNs) / 1_000_000);
-                var unused = node.source.get(Roster.PATH).thenAccept(this::noteMembers);
               } else {
                 node.health.failed();
+              }
+              // A removed node is not ready, but knows its successors.
+              if (node.health.isGood() || nodes.stream().noneMatch(any -> any.health.isGood())) {
+                var unused =
+                    node.source.get(Roster.PATH).thenAccept(list -> noteMembers(node, list));
               }
               return node.health.isGood();
             });
   }
 
-  private void noteMembers(Source.Response list) {
+  private void noteMembers(Node asked, Source.Response list) {
     if (list.status() == 200) {
       List<String> before = members;
-      members = new String(list.body(), UTF_8).lines().limit(Roster.MOST_MEMBERS).toList();
+      List<Address> named =
+          new String(list.body(), UTF_8)
+              .lines()
+              .limit(Roster.MOST_MEMBERS)
+              .map(Address::parseOne)
+              .toList();
+      domain =
+          named.stream()
+              .map(asked.source.address::domainAddedTo)
+              .filter(added -> !added.isEmpty())
+              .findFirst()
+              .orElse(domain);
+      members = named.stream().map(member -> member.in(domain).toString()).toList();
+      if (members.size() > givenCount) {
+        for (String member : members) {
+          var unused = meet(member);
+        }
+      }
       nodes.forEach(
           node ->
               node.hasLeft =
