@@ -31,6 +31,9 @@ final class RelayLink {
 
   private static final long NS_PER_BYTE = 8;
 
+  /** A relay shares itself among its instances, as a node's full link would among more. */
+  private static final long SHARED_NS_PER_BYTE = 32 * NS_PER_BYTE;
+
   /** The time in which a relay says that it waits for the node is not its own, up to so much. */
   private static final long NODE_ALLOWANCE_NS = 175_000_000;
 
@@ -51,6 +54,7 @@ final class RelayLink {
   private @Nullable Connection connection;
   private long shunnedUntilNs = System.nanoTime();
   private long leftNs;
+  private long nsPerByte;
   private long nodeLeftNs;
   private long nodeAllowanceNs;
 
@@ -107,6 +111,7 @@ final class RelayLink {
         (mayBeAHerd ? HERD_ALLOWANCE_NS : NODE_ALLOWANCE_NS) + NODE_ROUND_TRIPS * roundTripNs;
     leftNs = ALLOWANCE_NS;
     nodeLeftNs = nodeAllowanceNs;
+    nsPerByte = mayBeAHerd ? SHARED_NS_PER_BYTE : NS_PER_BYTE;
   }
 
   /** Returns the response that holds one of the segments, once its frame is whole. */
@@ -121,6 +126,7 @@ final class RelayLink {
     for (; status == Heartbeat.HTTP_STATUS; status = open.readHead(startNs + leftNs)) {
       nodeLeftNs -= Math.min(System.nanoTime() - startNs, leftNs);
       startNs = System.nanoTime();
+      nsPerByte = SHARED_NS_PER_BYTE;
       if (nodeLeftNs <= 0) {
         throw new IOException("its download from the node is too slow");
       }
@@ -135,7 +141,7 @@ final class RelayLink {
     if (!frames.poll(startNs + leftNs) || frames.bodyLeft() != 0) {
       throw Frames.timeout();
     }
-    charge(startNs, NS_PER_BYTE * bytes);
+    charge(startNs, nsPerByte * bytes);
     nodeLeftNs = Math.min(nodeAllowanceNs, nodeLeftNs + NODE_NS_PER_BYTE * bytes);
     return frames;
   }

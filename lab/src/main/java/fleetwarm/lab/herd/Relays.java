@@ -38,8 +38,8 @@ final class Relays extends Scenario {
   @Option(names = "--instances", description = "Starts on each host.")
   int instances = 20;
 
-  @Option(names = "--routines", description = "Entries of the build. 19,400 make a pack of 30 MB.")
-  int routines = 19_400;
+  @Option(names = "--routines", description = "Entries of the build. 17,000 make a pack of 30 MB.")
+  int routines = 17_000;
 
   @Option(names = "--mbit", description = "What each node can send in a second.")
   int mbit = 1_000;
