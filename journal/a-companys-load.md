@@ -27,6 +27,24 @@ One run on 32 cores: five nodes with four each, on one disk. 2,000 builds, of wh
 That is one run, and less than the aim. The feed's times include the save, so they neither show nor rule out that the 2 s from *saved* were kept. Three surviving nodes with `ulimit -n` of 20,000 cannot hold 40,000 followers,
 and that limit could not be raised. 2,000 whole builds on five nodes would need 260 GB before compression. No packs of twice the size were run. The code from before was never timed under this load: its one run had too many followers, and ended with no figures.
 
+### With packs of 11 MB
+
+One later run had `--followers 32000 --whole 52 --routines 7100 --seconds 36`, and timed each entry from its save until its last follower had it.
+
+| What | Result | Gate |
+| --- | --- | --- |
+| From saved to the last follower: p50, p99, worst | 0.62, 3.2 and 5.3 s | **Missed** |
+| Another build's feed, from the call of publish: p99, worst | 1.1 and 2.6 s | |
+| The slowest fetch | 0.78 s | Met |
+| 50 unbuilt packs | 7.9 s | **Missed** |
+| A wiped node, for 3.5 GB | 15.1 s a GB | **Missed** |
+| `status` | 2.0 s | At the limit |
+| A node's memory | 1,226 MB | Met |
+
+The nodes used 83% of their cores, and compactions were the largest part. The lab's followers do not ask a second node when theirs lags, as real ones do. Why the seeded builds' feeds lag was not found.
+
+Building those 50 packs took the nodes about 110 CPU-seconds, which is twice what we expected. A waiting client asks every node, so several begin its pack. A node now gives up a pack that it has hardly begun, if nobody reads it and others wait. That has not been timed.
+
 ## What was changed
 
 The changes were not timed one by one, except where a number is given.

@@ -431,3 +431,41 @@ Other trials shared those cores at a lower priority. Later commits were not chec
 | Wrong clocks, a lost majority of disks, and folders of earlier releases | guarantees.md, the runbook | Clocks, `--accept-loss` and upgrades |
 
 The two rows in bold are the largest gap. A revoker and a rule like O9 would close the first.
+
+# The check with revocations, seeders, expiry, relays and members
+
+By a model that had written none of those features, nor the record. Before it ran the check it did change expiry, the purge, the relay and the feed, so for those it is not independent. Another model read the changes to the record, and found it as strict.
+The earlier load, faults, limits and seeds are unchanged. `operations.py` adds to them, and `features.py` has a doctored record that each new rule must catch.
+
+| Promise | Source | Rule |
+| --- | --- | --- |
+| After `revoke`, no whole pack has that code, through a relay either, and followers hear within 2 s | guarantees.md | K1, B7 |
+| A revocation needs a majority, a lift ends it, and a purge lets none of the code out | The runbook | K0, K3, K2, O9 |
+| Two instances seed, or a few more in a fault, and one that quits or falls silent is replaced | deploys.md | E2 (two for each node at most), E1 |
+| No reader seeds, nor a start after a seeder has finished | deploys.md | E3 |
+| `expire` spares what is pinned, running, newest, or attached to those | The runbook | X1, and B6 for their entries |
+| A dead or frozen relay costs only time | The runbook | Its followers are held to C2, O9, C4 and B7 |
+| No reader, other service or other fleet revokes, pins or seeds | keys.md | S11 |
+| A key works during a rotation, and not after it | The runbook | S12, in the fault `rotation` |
+| Members change without a loss, and a removed node serves nothing | The runbook | All rules, M1 and C12, in the fault `new_members` |
+| A bad cache delays a start by 200 ms at most | The brief | B8: pairs with plain `java`, less their waits for a core. CI does not run this record. |
+| All of that with many builds | | 300 more, which is more than a node keeps packs for |
+
+Not checked: that a JVM drops running frames, real JVMs as chosen seeders, a forging relay, quotas, wrong clocks and upgrades.
+
+## Runs
+
+| Nodes, seed, faults | Cores | Fetches, and the share during faults | Slowest fetch, feed, revocation and start, ms | Result |
+| --- | --- | --- | --- | --- |
+| 3, 301, five with `rotation` | 4, crowded | 209,844; 26% | 1,612; 2,787; 1,761; 162 | **Failed: E1 twice,** and 60 late deliveries |
+| 3, 301, `new_members` | 4, beside other tests | 39,593; 44% | 8,005; 14,101; 2,824; 81 | **Failed:** `members add` gave up after two minutes |
+| The same | 4 | 86,331; 32% | 3,492; 3,179; 1,733; 123 | **Failed:** late, but nothing wrong |
+| 5, 302, nine | 10 | 259,295; 54% | 958; 1,355; 1,063; 73 | Passed |
+| 3, 301, eight others | 9 | 158,860; 57% | 410; 1,244; 484; 101 | Passed |
+| 3, 301, `kill power_cut calm new_members` | 9 | 196,544; 23% | 1,942; 1,912; 864; 81 | Passed, with a thin margin |
+
+No run lost or changed an entry, or gave a wrong output. E1 was [a bug](choosing-seeders.md#a-seeder-that-was-lost-during-a-restart), and is fixed.
+In the second run the proxies lagged by one to two seconds throughout, and the rig gave a wiped founder the new list of peers. After it, the proxies told clients from nodes more cheaply, and founders kept their list. That set-up passes without load, so the cause is not proven.
+In the examples of the other two failures the proxies, which are one thread, lagged for nearly all of each late wait. The last run repeats those faults on more cores, so it does not clear the product of being late on four.
+
+No run had all 25 faults. `stutter`, `one_way`, `bridge`, `hung_disk` and `lost_tables` were in none, and `rotation` only in the first.

@@ -26,6 +26,38 @@ A relay downloads up to eight segments ahead, so a far node does not cost a roun
 The hard part is to tell a slow relay from one whose link to the node is full of other relays' downloads. To leave it then would multiply the herd by the instances of a host. So a relay says every 25 ms that it waits for the node, and that time has an allowance of its own: 2 MB/s, and a second at a stretch.
 The price is that a relay with a thin uplink, or one that lies, can cost more than 200 ms. A relay's own time may fall 100 ms behind 1 Gbit/s, and nothing is saved up.
 
-`faults/client/relay-serves-a-pack-once` runs real instances through a relay while a node is down, and through a dead, a silent, a trickling and a forging one. No herd has been timed through relays, nor has a large pack.
+`faults/client/relay-serves-a-pack-once` runs real instances through a relay while a node is down, and through a dead, a silent, a trickling and a forging one.
 
 In ten runs of that case on four crowded cores, the median fetch of its 100 KB pack took 196 ms through a healthy relay. It took 219 ms with a dead one, 351 with a silent one, 347 with a trickling one and 194 with a forging one.
+
+## A herd through relays
+
+Forty hosts need 40 packs of 30 MB. At 1 Gbit/s a node that takes 1.92 s from five nodes, and 2.87 s if two die after half a second. So the target of 2 s is beyond the links once nodes die.
+
+`lab herd relays` limits the nodes with `tc`. Each host has a real relay, one real client and 19 light ones, which decode nothing and never leave their relay. The first relay had four faults.
+
+| Fault | Remedy |
+| --- | --- |
+| When a node died, its instances left their relays. | The relay takes each segment from the least busy near node that has it. If none has, its instances ask another node, still through it. |
+| Reports reach the nodes' packs at different times, so packs differ, and a host fetched each. | The relay tells its instances which node to ask first. |
+| A slow node held a start's code back for a second. | The relay counts a node's bytes, and leaves it after 125 ms and three round trips. It leaves a minority at most, as full links look the same. |
+| Each instance wanted 1 Gbit/s of its relay. | In a herd, a thirty-second of that will do. |
+
+With six hosts of ten, a pack of 3.7 MB, links of 30 Mbit/s and two deaths, the first three took the last pack from 5.8 to 5.0 s. That was one run each, on four crowded cores.
+
+At full size, on 32 cores of which the nodes had six:
+
+| One herd each | The links need | The last pack: real; light | Packs that the survivors sent | Real clients that left their relay |
+| --- | --- | --- | --- | --- |
+| Cold relays, no death | 1.92 s | 6.3 s; 9.2 s | 57 | 35 of 40 |
+| Their second herd, two deaths | 2.87 s | 4.2 s; 6.9 s | 49 | 14 |
+| Cold relays, differing packs, two deaths | 2.87 s | 10.1 s; 9.8 s | 156 | 31 |
+
+A third herd of the first relays was cut off by the run's limit of a minute. **The gate of 6 s is not met.** The first two rows are probably bound by the machine, on which 40 young JVMs copy 24 GB with 26 cores, where real hosts would have hundreds.
+But the last column makes the others too kind: had all 800 been real, hundreds would have left a relay that paused for 100 ms, and filled the links. An instance should go back to a relay that answers again. That is next.
+In the last row, instances most likely scatter because they ask a second node after 100 ms.
+
+## The share of near starts
+
+`faults/lib/cluster/near.py` starts 100 real JVMs with three of five nodes 80 ms from the others and from the JVM. With all on four cores, 76 were sent a pack by a near node alone, so the gate of 95% is not shown.
+A near node needs 80 ms to hear from a majority, and the client asks a second node after 100. So some of the rest were probably answered by both; that run did not tell them apart.

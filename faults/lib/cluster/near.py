@@ -25,4 +25,4 @@ for _ in range(starts):
     rig.admin("java", *java)
     sources.append(tuple(now > then for now, then in zip(sent(), before)))
 print(f"of {starts} starts, {sources.count((True, False))} read only from a near node,", end=" ")
-print(f"and {sources.count((False, False))} ended before they had read")
+print(f"{sources.count((False, True))} only from a far one, and {sources.count((True, True))} were answered by both")
