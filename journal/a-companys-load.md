@@ -43,7 +43,7 @@ One later run had `--followers 32000 --whole 52 --routines 7100 --seconds 36`, a
 
 The nodes used 83% of their cores, and compactions were the largest part. The lab's followers do not ask a second node when theirs lags, as real ones do. Why the seeded builds' feeds lag was not found.
 
-Building those 50 packs took the nodes about 110 CPU-seconds, which is twice what we expected. A waiting client asks every node, so several begin its pack. A node now gives up a pack that it has hardly begun, if nobody reads it and others wait. That has not been timed.
+Building those 50 packs took the nodes about 110 CPU-seconds, which is twice what we expected. A waiting client asks every node, so several begin its pack. With [a patch](patches/deserted-packs.patch), a node gives up a pack that it has hardly begun, if nobody reads it and others wait. It has not been timed, and so is left out.
 
 ## What was changed
 

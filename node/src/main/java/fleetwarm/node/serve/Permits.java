@@ -50,10 +50,6 @@ final class Permits {
     next.forEach(Press::wake);
   }
 
-  synchronized boolean areAwaited() {
-    return !refused.isEmpty();
-  }
-
   /** Packs that nobody is waiting for take one core at most. */
   synchronized boolean areSpare() {
     return unwrittenBytes.isEmpty();
