@@ -60,4 +60,4 @@ In the last row, instances most likely scatter because they ask a second node af
 ## The share of near starts
 
 `faults/lib/cluster/near.py` starts 100 real JVMs with three of five nodes 80 ms from the others and from the JVM. With all on four cores, 76 were sent a pack by a near node alone, so the gate of 95% is not shown.
-A near node needs 80 ms to hear from a majority, and the client asks a second node after 100. So some of the rest were probably answered by both; that run did not tell them apart.
+A near node needs 80 ms to hear from a majority, and the client asks a second node after 100. In a second run 74 had a near node alone, none a far one alone, and 26 were answered by both. Which answer those read was not recorded.
