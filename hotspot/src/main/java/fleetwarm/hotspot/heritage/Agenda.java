@@ -94,10 +94,13 @@ final class Agenda {
     return asked.get(method.address) != null;
   }
 
-  /** Whether code for it would be made from the thin profile of a method that has changed. */
+  /** Whether code for it would be made from the thin profile of a new or changed method. */
   boolean isTooEarlyFor(VmMethod method) {
     Integer number = probate.numberOf(method);
-    return number != null && (number < hot ? !ripe.get(number) : probate.isLearning(number));
+    if (number == null) {
+      return !Marks.has(method, Marks.COLD) && probate.isLearningBusyCode();
+    }
+    return number < hot ? !ripe.get(number) : probate.isLearning(number);
   }
 
   int requests() {

@@ -84,7 +84,7 @@ public final class Heir {
    * last release spent its time in has code by then, so this is needed only during a start.
    */
   public void expectLukewarm(VmMethod method) {
-    if (probate != null && probate.numberOf(method) == null) {
+    if (hasHooks && Marks.has(method, Marks.COLD)) {
       markFrugal(method, Marks.FRUGAL);
     }
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.heritage;
 
+import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
@@ -18,6 +19,9 @@ final class Marks {
   /** Its next compile is to inline only small methods. */
   static final int FRUGAL = 1 << 29;
 
+  /** The last release had this very method, and was not seen to run its code. */
+  static final int COLD = 1 << 28;
+
   /** The size of its code in the last release. */
   static final int CODE_BYTES = (1 << 24) - 1;
 
@@ -29,6 +33,11 @@ final class Marks {
   static void set(VmProfile profile, int mask, int value) {
     long at = profile.address + FIELD;
     Raw.UNSAFE.putInt(at, (Raw.i4(at) & ~mask) | Math.min(value, mask));
+  }
+
+  static boolean has(VmMethod method, int mask) {
+    VmProfile profile = VmProfile.of(method);
+    return profile != null && (Raw.i4(profile.address + FIELD) & mask) != 0;
   }
 
   /** For a hook. A method without a profile has 0. */

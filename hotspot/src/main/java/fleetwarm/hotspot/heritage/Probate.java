@@ -18,7 +18,7 @@ final class Probate {
   /** A method that has had this part of its former calls waits no longer for a rare path. */
   private static final int PATIENCE = 8;
 
-  /** One that is profiled anew needs as many, and these, or else half of its former calls. */
+  /** One that is profiled anew needs as many, and these too unless it hardly ran. */
   private static final int CALLS_ANEW = 2_000;
 
   final Heritage heritage;
@@ -36,6 +36,7 @@ final class Probate {
   private final LongMap<Integer> numbers = new LongMap<>();
   private final BitSet ready = new BitSet();
   private final BitSet anew = new BitSet();
+  private final BitSet busyAnew = new BitSet();
   private final BitSet grafted = new BitSet();
 
   /** Unless it {@code takesCounts}, every method is profiled anew, for the whole wait. */
@@ -73,6 +74,12 @@ final class Probate {
   /** Whether it has changed, and is being profiled. */
   boolean isLearning(int method) {
     return anew.get(method) && !ready.get(method);
+  }
+
+  /** Whether that holds for a method that had many calls. New code is reached through those. */
+  boolean isLearningBusyCode() {
+    busyAnew.andNot(ready);
+    return !busyAnew.isEmpty();
   }
 
   /** Null unless it has come to the method, and that is hot or has changed. */
@@ -120,11 +127,14 @@ final class Probate {
     if (ids[number] == 0) {
       if (method.bytecode().meaning() != bequest.meaning()) {
         anew.set(number);
+        busyAnew.set(number, bequest.calls() >= CALLS_ANEW);
         changed++;
       }
       ids[number] = method.id();
       if (number < heritage.hot || anew.get(number)) {
         numbers.put(method.address, number);
+      } else {
+        Marks.set(profile, Marks.COLD, Marks.COLD);
       }
       Marks.set(profile, Marks.CODE_BYTES, bequest.codeBytes());
     }
@@ -146,7 +156,7 @@ final class Probate {
   }
 
   private static int callsAnew(int former) {
-    return Math.max(former / PATIENCE, Math.min(CALLS_ANEW, former / 2));
+    return Math.max(former / PATIENCE, former < CALLS_ANEW / 2 ? former / 2 : CALLS_ANEW);
   }
 
   private static @Nullable VmMethod find(int key, VmClass holder) {
