@@ -74,6 +74,9 @@ final class Agenda {
           && (method.hasFlags(Unpublished.METHOD_QUEUED) // For C1, so the VM would not listen.
               || !division.isWanted(Routine.of(method).toString(), /* isLukewarm= */ false))) {
         deferred.set(place);
+      } else if (method.hasFlags(Unpublished.METHOD_QUEUED) && !Steering.isStopped()) {
+        deferred.set(place);
+        return;
       } else {
         asked.put(method.address, true);
         Steering.compile(method);

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.heritage;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.capture.Entry;
@@ -26,8 +27,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a seeder's profiles to the next release. They are those of the methods in its entries, so
- * they name nothing that its code does not.
+ * Leaves a seeder's profiles to the next release. They are those of the methods in its entries, and name only classes that an entry could. They do tell more than its code: rare receivers, and counts.
  */
 public final class Testator {
   /**
@@ -42,7 +42,10 @@ public final class Testator {
   private static final long STUBS = VmTables.offset("nmethod::_stub_offset");
 
   /** Each takes room in the build's quota. */
-  private static final int MOST_WILLS = 3;
+  private static final int MOST_WILLS = 4;
+
+  /** This map is of 24,000 samples. An heir is done long before, when much hot code is unseen. */
+  private static final int RIPE_MAP = 5;
 
   private static final int INDEX_BITS = 22;
   private static final int SHARE_BITS = 24;
@@ -54,9 +57,10 @@ public final class Testator {
   private final Estate estate;
   private final LongMap<Code> codes = new LongMap<>();
   private volatile @Nullable HeatMap heat;
+  private final AtomicInteger maps = new AtomicInteger();
   private int wills;
   private int methodsAtWill;
-  private boolean hadHeat;
+  private int mapsAtWill;
 
   public Testator(Estate estate) {
     this.estate = estate;
@@ -83,6 +87,7 @@ public final class Testator {
   /** Any thread may call this. */
   public void hear(HeatMap map) {
     heat = map;
+    maps.incrementAndGet();
   }
 
   /**
@@ -92,9 +97,11 @@ public final class Testator {
    * @param isComplete whether it has had the lukewarm too
    */
   public void bequeath(Vm vm, Capturer capturer, Heir heir, boolean isComplete) {
+    int drawn = maps.get();
     HeatMap map = heat;
+    boolean hasBetterMap = mapsAtWill < (drawn < RIPE_MAP ? Math.min(drawn, 1) : RIPE_MAP);
     boolean hasGrown = isComplete && codes.size() > methodsAtWill + methodsAtWill / 8;
-    if (wills == MOST_WILLS || !(hasGrown || (map != null && !hadHeat))) {
+    if (wills == MOST_WILLS || !(hasGrown || hasBetterMap)) {
       return;
     }
     Class<?>[] all = LoadedClasses.all();
@@ -119,7 +126,7 @@ public final class Testator {
     }
     wills++;
     methodsAtWill = codes.size();
-    hadHeat = map != null;
+    mapsAtWill = drawn;
   }
 
   private List<VmMethod> methodsOf(List<VmClass> classes, Capturer capturer) {

@@ -40,6 +40,11 @@ final class Succession {
     @Option(names = "--rate", description = "Requests a second for each of those; 0 is full load.")
     double rate;
 
+    @Option(
+        names = "--linger",
+        description = "Seconds at full load once one is done. A real seeder goes on sampling.")
+    int lingerSeconds;
+
     @Option(names = "--most-seconds", description = "A seeder or a run ends after this long.")
     int mostSeconds = 1200;
   }
@@ -155,6 +160,12 @@ final class Succession {
       bySecond.add(cache.entries() - before);
     } while (!isOver(seeders) && bySecond.size() < options.mostSeconds);
     String done = (isOver(seeders) ? "" : ">") + bySecond.size();
+    for (Instance seeder : seeders) {
+      seeder.pause(); // Ends its curve.
+      seeder.limitTo(Double.POSITIVE_INFINITY);
+      seeder.resume();
+    }
+    TimeUnit.SECONDS.sleep(options.lingerSeconds);
     List<Outcome> outcomes = new ArrayList<>();
     for (Instance seeder : seeders) {
       outcomes.add(seeder.terminate().orThrow());

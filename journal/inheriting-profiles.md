@@ -1,0 +1,83 @@
+# The next release starts from this one's profiles
+
+**Problem.** After a change of one line, a release was seeded from nothing: payments took three minutes on one core at a fifth of full load, and its seeder lost half as much again as plain `java`. Code may not cross builds, but a profile is only a guess.
+[The manual](../docs/hotspot.md#inherited-profiles) has the design. A seeder that inherits is an *heir*.
+
+## Figures
+
+`fleetwarm lab releases` on payments, on 32 cores that ran nothing else, all chains side by side, every answer checked. Each seeder was ended as soon as it was done. Speed is a warm start's, in percent of plain `java`, from one pair each.
+
+| Shape, requests a second, chains | Release | Nine tenths of the entries, s | Done, s | Compilers, CPU s | Not served, s | Speed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Two cores, 2,400, two | First | 86, 87 | 109, 111 | 53 | 22 (plain: 7, 9) | 106, 108 |
+| | Second | 30, 33 | 41, 44 | 23 | 6 | 98, 99 |
+| | Third to sixth | 29 to 38 | 41 to 50 | 22 to 28 | 5 to 7 | 97 to 100 |
+| | Seventh, which counts anew | 42, 43 | 53, 55 | 28 | 11, 12 | 98, 99 |
+| | Eighth | 27, 30 | 38, 42 | 22 | 6 | 98, 100 |
+| One core, 2,400, three | First | 159 to 177 | 209 to 229 | 58 | 54 to 58 (plain: 34) | 101 to 103 |
+| | Second | 98 to 139 | 125 to 176 | 30 | 17 to 21 | 98 to 100 |
+| The same with two seeders, two | First | 153, 160 | 199, 201 | 56 | 58, 60 (plain: 28) | 100, 102 |
+| | Second | 88, 89 | 113, 118 | 28 | 18, 20 | 97, 97 |
+| | Third | 71, 77 | 92, 95 | 29 | 26, 27 | **93, 93** |
+| One core, full load for 140 s, three | First | | | 35 to 41 | 77 to 90 (plain: 58) | 103 to 106 |
+| | Second | | | 22 to 24 | 43 to 49 | 101 |
+| Shop, two cores, 800, one, on a busy machine | First | 347 | 429 | 128 | 62 (plain: 47) | 105 |
+| | Second | 133 | 169 | 71 | 34 | 106 |
+
+So an heir loses less than plain `java`, but not half. It takes a bit over a third of the time on two cores, and not the quarter that was the aim. On one core it cannot: its boot, its compilers and its reader take about 40 CPU-seconds, beside the service.
+Speed does not fall from the second release to the eighth, where the time ran out. But it is 3 to 8 points below a first release's.
+
+## What each step gained
+
+Single runs of payments on one core of a busy machine, which only steer.
+
+| Step | Effect |
+| --- | --- |
+| The counts, the heat map's order and the former sizes of code | The hot code had taken 22 s of C2's time by second 55. |
+| Hide the statics that the last seeder had to hide; order by share for each byte | 16 s, by second 40. A third of C2's time had gone into compiling again. |
+| Grafted methods wait in C1's code without profiling | Two to three times the answers for each CPU-second meanwhile, for 1 s more of C1's time |
+| Methods that the last release was never seen to run inline only small ones | The sweep takes 6 s in place of 16, and the pack has 7.5 MB in place of 10.3. On the quiet machine, three chains each: nine tenths at 114 s in place of 154, and a speed of 98.7 in place of 99.8. |
+| The sweep's pauses begin at 45% of the cores, and seeders take lukewarm methods at random | Not measured alone. Before, each seeder took the very batch that the other was compiling. |
+
+The sizes of code were never left out, so what they gain or cost is unknown.
+
+## Where they are stored
+
+| Option | Verdict |
+| --- | --- |
+| One build for all of a service's profiles | It needs no search, but is always in use, and would grow for ever. Not built. |
+| A build of their own beside each release, as for an AOT cache | Nodes need no change, but nothing says which earlier release has any. Not built. |
+| A note of the build, which packs leave out, and one new request | Chosen. Keys, quotas, expiry and revoking apply as they are. Payments' note has 450 KB. |
+
+Counts tell more than code: how often a loop over a setting turns, say. So they are rounded, and sealed with the key that publishes, whose holder can run code in every instance anyway.
+
+## Ageing
+
+An heir's own counts are of its boot and first requests, since its methods soon stop profiling. Halving the inherited ones at each release would therefore lead to a boot's profile, which [is worth 95%](profile-first.md). Dropping a fifth of the methods each time would make nearly every hot compile wait for one.
+Neither was built. The counts are handed on five times, and the next seeder takes only the order. That release takes 12 s longer.
+
+## Wrong profiles
+
+C2 guards all that it takes from a profile, with one exception that we know of: it looks a callee up in the tables of a profiled receiver, without asking whether that is a subtype. So `Graft` asks. It also walks the real records, and never writes a cell that says where the next one is.
+`heritage/Lies`, in the tests, keeps each method's digest and draws counts, receivers, traps and offsets at random:
+
+```sh
+fleetwarm lab fuzz --java --programs 30 \
+  "--inherit=java -cp $PWD/hotspot/target/unmarked.jar:$PWD/hotspot/target/test-classes fleetwarm.hotspot.forge.Misleader"
+```
+
+In the first version C2 compiled 4,089 methods from such profiles, and 665,315 lines matched plain `java`'s.
+
+## Were 22 seeders too many?
+
+[The last rollout](rollout-that-seeds-itself.md) had twelve by design, and ten that replaced seeders behind a partition of 30 s. By its figures each lost about 60 s more than the mean start, so the ten cost at most 0.75 of the 9.7 s a start. In a next release that halves.
+A longer lease would spare them, and leave a cohort whose seeders have really died cold for that much longer. We changed nothing.
+
+## Wrong guesses
+
+- *The wait is what takes long.* It is 24 s of 180. C2's own time and the sweep's pauses are the rest, and the first version, which only skipped the wait, was done after 141 and 154 s in place of 155.
+- *An atomic add is the careful way to raise a counter.* On the counters of the methods that it calls itself, it spun for 5 to 10 s.
+
+## Not run
+
+An upgrade of the JDK or of an agent, a release with much new code, and nodes of an earlier release.
