@@ -1,12 +1,12 @@
 package fleetwarm.hotspot.heritage;
 
-import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.VmProfile;
+import fleetwarm.hotspot.vm.VmMethod;
 
 /**
  * What an heir tells its hooks about a method. It lies in a field of the method's profile that only

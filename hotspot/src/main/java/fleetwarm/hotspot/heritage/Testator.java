@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.heritage;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.capture.Entry;
@@ -24,10 +23,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a seeder's profiles to the next release. They are those of the methods in its entries, and name only classes that an entry could. They do tell more than its code: rare receivers, and counts.
+ * Leaves a seeder's profiles to the next release. They are those of the methods in its entries, and
+ * name only classes that an entry could. They do tell more than its code: rare receivers, and
+ * counts.
  */
 public final class Testator {
   /**

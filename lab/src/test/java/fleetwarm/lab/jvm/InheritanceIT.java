@@ -51,7 +51,12 @@ class InheritanceIT {
       stage.forge("Misleader", List.of(stage.cache, heir.fingerprint(), "Driver", "1", "till-2"));
       Guest third = stage.compile("third", till, BULK, "class Third {}");
       inherit(third, "till-3");
-      assertGetsCodeAndIsRight(third);
+      // False receivers may be classes that no instance loads, so no one method is sure of code.
+      Jvm misled = third.instance();
+      misled.call(TOTAL, Jvm.SETTLED);
+      misled.awaitCachedCode("Bulk.ping");
+      misled.call(TOTAL, Guest.HOT);
+      third.assertSameAsPlain(misled);
     }
   }
 
