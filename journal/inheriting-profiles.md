@@ -27,6 +27,11 @@
 So an heir loses less than plain `java`, but not half. It takes a bit over a third of the time on two cores, and not the quarter that was the aim. On one core it cannot: its boot, its compilers and its reader take about 40 CPU-seconds, beside the service.
 Speed does not fall from the second release to the eighth, where the time ran out. But it is 3 to 8 points below a first release's.
 
+**So it is off by default,** behind `--inherit`: a fleet loses more by that than it gains by the seeding. We suspected the heat map, which has few samples when an heir is ended so soon.
+But with `--linger 75`, one chain on two cores of a very busy machine gave 100.6, and then 95.8 and 97.2. The seventh release is as slow though it has its own counts, so those are not the cause either.
+What it shares with the others is the order, the former sizes of code, and the sweep that inlines little. Try first to leave the sizes out and to compile in the last release's own order.
+The first version did measure level, at 102.5 to 104.5 for four heirs against 101.8 and 102.8, on one core of a busy machine. We did not find out why.
+
 ## What each step gained
 
 Single runs of payments on one core of a busy machine, which only steer.

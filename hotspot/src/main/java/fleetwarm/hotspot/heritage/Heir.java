@@ -28,6 +28,7 @@ public final class Heir {
   /** For so long after the wait it looks for methods that run only now and then. */
   private static final long LINGER_NS = 600_000_000_000L;
 
+  private final boolean inherits;
   private final Estate estate;
   private final Division division;
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
@@ -44,7 +45,9 @@ public final class Heir {
   private volatile int changed;
   private volatile int requests;
 
-  public Heir(Estate estate, Division division) {
+  /** Unless it {@code inherits}, nothing is fetched, and nothing is left to the next release. */
+  public Heir(Estate estate, Division division, boolean inherits) {
+    this.inherits = inherits;
     this.estate = estate;
     this.division = division;
   }
@@ -55,7 +58,7 @@ public final class Heir {
    * @param waits whether the seeder's own profiles are still to settle
    */
   public void advance(Vm vm, Capturer capturer, boolean waits) {
-    if (waits && !hasWaited) {
+    if (inherits && waits && !hasWaited) {
       hasWaited = true;
       estate.ask();
     }

@@ -79,7 +79,7 @@ final class Reader implements Runnable {
   Reader(Seeder.Setup setup, Runnable wake) {
     this.setup = setup;
     this.wake = wake;
-    heir = new Heir(setup.estate(), setup.division());
+    heir = new Heir(setup.estate(), setup.division(), setup.inherits());
     testator = new Testator(setup.estate());
   }
 

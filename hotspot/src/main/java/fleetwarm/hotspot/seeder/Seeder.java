@@ -45,6 +45,7 @@ public final class Seeder implements Role {
       Evidence evidence,
       boolean awaitsOperator,
       Division division,
+      boolean inherits,
       Estate estate,
       List<String> java,
       PrintStream log,
