@@ -49,6 +49,8 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Fifteen variants of a start, side by side](shortening-a-start.md)
 - [What is left to gain by folding](what-folding-is-left.md)
 - [ZGC](zgc.md)
+- [A seeder under traffic, and the order of its compiles](a-seeder-under-traffic.md)
+- [The next release starts from this one's profiles](inheriting-profiles.md)
 
 ## Claims and sharing
 
@@ -89,6 +91,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Relays and near nodes](relays-and-near-nodes.md)
 - [Letting old builds expire](expiry.md)
 - [Changing the members](changing-members.md)
+- [What a rollout costs the nodes](what-a-rollout-costs-the-nodes.md)
 
 ## The small runtime
 
