@@ -463,9 +463,10 @@ Not checked: that a JVM drops running frames, real JVMs as chosen seeders, a for
 | 5, 302, nine | 10 | 259,295; 54% | 958; 1,355; 1,063; 73 | Passed |
 | 3, 301, eight others | 9 | 158,860; 57% | 410; 1,244; 484; 101 | Passed |
 | 3, 301, `kill power_cut calm new_members` | 9 | 196,544; 23% | 1,942; 1,912; 864; 81 | Passed, with a thin margin |
+| 3, 301, the five that were left | 4 | 145,529; 51% | 1,033; 1,858; 512; 116 | Passed |
 
 No run lost or changed an entry, or gave a wrong output. E1 was [a bug](choosing-seeders.md#a-seeder-that-was-lost-during-a-restart), and is fixed.
 In the second run the proxies lagged by one to two seconds throughout, and the rig gave a wiped founder the new list of peers. After it, the proxies told clients from nodes more cheaply, and founders kept their list. That set-up passes without load, so the cause is not proven.
-In the examples of the other two failures the proxies, which are one thread, lagged for nearly all of each late wait. The last run repeats those faults on more cores, so it does not clear the product of being late on four.
+In the examples of the other two failures the proxies, which are one thread, lagged for nearly all of each late wait. The sixth run repeats those faults on more cores, so it does not clear the product of being late on four.
 
-No run had all 25 faults. `stutter`, `one_way`, `bridge`, `hung_disk` and `lost_tables` were in none, and `rotation` only in the first.
+No run had all 25 faults. `rotation` was only in the first.
