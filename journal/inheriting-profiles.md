@@ -71,7 +71,7 @@ fleetwarm lab fuzz --java --programs 30 \
   "--inherit=java -cp $PWD/hotspot/target/unmarked.jar:$PWD/hotspot/target/test-classes fleetwarm.hotspot.forge.Misleader"
 ```
 
-In the first version C2 compiled 4,089 methods from such profiles, and 665,315 lines matched plain `java`'s.
+In the first version C2 compiled 4,089 methods from such profiles, and 665,315 lines matched plain `java`'s. In the last, 25 programs with 3,611 false profiles and 25 with 3,845 true ones had no fault either.
 
 ## Were 22 seeders too many?
 
