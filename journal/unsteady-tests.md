@@ -21,6 +21,9 @@ The first is surer, but knows only one race. The second needs no busy cores, and
 | `keep-last-drops-build-in-use` | It hung once. By reading, a late node had seen the builds used in another order. | Each build reaches every node before the next. |
 | `forgetting-a-profile-crashes-the-seeder` | Its debugger met no breakpoint. Probably it could not attach to a thread that the tool held. | None needed, but it now also waits for the debugger's word. |
 
+Plain overload found two more. A rollout's report left out a fault that came after the end of its plot. And 4 of 20 seeders published no entry for a method that kept faulting:
+a caller's compile had cleared its count of relapses first, so its own compile got no second try. With that mended, `first-exception-has-no-message` passed 21 times of 21 beside the whole suite.
+
 ## What it cannot tell
 
 The tool holds up nodes too, so a test that expects no line about the cache fails without a bug. We left those tests and their limits as they are, but for the time that plain `java` gets to replay a seeder's input.

@@ -37,6 +37,9 @@ public final class Capturer {
   /** The methods that have an entry, or whose faults have been forgiven once. */
   private final LongMap<Boolean> served = new LongMap<>();
 
+  /** Another compile that was under way may still have seen their faults. */
+  private final LongMap<Boolean> forgiven = new LongMap<>();
+
   public Capturer(Vm vm, Publicity publicity, Places places) {
     this.vm = vm;
     this.places = places;
@@ -150,7 +153,10 @@ public final class Capturer {
     boolean found = false;
     if (served.get(compilation.method().address) == null) {
       for (Compilation.Parsed parsed : compilation.parsed()) {
-        found |= Faults.forgive(parsed.method());
+        if (Faults.forgive(parsed.method())) {
+          forgiven.put(parsed.method().address, true);
+        }
+        found |= forgiven.get(parsed.method().address) != null;
       }
     }
     if (found) {
