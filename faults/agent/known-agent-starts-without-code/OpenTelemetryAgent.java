@@ -10,7 +10,7 @@ public class OpenTelemetryAgent implements ClassFileTransformer {
 
   public static void premain(String calls, Instrumentation instrumentation) throws Exception {
     instrumentation.addTransformer(new OpenTelemetryAgent());
-    work(Integer.parseInt(calls));
+    work(Integer.getInteger("calls", 0));
   }
 
   @Override

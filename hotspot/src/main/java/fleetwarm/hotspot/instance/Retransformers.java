@@ -30,9 +30,8 @@ final class Retransformers {
     int known = 0;
     for (String option : options) {
       if (option.startsWith(OPTION)) {
-        int end = option.indexOf('=');
-        known +=
-            isKnown(option.substring(OPTION.length(), end < 0 ? option.length() : end)) ? 1 : 0;
+        // Its arguments can make any of those settings.
+        known += !option.contains("=") && isKnown(option.substring(OPTION.length())) ? 1 : 0;
       }
     }
     return known == AddedOptions.countAgents(options) - 1 && !mayHaveExtensions();
@@ -45,10 +44,20 @@ final class Retransformers {
       Attributes main = manifest == null ? new Attributes() : manifest.getMainAttributes();
       return "io.opentelemetry.javaagent.OpenTelemetryAgent".equals(main.getValue("Premain-Class"))
           && "OpenTelemetry".equals(main.getValue("Implementation-Vendor"))
-          && jar.getEntry("extensions/") == null;
+          && !holdsExtensions(jar);
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** A jar need not have an entry for the folder itself. */
+  private static boolean holdsExtensions(JarFile jar) {
+    for (var entries = jar.entries(); entries.hasMoreElements(); ) {
+      if (entries.nextElement().getName().startsWith("extensions/")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean mayHaveExtensions() {
