@@ -126,3 +126,59 @@ The slowest start was 619 ms late. Payments' first answer, at 1e4234f, took 2,19
 
 The journal has earlier figures: of [one start on Graal's code and on the small runtime](figures-of-one-start.md), of [rollouts](figures-of-rollouts.md) and of
 [the nodes](figures-of-the-nodes.md).
+
+## At 9eb710e6
+
+These came later than all above. *New* is 9eb710e6, whose seeder profiles first, and *old* is ad5bf258. Every JVM had huge pages.
+
+### One start
+
+These are from two runs on an AMD EPYC virtual machine of 32 cores, of which 29 were kept busy. In each, the versions took turns. A row has three seeders on two cores each, and two starts from each seeder,
+which then shared a core with one of two plain twins for 8 s or more. During the first run, which had payments, routes and the small shop, the host withheld about 5% of the CPU time.
+
+```sh
+fleetwarm lab compare --cores 3-31 --shapes small,usual --variant new --variant 'aot aot' --variant 'old ../old' --starts 2 --twins 2 --pair-seconds 8 --within 735 \
+  --services shop,payments,routes --skip 'shop usual|routes .* aot'
+  # and with: --services shop,quotes_otel,documents --skip 'shop small|otel usual|(otel|documents) .* aot'
+```
+
+Steady speed and resident memory are in percent of plain `java`'s. The speed is the mean of six pairs, with their range. Nothing was tuned to routes.
+
+| Service | Shape | Speed, old | Speed, new | Starts below 90%, old; new | Memory, old; new |
+| --- | --- | --- | --- | --- | --- |
+| Payments | Small | 84.0 (82 to 88) | 98.1 (96 to 101) | 6; 0 | 95; 96 |
+| Payments | Usual | 91.3 (89 to 94) | 102.0 (100 to 104) | 2; 0 | 95; 95 |
+| Shop | Small | 89.2 (88 to 91) | **96.4** (95 to 97) | 5; 0 | 101; 98 |
+| Shop | Usual | 92.7 (90 to 95) | 101.7 (100 to 104) | 0; 0 | 120; 101 |
+| Routes | Small | 98.6 (97 to 101) | 102.3 (91 to 110) | 0; 0 | 95; 96 |
+| Routes | Usual | 97.5 (95 to 100) | 106.6 (99 to 112) | 0; 0 | 97; 68 |
+| Quotes beside OpenTelemetry | Small | 84.9 (78 to 93) | **92.8** (90 to 96) | 5; **1** | 99; **111** |
+
+Lost capacity is in seconds, by each start's own steady speed, which forgives the old version's slower code. It is the greater of the two middle starts, with the range. The last three columns are old; new.
+
+| Service | Shape | Lost, old | Lost, new | Of old | First answer (s) | Pack (MB) | Seeding (s) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Payments | Small | 6.4 (5.2 to 6.9) | 3.8 (3.1 to 4.4) | 59% | 3.2; 3.1 | 4.4; 10.6 | 119; 115 |
+| Payments | Usual | 3.1 (2.9 to 3.4) | 2.1 (1.8 to 3.1) | 68% | 2.1; 1.9 | 4.5; 11.1 | 103; 118 |
+| Shop | Small | 22.1 (20.6 to 22.8) | 13.2 (11.6 to 13.5) | 60% | 13.1; 11.0 | 13.0; 27.8 | 428; 587 |
+| Shop | Usual | 13.8 (11.0 to 17.4) | 10.2 (8.9 to 11.0) | **74%** | 8.7; 8.3 | 13.2; 31.7 | 333; 469 |
+| Routes | Small | 3.4 (2.3 to 4.3) | 2.6 (2.0 to 3.1) | **77%** | 1.4; 1.6 | 1.5; 3.7 | 31; 39 |
+| Routes | Usual | 1.4 (0.9 to 1.6) | 1.0 (0.8 to 1.6) | 67% | 0.8; 0.8 | 1.6; 3.8 | 40; 34 |
+| Quotes beside OpenTelemetry | Small | 32.0 (28.8 to 34.8) | 24.0 (20.5 to 26.0) | **75%** | 23.6; 21.9 | 6.6; 21.2 | 159; 235 |
+
+By plain `java`'s speed, the new version's figures differ from these by 0.4 s at most, and the old one's are infinite for payments, shop and quotes in the small shape. Plain starts were not timed in these runs.
+Documents did not get its turn within the time, and parcels was not run. A few changes to the handling of lost code came after 9eb710e6.
+
+### With an AOT cache
+
+Each seeder trained [its own cache](../docs/service.md#an-aot-cache), in the same runs. The fetch is not counted: it took 0.8 to 1.5 s, which is more than it saves payments.
+
+| Service | Shape | Lost | Of old without one | First answer (s) | Speed |
+| --- | --- | --- | --- | --- | --- |
+| Payments | Small | 3.3 (2.4 to 5.0) | 52% | 2.3 | 99.4 |
+| Payments | Usual | 2.1 (1.4 to 2.5) | **66%** | 1.3 | 104.0 |
+| Shop | Small | **None:** its seeders had not finished when the run ended | | | |
+| Shop | Usual | **Failed:** a seeder had published its cache, but was still saving code when the lab's five minutes for `await` ran out | | | |
+
+At 5c22805e, on a machine that was less than half as busy, four small starts from one seeder of the extracted shop lost 6.7 to 8.3 s with its cache. One start of the fat jar without a cache lost 10.8.
+Beside OpenTelemetry's agent a cache [saves next to nothing](aot-cache-from-a-list.md#beside-another-agent). Plain `java` with an AOT cache, which `--time-plain` times, was not part of these runs.
