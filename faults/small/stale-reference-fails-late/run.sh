@@ -22,23 +22,25 @@ public class Main {
       case 11: return (Consumer<Wheel>) Part::fit;
       case 12: return (Consumer<Size>) Stall::keep;
       case 13: return (Consumer<Plain>) Stall::show;
+      case 14: return (Fitter<Wheel>) wheel -> {};
+      case 15: return (Maker<Wheel>) Wheel::new;
+      case 16: return (Consumer<javax.coins.Coin>) Stall::keep;
       default: return (WithStatic) Shop::size;
     }
   }
 
   public static void main(String[] args) {
-    String[] last = new String[15];
+    String[] last = new String[18];
     for (int i = 0; i < 1000; i++) {
       String result;
       try {
-        result = "" + (make(i % 15) != null);
+        result = "" + (make(i % 18) != null);
       } catch (Error e) {
-        // A known difference: the guests' library has no java.lang.invoke, and so not this error's cause.
-        Throwable cause = e instanceof BootstrapMethodError ? null : e.getCause();
+        Throwable cause = e.getCause();
         result = e.getClass() + " " + (cause == null ? null : cause.getClass());
       }
-      if (!result.equals(last[i % 15])) System.out.println(i + " " + result);
-      last[i % 15] = result;
+      if (!result.equals(last[i % 18])) System.out.println(i + " " + result);
+      last[i % 18] = result;
     }
   }
 }
@@ -63,8 +65,13 @@ class Stall {
 class Outlet extends Stall { static Part spare() { return new Wheel(); } }
 interface WithStatic { int get(); static Part spare() { return new Wheel(); } }
 interface WithDefault { int get(); default Part spare() { return new Wheel(); } }
+interface Fitter<T extends Part> { void fit(T part); }
+interface Maker<T extends Part> { T get(); }
 class Part { void fit() {} }
 class Wheel extends Part {}
 END
-guest classes Main.java
+echo 'package javax.coins; public class Coin implements java.io.Serializable {}' >Coin.java
+guest classes Main.java Coin.java
+echo 'package javax.coins; public class Coin {}' >Coin.java
+guest classes Coin.java
 made_stale 'class Wheel {}' "a Wheel is no longer a Part"

@@ -92,7 +92,7 @@ final class Interpreter {
   /** Returns the guest's exception for a failed link, or a check that was left to the host. */
   private Thrown fault(Routine routine, Frame frame, RuntimeException e) {
     if (e instanceof LinkException link && link.error != null) {
-      return machine.throwables.make(link);
+      return machine.throwables.make(link, routine, frame.pc);
     }
     int opcode = Body.opcode(routine.body().instructions[frame.pc]);
     boolean array =

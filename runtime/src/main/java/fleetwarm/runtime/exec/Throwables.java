@@ -8,6 +8,9 @@ import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Modules;
 import fleetwarm.runtime.model.Routine;
 import fleetwarm.runtime.model.Sizes;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Throwables {
   private final Modules modules;
   private final Quota quota;
+
+  /** The instructions that have failed to make their lambda, by routine. */
+  private final Map<Routine, BitSet> unfitLambdas = new HashMap<>();
 
   Throwables(Modules modules, Quota quota) {
     this.quota = quota;
@@ -40,6 +46,23 @@ public final class Throwables {
       throwable.prims[field("causeGiven").index] = 1;
     }
     return new Thrown(throwable);
+  }
+
+  /** Makes an instruction's error. As in the stock JVM, only its first unfit lambda has a cause. */
+  Thrown make(LinkException failure, Routine routine, int pc) {
+    if (!failure.isUnfitLambda()) {
+      return make(failure);
+    }
+    BitSet failed = unfitLambdas.computeIfAbsent(routine, unused -> new BitSet());
+    if (failed.get(pc)) {
+      return make(failure);
+    }
+    failed.set(pc);
+    GuestModule cause = modules.require("java/lang/invoke/LambdaConversionException");
+    return make(
+        modules.require("java/lang/" + failure.error),
+        failure.getMessage(),
+        make(cause, failure.getMessage(), null).throwable);
   }
 
   /** Makes the guest's error for a failure to link, or throws the failure if it stops the guest. */

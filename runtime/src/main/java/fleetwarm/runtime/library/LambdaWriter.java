@@ -42,8 +42,7 @@ final class LambdaWriter {
     }
     for (String name : interfaces) {
       if (!site.module.modules.require(name).isInterface()) {
-        throw new LinkException(
-            "BootstrapMethodError",
+        throw LinkException.unfitLambda(
             "a lambda implements " + name.replace('/', '.') + ", which is a class");
       }
     }
@@ -121,6 +120,7 @@ final class LambdaWriter {
     Type[] given = signature.getArgumentTypes();
     for (int i = 0, slot = 1; i < given.length; slot += given[i++].getSize()) {
       code.visitVarInsn(given[i].getOpcode(ILOAD), slot);
+      checkFit(instantiated[i], given[i]);
       checkFit(instantiated[i], wanted.get(captured.length + i));
       Conversions.cast(code, given[i], instantiated[i]);
       Conversions.convert(code, instantiated[i], wanted.get(captured.length + i));
@@ -128,6 +128,7 @@ final class LambdaWriter {
     code.visitMethodInsn(
         callOpcode(), target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
     if (signature.getReturnType().getSort() != Type.VOID) {
+      checkFit(((Type) site.argument(2)).getReturnType(), signature.getReturnType());
       Conversions.convert(code, result, signature.getReturnType());
       Conversions.cast(code, result, signature.getReturnType());
     }
@@ -140,20 +141,15 @@ final class LambdaWriter {
       checkFit(
           Type.getType(given.getDescriptor().substring(1)),
           Type.getType(wanted.getDescriptor().substring(1)));
-    } else if (isOfTheGuest(given) && wanted.getSort() == Type.OBJECT) {
+    } else if (Site.isOfTheGuest(given) && wanted.getSort() == Type.OBJECT) {
       Modules modules = site.module.modules;
       // The site has resolved it, unless it is one that the library lacks.
       GuestModule supertype = modules.peek(wanted.getInternalName());
       if (supertype != null && !modules.require(given.getInternalName()).isSubtypeOf(supertype)) {
-        throw new LinkException(
-            "BootstrapMethodError",
+        throw LinkException.unfitLambda(
             "a method reference takes " + given.getClassName() + " for " + wanted.getClassName());
       }
     }
-  }
-
-  private static boolean isOfTheGuest(Type type) {
-    return type.getSort() == Type.OBJECT && !type.getInternalName().startsWith("java");
   }
 
   private int callOpcode() {

@@ -114,7 +114,7 @@ final class Site {
     Type[] captured = Type.getArgumentTypes(descriptor);
     Type receiver = captured.length > 0 ? captured[0] : ((Type) argument(2)).getArgumentTypes()[0];
     if (!module.modules.require(receiver.getInternalName()).isSubtypeOf(module)) {
-      throw new LinkException("BootstrapMethodError", module + " cannot access " + target);
+      throw LinkException.unfitLambda(module + " cannot access " + target);
     }
   }
 
@@ -127,9 +127,17 @@ final class Site {
       resolveTypes(type.getReturnType(), named);
     } else if (type.getSort() == Type.ARRAY) {
       resolveTypes(type.getElementType(), named);
-    } else if (type.getSort() == Type.OBJECT && !type.getInternalName().startsWith("java")) {
+    } else if (isOfTheGuest(type)) {
       named.add(Resolver.type(module, type.getInternalName()));
     }
+  }
+
+  /** The stock library and guests both have packages under {@code javax}. */
+  static boolean isOfTheGuest(Type type) {
+    String name = type.getInternalName();
+    return type.getSort() == Type.OBJECT
+        && !name.startsWith("java/")
+        && !(name.startsWith("javax/") && StockLibrary.hasClass(name));
   }
 
   boolean isConcatenation() {

@@ -13,6 +13,7 @@ public final class LinkException extends RuntimeException {
   static final String INCOMPATIBLE = "IncompatibleClassChangeError";
   static final String ILLEGAL_ACCESS = "IllegalAccessError";
   static final String NO_CLASS = "NoClassDefFoundError";
+  private static final String BOOTSTRAP = "BootstrapMethodError";
 
   /** The simple name of the error that the guest gets, or null if it stops. */
   public final @Nullable String error;
@@ -50,6 +51,15 @@ public final class LinkException extends RuntimeException {
 
   static LinkException missingClass(String name) {
     return new LinkException(NO_CLASS, "the class " + name.replace('/', '.') + " is missing", name);
+  }
+
+  /** The types of a lambda or method reference do not fit together. */
+  public static LinkException unfitLambda(String message) {
+    return new LinkException(BOOTSTRAP, message);
+  }
+
+  public boolean isUnfitLambda() {
+    return BOOTSTRAP.equals(error);
   }
 
   public static LinkException unsupported(String what) {
