@@ -80,3 +80,8 @@ Starts from 120 s on lost a median of 4.4 to 5.2 s, but for those in the outage,
 
 Four instances of build 2 started over two minutes on two cores of a busy machine, after a canary of build 1 (`--seeded --seeded-builds 1 --builds 2`). All answers were right.
 By their medians the two seeders lost 35 s, the two others 5.8 s, and plain `java` 31 s; one of the four did not hold 90% within its 55 s. The nodes used 125 CPU-seconds for 15,938 publishes.
+
+## The third question
+
+Do the nodes keep the promise of 2 s during such a rollout, and how much less than plain `java` does a start lose when two further builds follow as the next release? The gate for that is a fifth as much.
+The runs above had no check of the 2 s. Heirs publish more than twice as fast as first seeders, and the rehearsal had four followers, not 1,000. The same cluster is the smallest that can say, with two more cores for the recorder.

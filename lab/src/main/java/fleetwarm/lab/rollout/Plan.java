@@ -33,7 +33,10 @@ final class Plan {
   @Option(names = "--seconds", description = "How long each is kept busy and timed.")
   double busySeconds = 30;
 
-  @Option(names = "--builds", split = ",", description = "Their builds, of 1 and 2.")
+  @Option(
+      names = "--builds",
+      split = ",",
+      description = "Their builds, of 1 to 4. A generated service has only two.")
   List<Integer> builds = List.of(1);
 
   @Option(names = "--mixes", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
@@ -95,8 +98,8 @@ final class Plan {
     require(
         Stream.of(builds, runningBuilds, canaryBuilds())
             .flatMap(List::stream)
-            .allMatch(b -> b == 1 || b == 2),
-        "the builds are 1 and 2");
+            .allMatch(b -> b >= 1 && b <= 4),
+        "the builds are 1 to 4");
     require(
         IntStream.of(oddPercent, latePercent, runningOddPercent).allMatch(p -> p >= 0 && p <= 100)
             && oddPercent + latePercent <= 100,

@@ -1,5 +1,6 @@
 package fleetwarm.lab.services;
 
+import fleetwarm.lab.support.LabException;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ public record Guest(Path folder, String mainClass, int build, Oddity oddity, int
   static final String STOCK_REPLAY_JAR = "stock-replay.jar";
 
   public Guest withBuild(int otherBuild) {
+    if (otherBuild > 2) {
+      throw new LabException("a generated service has only the builds 1 and 2");
+    }
     return new Guest(folder, mainClass, otherBuild, oddity, shard);
   }
 

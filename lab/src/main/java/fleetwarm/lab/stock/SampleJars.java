@@ -20,8 +20,8 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * The jars of the services in a checkout's {@code samples/}, which a quick build leaves out. The
- * second build of each differs in one literal of a hot method, which shows in its answers.
+ * The jars of the services in a checkout's {@code samples/}, which a quick build leaves out. Each
+ * later build differs in one literal of a hot method, which shows in its answers.
  */
 public enum SampleJars {
   PAYMENTS("payments.jar", "com/example/payments/Pricing.class", "%,.2f %s", "%,.3f %s"),
@@ -91,20 +91,31 @@ public enum SampleJars {
     if (build == 1) {
       return first.resolve(jar);
     }
-    Path second = first.resolveSibling(first.getFileName() + "-2");
-    return Workspace.keepFolder(second, draft -> makeSecondBuild(first, draft)).resolve(jar);
+    Path later = first.resolveSibling(first.getFileName() + "-" + build);
+    return Workspace.keepFolder(later, draft -> change(first, literal(build), draft)).resolve(jar);
   }
 
-  private void makeSecondBuild(Path first, Path second) throws IOException {
-    Folders.copy(first.resolve("lib"), second.resolve("lib"));
+  /** The digits in which the second build differs count up from there. */
+  private String literal(int build) {
+    char[] literal = secondLiteral.toCharArray();
+    for (int i = 0; i < literal.length; i++) {
+      if (literal[i] != firstLiteral.charAt(i)) {
+        literal[i] = Character.forDigit((Character.digit(literal[i], 10) + build - 2) % 10, 10);
+      }
+    }
+    return new String(literal);
+  }
+
+  private void change(Path first, String literal, Path later) throws IOException {
+    Folders.copy(first.resolve("lib"), later.resolve("lib"));
     try (var content =
-        FileSystems.newFileSystem(Files.copy(first.resolve(jar), second.resolve(jar)))) {
+        FileSystems.newFileSystem(Files.copy(first.resolve(jar), later.resolve(jar)))) {
       String bytes = Files.readString(content.getPath(changedClass), ISO_8859_1);
       if (!bytes.contains(firstLiteral)) {
         throw new LabException(changedClass + " no longer holds '" + firstLiteral + "'");
       }
       Files.writeString(
-          content.getPath(changedClass), bytes.replace(firstLiteral, secondLiteral), ISO_8859_1);
+          content.getPath(changedClass), bytes.replace(firstLiteral, literal), ISO_8859_1);
     }
   }
 

@@ -49,7 +49,7 @@ public enum StockSample {
    * @param size of Lanternpay, and of the others' cycles of requests
    * @param traffic whose late change is a plugin in Lanternpay, and a redeploy in parcels
    * @param oddity only Lanternpay has more than one way to be odd
-   * @param build 1 or 2
+   * @param build from 1 to 4, and at most 2 for Lanternpay
    */
   public Job job(Workspace workspace, Size size, Traffic traffic, Oddity oddity, int build)
       throws IOException, InterruptedException {
@@ -111,7 +111,8 @@ public enum StockSample {
         if (traffic.lateChanges()) {
           requests.set(
               0,
-              Tomcat.withRedeploy(requests.get(0), SampleJars.PARCELS.get(3 - build, workspace)));
+              Tomcat.withRedeploy(
+                  requests.get(0), SampleJars.PARCELS.get(build % 2 + 1, workspace)));
         }
         String[] tomcat = Tomcat.arguments(war, traffic.lateChanges()).toArray(String[]::new);
         yield new Job(
