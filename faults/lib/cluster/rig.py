@@ -226,7 +226,7 @@ class Rig:
         self.members, self.proxies, self.disks, self.words = list(range(count)), proxies, disks, {}
         self.all, self.work = [*self.members, TWIN, NEAR, FAR], Path(tempfile.mkdtemp(dir=WORK))
         self.key, self.routes, self.java_options = self.work / "fleet.key", {}, ""
-        self.node_key, self.has_grown, self.founders = None, False, count
+        self.node_key, self.has_grown = None, False
         self.tool("keygen", self.key, check=True)
         self.ports = {slot: free_port() for slot in [*self.members, TWIN]}
         self.names = [f"{HOST}:{self.ports[b]}" for b in self.members]
@@ -302,7 +302,7 @@ class Rig:
                 "--advertise",
                 self.names[slot if member is None else member],
                 "--peers",
-                ",".join(self.names if self.founders <= slot < TWIN else self.names[: self.founders]),
+                ",".join(self.names),
                 "--data",
                 self.data(slot),
                 "--key-file",
