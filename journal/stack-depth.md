@@ -106,6 +106,15 @@ A doubled stack lets a recursion finish where plain `java` overflows. `java faul
 
 So whether a recursion of between one and two of the interpreter's stacks finishes depends, under plain `java` too, on when it is compiled. The last row shows that plain `java` can also give a thread three times the stack that it asked for, with no option.
 
-That does not cover everything. On the main thread, a recursion that needs between one and two stacks even in C2's smallest frames always overflows under plain `java`, and finishes here.
-Usual stacks would narrow that range but not close it, as any code that inlines otherwise than the local C2 moves the limit. Keeping the guard pages at the usual depth, and moving them only when an overflow finds large shared frames
-on the stack, would narrow it as much. That needs a walk of the stack in the signal handler and changes to the VM's explicit checks of the limit, and was not built.
+That does not cover everything. On the main thread, a recursion that needs between one and two stacks even in C2's frames always overflows under plain `java`, and finishes here.
+`faults/stack/recursion-finishes-where-java-overflows` shows it, and these are the changes that we weighed against it.
+
+| Change | Result |
+| --- | --- |
+| Usual stacks | Tried, in the case's second half. At its first deep call, plain `java` overflows on 30,000 levels, and an instance with usual stacks finishes. So the kind stays, and `cached-callee-overflows-a-recursion` comes back, where it is the instance that fails. |
+| Keep the guard pages at the usual depth, and move them when an overflow finds large shared frames | Not built. It behaves at best as usual stacks do, which does not pass the case. It needs a walk of the stack in the signal handler. And nothing of ours runs when those frames return, so the thread would keep its extra room. |
+| Overflow at the interpreter's depth | Not built. Hot plain `java` serves those 30,000 levels, so the instance would fail where plain `java` answers. |
+
+**No change can close it.** The same call with the same argument overflows in a young plain JVM and finishes in a hot one, and when a JVM turns hot is up to its compiler's threads. So there is no one depth to imitate.
+Even the hot depth is a setting of the compiler: `java -cp classes Chain 1000000 90000` overflowed in three of three runs, and with `-XX:MaxRecursiveInlineLevel=4` it finished in three of three.
+An instance can only err to one side, and we chose the one where a request gets its answer. The doubling does widen that side, to twice hot code's depth.
