@@ -11,7 +11,7 @@ import fleetwarm.lab.measure.Threads;
  */
 public record Judged(Timed run, double share) {
   /** What a cache-free instance would have served, on these cores and at this time. */
-  double fullSpeed() {
+  public double fullSpeed() {
     return run.curve().steadySpeed() / share;
   }
 

@@ -19,6 +19,7 @@ import fleetwarm.lab.support.Commands;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -53,7 +54,8 @@ public final class CompareCommand implements Callable<Integer> {
   @Option(
       names = "--shapes",
       split = ",",
-      description = "small is one core and the serial collector, and usual is two cores and G1.")
+      description =
+          "small is one core and the serial collector, usual is two cores and G1, and zgc two and ZGC.")
   List<Shape> shapes = List.of(Shape.SMALL);
 
   @Option(names = "--variant", description = Variant.HELP)
@@ -76,7 +78,9 @@ public final class CompareCommand implements Callable<Integer> {
       names = "--skip",
       paramLabel = "REGEX",
       description =
-          "Leave out the rows whose 'SERVICE SHAPE VARIANT' has a match, such as 'shop usual|documents .* aot'.")
+          "Leave out the rows whose 'SERVICE SHAPE VARIANT' has a match, such as 'shop usual|documents .* aot',"
+              + " and the steps whose 'SERVICE SHAPE VARIANT SEEDER STEP' has one, such as 'old [23]|[23] floor'."
+              + " A step is seed, start, floor or latency.")
   Pattern skipped = Pattern.compile("^$");
 
   @Option(
@@ -84,6 +88,20 @@ public final class CompareCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description = "After so long, print what has been measured and end.")
   int withinSeconds = 86_400;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "FOLDER",
+      description =
+          "Keep the seeded stores and the results there, and take only the steps that it lacks."
+              + " It knows a variant by its name alone.")
+  @Nullable Path kept;
+
+  @Option(
+      names = "--plots",
+      paramLabel = "FOLDER",
+      description = "Draw each row's median start beside plain java's. It needs --time-plain.")
+  @Nullable Path plots;
 
   @Mixin Effort effort = new Effort();
   @Mixin JvmOptions jvms = new JvmOptions();
@@ -109,12 +127,19 @@ public final class CompareCommand implements Callable<Integer> {
     Cores cores = Cores.divide(coreList, Integer.MAX_VALUE);
     var pool = new CorePool(cores);
     if (shapes.stream().anyMatch(shape -> shape.cores > cores.count())) {
-      throw new LabException("the usual shape needs two --cores");
+      throw new LabException("the shapes usual and zgc need two --cores");
     }
     try (Scratch scratch = new Scratch()) {
       Workspace workspace = workspaceOption.open(scratch);
       Oracle oracle = jvms.oracle(workspace);
       List<Checked> works = prepare(workspace, oracle);
+      if (effort.latencyPercent > 0 && works.stream().anyMatch(work -> work.job().isServer())) {
+        require("wrk", "--latency");
+      }
+      if (effort.floor) {
+        require("perf", "--floor");
+      }
+      var logbook = new Logbook(kept != null ? kept : scratch.folder().resolve("kept"), scratch);
       cores.stepAside();
       var gauge = new Gauge(workspace, cores);
       var venue =
@@ -123,7 +148,8 @@ public final class CompareCommand implements Callable<Integer> {
       List<Entry> entries = new ArrayList<>();
       for (int i = 0; i < services.size(); i++) {
         for (Shape shape : shapes) {
-          var tally = new Tally((services.get(i) + " " + shape).toLowerCase(Locale.ROOT));
+          var tally =
+              new Tally((services.get(i) + " " + shape).toLowerCase(Locale.ROOT), logbook, skipped);
           List<Variant> chosen =
               variants.stream()
                   .filter(variant -> !skipped.matcher(tally.heat() + " " + variant.name()).find())
@@ -135,7 +161,17 @@ public final class CompareCommand implements Callable<Integer> {
           }
         }
       }
-      return report(entries, deadlineNs);
+      boolean isWhole = report(entries, deadlineNs);
+      return isWhole && logbook.readings().noneMatch(each -> each.step() == Step.FAILURE) ? 0 : 1;
+    }
+  }
+
+  /** Its first use comes late, and would void a row. */
+  private static void require(String tool, String option) throws InterruptedException {
+    try {
+      new ProcessBuilder(tool, "--version").start().waitFor();
+    } catch (IOException e) {
+      throw new LabException(option + " needs " + tool + ": " + e.getMessage());
     }
   }
 
@@ -159,40 +195,46 @@ public final class CompareCommand implements Callable<Integer> {
     // Variants take turns, so that each meets the same moods of the machine.
     for (int i = 0; i < effort.seeders * variants.size(); i++) {
       Variant variant = variants.get(i % variants.size());
+      int seeder = 1 + i / variants.size();
       all.add(
-          new Background<>("brood", () -> attempt(tally, variant.name(), () -> heat.run(variant))));
+          new Background<>(
+              "brood", () -> attempt(tally, variant.name(), () -> heat.run(variant, seeder))));
       Thread.sleep(QUEUEING_MS);
     }
     if (effort.timesPlain(tally.heat()) && variants.stream().anyMatch(Variant::hasAot)) {
-      all.add(new Background<>("rival", () -> attempt(tally, Tally.TWINS, heat::runRival)));
-    }
-    for (int i = 0; effort.latencyPercent > 0 && i < effort.twins; i++) {
       all.add(
-          new Background<>("latency", () -> attempt(tally, Tally.TWINS, heat::timePlainRequests)));
+          new Background<>("rival", () -> attempt(tally, Tally.PLAIN_WITH_AOT, heat::runRival)));
+    }
+    for (int i = 1; i <= effort.twins; i++) {
+      int number = i;
+      Runs timing = () -> heat.timePlainRequests(number);
+      all.add(new Background<>("latency", () -> attempt(tally, Tally.PLAIN, timing)));
     }
     return new Background<>(
         "heat",
         () -> {
           Background.awaitAll(all);
-          return attempt(tally, Tally.TWINS, heat::endTwins);
+          return attempt(tally, Tally.PLAIN, heat::endTwins);
         });
   }
 
   /** A failure voids the figures of one variant in one heat, and the others' still stand. */
   private static boolean attempt(Tally tally, String variant, Runs runs)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     try {
       runs.run();
       return true;
     } catch (IOException | RuntimeException e) {
       String cause = e instanceof LabException ? e.getMessage() : "" + e;
       System.err.printf("fleetwarm: %s %s: %s%n", tally.heat(), variant, cause);
-      tally.failed().add(variant);
+      tally.add(variant, 0, Step.FAILURE, Double.NaN);
       return false;
     }
   }
 
-  private int report(List<Entry> entries, long deadlineNs) throws InterruptedException {
+  /** Tells whether all runs have ended in time. */
+  private boolean report(List<Entry> entries, long deadlineNs)
+      throws IOException, InterruptedException {
     boolean isWhole = true;
     for (Entry entry : entries) {
       isWhole &= entry.work().endsBy(deadlineNs);
@@ -201,6 +243,13 @@ public final class CompareCommand implements Callable<Integer> {
     entries.forEach(entry -> board.add(entry.tally(), entry.variants()));
     System.out.print(board);
     System.out.println(jvms.pages() + (isWhole ? "" : " Not all runs ended within the time."));
-    return isWhole && entries.stream().allMatch(entry -> entry.tally().failed().isEmpty()) ? 0 : 1;
+    for (Entry entry : entries) {
+      for (Variant variant : entry.variants()) {
+        if (plots != null) {
+          Curves.draw(entry.tally(), variant.name(), plots);
+        }
+      }
+    }
+    return isWhole;
   }
 }

@@ -20,13 +20,16 @@ import fleetwarm.lab.stock.Jvm;
 import fleetwarm.lab.stock.Notebook;
 import fleetwarm.lab.stock.Work;
 import fleetwarm.lab.support.Background;
+import fleetwarm.lab.support.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 
@@ -42,6 +45,8 @@ final class Heat {
   private static final int PREPARING = 2;
   private static final int EXTRA = 3;
 
+  private static final int PRIMING_MS = 1_000;
+
   /** What all heats share. */
   record Venue(CorePool pool, Function<Cores, Lane> lanes, Notebook notebook, Effort effort) {}
 
@@ -53,10 +58,9 @@ final class Heat {
   private final Checked training;
   private final Checked timed;
   private final Tally tally;
-  private final List<Background<Lane.Settled>> twins = new ArrayList<>();
+  private final List<Background<Lane.Settled>> twins = new CopyOnWriteArrayList<>();
   private final BlockingQueue<Background<Lane.Settled>> freeTwins = new LinkedBlockingQueue<>();
 
-  /** Starts the twins. */
   Heat(Tally tally, Venue venue, Shape shape, Jvm jvm, Checked training, Checked timed) {
     this.tally = tally;
     name = tally.heat();
@@ -66,71 +70,63 @@ final class Heat {
     this.jvm = jvm;
     this.training = training;
     this.timed = timed;
-    for (int i = 0; i < effort.twins; i++) {
-      twins.add(new Background<>("twin", this::warmUpTwin));
-    }
-    freeTwins.addAll(twins);
   }
 
-  /** Seeds, and times the starts. */
-  void run(Variant variant) throws IOException, InterruptedException {
+  /** Takes the steps that are missing for one seeder. */
+  void run(Variant variant, int seeder) throws IOException, InterruptedException {
+    int starts = tally.missing(variant.name(), seeder, Step.START, effort.starts);
+    boolean floor = effort.floor && tally.lacks(variant.name(), seeder, Step.FLOOR);
+    boolean latency = lacksLatency(variant.name(), seeder);
+    if (starts > 0) {
+      startTwins();
+    }
     Checked seen = variant.hasAot() ? AotCache.extracted(jvm, training) : training;
     Checked work = variant.hasAot() ? AotCache.extracted(jvm, timed) : timed;
-    List<String> forSeeder =
-        switch (variant.aot()) {
-          case NONE -> List.of();
-          case PREPARED -> prepare(variant, seen);
-          case SEEDED -> List.of("--aot=" + Files.createTempDirectory(jvm.scratch().folder(), ""));
-        };
-    List<Nodes> node = new ArrayList<>();
+    Path store = tally.logbook().store(name, variant.name(), seeder);
+    if (tally.lacks(variant.name(), seeder, Step.SEED)) {
+      tally.add(variant.name(), seeder, Step.SEED, seed(variant, seen, store));
+    }
+    if (!Files.exists(store) || !(starts > 0 || floor || latency)) {
+      return;
+    }
+    Nodes node =
+        venue
+            .pool()
+            .run(STARTING, 1, core -> Nodes.resume(jvm.scratch(), store, variant.launcher()));
     try {
-      Duration limit = Duration.ofSeconds((long) effort.mostSeconds);
-      CorePool.Task<Outcome> seeding =
-          cores -> {
-            node.add(Nodes.startOne(jvm.scratch(), variant.launcher()));
-            return variant.seed(
-                jvm.on(cores.pinToAll()), seen, node.get(0).cache(), forSeeder, limit);
-          };
-      Outcome seeder = venue.pool().run(PREPARING, effort.coresPerSeeder, seeding);
-      System.err.printf(
-          "%s %s seeded in %.0f s: %s%n",
-          name, variant.name(), seeder.curve().lengthSeconds(), seeder.statistics());
-      CorePool.Task<List<String>> fetching =
-          cores ->
-              AotCache.fetch(
-                  jvm.withLauncher(variant.launcher())
-                      .withOptions(variant.warm().java())
-                      .on(cores.pinToAll()),
-                  work.job(),
-                  node.get(0).cache());
       List<String> aot =
           variant.aot() == Variant.Aot.SEEDED
-              ? venue.pool().run(PAIRING, shape.cores, fetching)
-              : forSeeder;
+              ? fetch(variant, work, node)
+              : aotOfSeeder(variant, seen);
       var entrant =
           new Entrant(
               name + " " + variant.name(),
               Entrant.Kind.WARM,
-              cores -> variant.start(jvm.on(cores.pinToAll()), work, node.get(0).cache(), aot));
-      time(entrant, STARTING, effort.starts, tally.addSeeder(variant.name(), seeder));
-      if (effort.floor) {
-        findFloor(variant.name(), entrant);
+              cores -> variant.start(jvm.on(cores.pinToAll()), work, node.cache(), aot));
+      venue.pool().run(STARTING, 1, core -> prime(entrant.launch().on(core)));
+      time(entrant, STARTING, starts, variant.name(), seeder);
+      if (floor) {
+        tally.add(variant.name(), seeder, Step.FLOOR, findFloor(entrant));
       }
-      if (effort.latencyPercent > 0) {
+      if (latency) {
         Work paced = work.on(timetable());
         timeRequests(
             variant.name(),
-            cores -> variant.start(jvm.on(cores.pinToAll()), paced, node.get(0).cache(), aot));
+            seeder,
+            cores -> variant.start(jvm.on(cores.pinToAll()), paced, node.cache(), aot));
       }
     } finally {
-      for (Nodes started : node) {
-        started.killAll();
-      }
+      node.killAll();
     }
   }
 
   /** Plain java with the JDK's AOT cache. */
   void runRival() throws IOException, InterruptedException {
+    int starts = tally.missing(Tally.PLAIN_WITH_AOT, 1, Step.START, effort.twins);
+    if (starts == 0) {
+      return;
+    }
+    startTwins();
     Checked seen = AotCache.extracted(jvm, training);
     Checked work = AotCache.extracted(jvm, timed);
     CorePool.Task<List<String>> train =
@@ -139,15 +135,17 @@ final class Heat {
     Jvm trained = jvm.withOptions(venue.pool().run(PREPARING, effort.coresPerSeeder, train));
     var entrant =
         new Entrant(
-            name + " plain+aot",
+            name + " " + Tally.PLAIN_WITH_AOT,
             Entrant.Kind.COLD,
             cores -> trained.on(cores.pinToAll()).plain(work));
-    time(entrant, PREPARING, effort.twins, tally.rivals());
+    time(entrant, PREPARING, starts, Tally.PLAIN_WITH_AOT, 1);
   }
 
-  void timePlainRequests() throws IOException, InterruptedException {
-    Work paced = timed.on(timetable());
-    timeRequests(Tally.TWINS, cores -> jvm.on(cores.pinToAll()).plain(paced));
+  void timePlainRequests(int number) throws IOException, InterruptedException {
+    if (lacksLatency(Tally.PLAIN, number)) {
+      Work paced = timed.on(timetable());
+      timeRequests(Tally.PLAIN, number, cores -> jvm.on(cores.pinToAll()).plain(paced));
+    }
   }
 
   /** Call it once all starts have ended. */
@@ -157,23 +155,95 @@ final class Heat {
     }
   }
 
-  private void findFloor(String variant, Entrant entrant) throws IOException, InterruptedException {
+  private boolean lacksLatency(String variant, int seeder) {
+    return effort.latencyPercent > 0 && tally.lacks(variant, seeder, Step.LATENCY);
+  }
+
+  private synchronized void startTwins() {
+    while (twins.size() < effort.twins) {
+      var twin = new Background<>("twin", this::warmUpTwin);
+      twins.add(twin);
+      freeTwins.add(twin);
+    }
+  }
+
+  /** Returns the seconds that it took. */
+  private double seed(Variant variant, Checked seen, Path store)
+      throws IOException, InterruptedException {
+    List<String> aot = aotOfSeeder(variant, seen);
+    Duration limit = Duration.ofSeconds((long) effort.mostSeconds);
+    CorePool.Task<Outcome> seeding =
+        cores -> {
+          Path draft = Files.createTempDirectory(store.getParent(), "draft-");
+          Nodes node = Nodes.resume(jvm.scratch(), draft, variant.launcher());
+          try {
+            Outcome outcome =
+                variant.seed(jvm.on(cores.pinToAll()), seen, node.cache(), aot, limit);
+            node.endInto(draft);
+            Folders.delete(store);
+            Files.move(draft, store);
+            return outcome;
+          } finally {
+            node.killAll();
+          }
+        };
+    Outcome seeder = venue.pool().run(PREPARING, effort.coresPerSeeder, seeding);
+    double seconds = seeder.curve().lengthSeconds();
+    System.err.printf(
+        "%s %s seeded in %.0f s: %s%n", name, variant.name(), seconds, seeder.statistics());
+    return seconds;
+  }
+
+  private List<String> aotOfSeeder(Variant variant, Checked seen)
+      throws IOException, InterruptedException {
+    return switch (variant.aot()) {
+      case NONE -> List.of();
+      case PREPARED -> prepare(variant, seen);
+      case SEEDED -> List.of("--aot=" + Files.createTempDirectory(jvm.scratch().folder(), ""));
+    };
+  }
+
+  private List<String> fetch(Variant variant, Checked work, Nodes node)
+      throws IOException, InterruptedException {
+    Jvm own = jvm.withLauncher(variant.launcher()).withOptions(variant.warm().java());
+    CorePool.Task<List<String>> fetching =
+        cores -> AotCache.fetch(own.on(cores.pinToAll()), work.job(), node.cache());
+    return venue.pool().run(PAIRING, shape.cores, fetching);
+  }
+
+  /** A node that has just started is slow with its first pack, so an untimed start gets that. */
+  private static Outcome prime(Instance first) throws IOException, InterruptedException {
+    while (first.answers() == 0 && !first.hasFailed()) {
+      Thread.sleep(PRIMING_MS);
+    }
+    Thread.sleep(PRIMING_MS);
+    return first.finish().orThrow();
+  }
+
+  private double findFloor(Entrant entrant) throws IOException, InterruptedException {
     CorePool.Task<Floor> sampling =
         cores ->
             Floor.measure(entrant, jvm.scratch(), venue.lanes().apply(cores), effort.patience());
     Floor floor = venue.pool().run(EXTRA, shape.cores, sampling);
     System.err.printf("%s: %s%n", entrant.name(), floor);
-    tally.floors().add(new Tally.Reading(variant, floor.seconds()));
+    return floor.seconds();
   }
 
-  /** The same for all variants. It waits for the first twin. */
+  /** The same for all variants, so it waits for the twins that are under way. */
   private Timetable timetable() throws IOException, InterruptedException {
-    double fullSpeed = twins.get(0).await().timeline().uncorrected().steadySpeed();
+    if (tally.twins().isEmpty()) {
+      startTwins();
+    }
+    Background.awaitAll(twins);
+    double fullSpeed =
+        Figures.median(
+            tally.twins().stream()
+                .mapToDouble(twin -> twin.timeline().uncorrected().steadySpeed()));
     return new Timetable(
         jvm.scratch(), fullSpeed * effort.latencyPercent / 100, effort.latencySeconds);
   }
 
-  private void timeRequests(String variant, CorePool.Task<Instance> launch)
+  private void timeRequests(String variant, int seeder, CorePool.Task<Instance> launch)
       throws IOException, InterruptedException {
     CorePool.Task<double[]> timing =
         cores -> {
@@ -187,7 +257,7 @@ final class Heat {
     System.err.printf(
         "%s %s: the p99 of %d requests was %s ms%n",
         name, variant, latenciesMs.length, format(p99, 0));
-    tally.p99s().add(new Tally.Reading(variant, p99));
+    tally.add(variant, seeder, Step.LATENCY, p99);
   }
 
   private synchronized List<String> prepare(Variant variant, Checked seen)
@@ -217,19 +287,26 @@ final class Heat {
                       .apply(cores.first(shape.cores))
                       .start(plain, effort.patience(), rest.numbers().isEmpty() ? null : rest);
                 });
-    tally
-        .plain()
-        .add(
-            new Timed(
-                twin.instance().outcome(), twin.timeline(), 1, twin.residentMb(), Double.NaN));
+    tally.add(
+        Tally.PLAIN,
+        1,
+        effort.timesPlain(name) ? Step.START : Step.TWIN,
+        new Timed(twin.instance().outcome(), twin.timeline(), 1, twin.residentMb(), Double.NaN));
     return twin;
   }
 
-  private void time(Entrant entrant, int rank, int count, List<Timed> results)
+  private void time(Entrant entrant, int rank, int count, String variant, int seeder)
       throws IOException, InterruptedException {
-    List<Background<Boolean>> starts = new ArrayList<>();
+    List<Background<Timed>> starts = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      starts.add(new Background<>("start", () -> results.add(time(entrant, rank))));
+      starts.add(
+          new Background<>(
+              "start",
+              () -> {
+                Timed run = time(entrant, rank);
+                tally.add(variant, seeder, Step.START, run);
+                return run;
+              }));
     }
     Background.awaitAll(starts);
   }

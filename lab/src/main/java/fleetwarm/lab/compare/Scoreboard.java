@@ -18,41 +18,38 @@ final class Scoreboard {
 
   Scoreboard(Effort effort) {
     this.effort = effort;
-    grid.row("", "", "speed%", "(seeders)", "<90%", "lost s", "by own", "(range)", "first s");
+    grid.row(
+        "", "", "speed%", "(seeders)", "(pairs)", "<90%", "lost s", "by own", "(range)", "first s");
     grid.cells("mem%");
     addIfWanted("x less", "floor s", "p99 ms");
     grid.cells("entries", "pack MB", "seed s");
   }
 
   void add(Tally tally, List<Variant> variants) {
-    if (effort.timesPlain(tally.heat()) && !tally.plain().isEmpty()) {
-      addStarts(tally, Tally.TWINS, List.of(List.copyOf(tally.plain())));
-    } else if (effort.latencyPercent > 0) {
-      addStarts(tally, Tally.TWINS, List.of());
+    if (!tally.starts(Tally.PLAIN).isEmpty() || effort.latencyPercent > 0) {
+      addStarts(tally, Tally.PLAIN);
     }
-    if (!tally.rivals().isEmpty()) {
-      addStarts(tally, "plain+aot", List.of(List.copyOf(tally.rivals())));
+    if (tally.hasFailed(Tally.PLAIN_WITH_AOT)) {
+      grid.row(tally.heat(), Tally.PLAIN_WITH_AOT, "FAILED");
+    } else if (!tally.starts(Tally.PLAIN_WITH_AOT).isEmpty()) {
+      addStarts(tally, Tally.PLAIN_WITH_AOT);
     }
     for (Variant variant : variants) {
-      List<Tally.Brood> broods = tally.broodsOf(variant.name());
-      if (tally.failed().contains(variant.name()) || tally.failed().contains(Tally.TWINS)) {
+      if (tally.hasFailed(variant.name()) || tally.hasFailed(Tally.PLAIN)) {
         grid.row(tally.heat(), variant.name(), "FAILED");
-      } else if (broods.isEmpty()) {
-        grid.row(tally.heat(), variant.name(), "-");
       } else {
-        addStarts(tally, variant.name(), broods.stream().map(Tally.Brood::starts).toList());
-        addSeeding(broods);
+        addStarts(tally, variant.name());
+        addSeeding(tally, variant.name());
       }
     }
   }
 
-  /** The starts of one group are judged by their mean speed. */
-  private void addStarts(Tally tally, String name, List<List<Timed>> groups) {
+  private void addStarts(Tally tally, String name) {
+    List<List<Timed>> groups = tally.starts(name);
     List<Timed> starts = groups.stream().flatMap(List::stream).toList();
-    List<Judged> judged = groups.stream().flatMap(group -> judge(group).stream()).toList();
+    List<Judged> judged = judge(groups);
     double lost = median(judged, run -> run.start().lostSeconds());
     ToDoubleFunction<Judged> byOwn = run -> run.startByOwnSpeed().lostSeconds();
-    DoubleSummaryStatistics range = judged.stream().mapToDouble(byOwn).summaryStatistics();
     grid.row(
         tally.heat(),
         name,
@@ -60,22 +57,20 @@ final class Scoreboard {
         groups.stream()
             .map(group -> format(100 * speed(group), 0))
             .collect(Collectors.joining(" ", "(", ")")),
+        range(starts, run -> 100 * run.pairedShare(), 0),
         starts.stream().filter(run -> run.pairedShare() < Curve.ENOUGH).count()
             + "/"
             + starts.size(),
         Double.isInfinite(lost) ? "inf" : format(lost, 2),
         format(median(judged, byOwn), 2),
-        starts.isEmpty()
-            ? "()"
-            : "(%s %s)".formatted(format(range.getMin(), 1), format(range.getMax(), 1)),
+        range(judged, byOwn, 1),
         format(median(starts, run -> run.timeline().curve().secondsToFirstAnswer()), 2),
-        format(100 * median(starts, Timed::residentMb) / tally.twinsResidentMb(), 0));
+        format(
+            100 * median(starts, Timed::residentMb) / median(tally.twins(), Timed::residentMb), 0));
     addIfWanted(
-        effort.timesPlain(tally.heat())
-            ? format(median(judge(tally.plain()), byOwn) / lost, 1)
-            : "-",
-        format(Tally.median(tally.floors(), name), 2),
-        format(Tally.median(tally.p99s(), name), 0));
+        format(median(judge(tally.starts(Tally.PLAIN)), byOwn) / lost, 1),
+        format(tally.median(name, Step.FLOOR), 2),
+        format(tally.median(name, Step.LATENCY), 0));
   }
 
   private void addIfWanted(String timesLess, String floor, String p99) {
@@ -90,16 +85,26 @@ final class Scoreboard {
     }
   }
 
-  private void addSeeding(List<Tally.Brood> broods) {
-    List<Timed> starts = broods.stream().flatMap(brood -> brood.starts().stream()).toList();
+  private void addSeeding(Tally tally, String name) {
+    List<Timed> starts = tally.starts(name).stream().flatMap(List::stream).toList();
     grid.cells(
         format(median(starts, run -> run.outcome().statistic("entries_received")), 0),
         format(median(starts, run -> run.outcome().statistic("pack_bytes")) / 1e6, 1),
-        format(median(broods, brood -> brood.seeder().curve().lengthSeconds()), 0));
+        format(tally.median(name, Step.SEED), 0));
   }
 
-  private static List<Judged> judge(List<Timed> group) {
-    return group.stream().map(run -> new Judged(run, speed(group))).toList();
+  /** The starts of one group are judged by their mean speed. */
+  static List<Judged> judge(List<List<Timed>> groups) {
+    return groups.stream()
+        .flatMap(group -> group.stream().map(run -> new Judged(run, speed(group))))
+        .toList();
+  }
+
+  private static <T> String range(List<T> all, ToDoubleFunction<T> figure, int decimals) {
+    DoubleSummaryStatistics range = all.stream().mapToDouble(figure).summaryStatistics();
+    return all.isEmpty()
+        ? "()"
+        : "(%s %s)".formatted(format(range.getMin(), decimals), format(range.getMax(), decimals));
   }
 
   private static double speed(List<Timed> starts) {

@@ -1,70 +1,83 @@
 package fleetwarm.lab.compare;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import fleetwarm.lab.bench.Timed;
 import fleetwarm.lab.measure.Figures;
-import fleetwarm.lab.measure.Outcome;
+import java.io.IOException;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * What one heat has measured so far. Any thread may add to it.
+ * What one heat has measured so far, and what it still lacks. Any thread may add to it.
  *
- * @param plain the twins, once they have warmed up
- * @param floors in seconds
- * @param p99s of a young instance's latencies, in milliseconds
- * @param failed the variants whose figures are void
+ * @param skipped see {@link CompareCommand#skipped}
  */
-record Tally(
-    String heat,
-    List<Brood> broods,
-    List<Timed> plain,
-    List<Timed> rivals,
-    List<Reading> floors,
-    List<Reading> p99s,
-    Set<String> failed) {
-  /** In place of a variant: a failure of plain java voids every figure. */
-  static final String TWINS = "plain java";
+record Tally(String heat, Logbook logbook, Pattern skipped) {
+  /** In place of a variant. A failure of plain java voids every figure. */
+  static final String PLAIN = "plain";
 
-  /** A seeder, and the starts that took its code. */
-  record Brood(String variant, Outcome seeder, List<Timed> starts) {}
+  static final String PLAIN_WITH_AOT = "plain+aot";
 
-  /** A figure from a start of its own. */
-  record Reading(String variant, double value) {}
-
-  Tally(String heat) {
-    this(
-        heat,
-        new CopyOnWriteArrayList<>(),
-        new CopyOnWriteArrayList<>(),
-        new CopyOnWriteArrayList<>(),
-        new CopyOnWriteArrayList<>(),
-        new CopyOnWriteArrayList<>(),
-        ConcurrentHashMap.newKeySet());
+  void add(String variant, int seeder, Step step, double value)
+      throws IOException, InterruptedException {
+    logbook.add(new Reading(heat, variant, seeder, step, value, null));
   }
 
-  /** Returns the list for its starts. */
-  List<Timed> addSeeder(String variant, Outcome seeder) {
-    var brood = new Brood(variant, seeder, new CopyOnWriteArrayList<>());
-    broods.add(brood);
-    return brood.starts();
+  void add(String variant, int seeder, Step step, Timed run)
+      throws IOException, InterruptedException {
+    logbook.add(new Reading(heat, variant, seeder, step, Double.NaN, run));
   }
 
-  /** Those that have a start, as they are now. */
-  List<Brood> broodsOf(String variant) {
-    return broods.stream()
-        .filter(brood -> brood.variant.equals(variant) && !brood.starts.isEmpty())
-        .map(brood -> new Brood(variant, brood.seeder, List.copyOf(brood.starts)))
-        .toList();
+  /** How many such steps this command must still take, to have so many. */
+  int missing(String variant, int seeder, Step step, int wanted) {
+    String word = step.name().toLowerCase(Locale.ROOT);
+    if (skipped.matcher(String.join(" ", heat, variant, "" + seeder, word)).find()) {
+      return 0;
+    }
+    long taken = of(variant, step).filter(each -> each.seeder() == seeder).count();
+    return (int) Math.max(0, wanted - taken);
   }
 
-  static double median(List<Reading> readings, String variant) {
-    return Figures.median(
-        readings.stream().filter(each -> each.variant.equals(variant)).mapToDouble(Reading::value));
+  boolean lacks(String variant, int seeder, Step step) {
+    return missing(variant, seeder, step, 1) > 0;
   }
 
-  double twinsResidentMb() {
-    return Figures.median(plain.stream().mapToDouble(Timed::residentMb));
+  boolean hasFailed(String variant) {
+    return of(variant, Step.FAILURE).findAny().isPresent();
+  }
+
+  /** A list for each seeder that has any. */
+  List<List<Timed>> starts(String variant) {
+    return List.copyOf(
+        of(variant, Step.START)
+            .collect(groupingBy(Reading::seeder, TreeMap::new, mapping(Tally::runOf, toList())))
+            .values());
+  }
+
+  /** All plain starts, whether they were timed or not. */
+  List<Timed> twins() {
+    return Stream.concat(of(PLAIN, Step.START), of(PLAIN, Step.TWIN)).map(Tally::runOf).toList();
+  }
+
+  double median(String variant, Step step) {
+    return Figures.median(of(variant, step).mapToDouble(Reading::value));
+  }
+
+  private Stream<Reading> of(String variant, Step step) {
+    return logbook
+        .readings()
+        .filter(each -> each.heat().equals(heat) && each.variant().equals(variant))
+        .filter(each -> each.step() == step);
+  }
+
+  private static Timed runOf(Reading start) {
+    return requireNonNull(start.run());
   }
 }

@@ -97,6 +97,12 @@ public final class Nodes {
    * Starts one node on a copy of what {@link #endInto} left in a folder, which may be nothing yet.
    */
   public static Nodes resume(Scratch scratch, Path kept) throws IOException, InterruptedException {
+    return resume(scratch, kept, Launcher.script());
+  }
+
+  /** The same for any version. */
+  public static Nodes resume(Scratch scratch, Path kept, String launcher)
+      throws IOException, InterruptedException {
     String address = Loopback.freeAddresses(1).get(0);
     Wiring alone =
         new Wiring() {
@@ -121,7 +127,7 @@ public final class Nodes {
           }
         };
     FleetKey.readOrCreate(kept.resolve(KEY_FILE));
-    Nodes nodes = new Nodes(scratch, alone, kept.resolve(KEY_FILE), List.of(), Launcher.script());
+    Nodes nodes = new Nodes(scratch, alone, kept.resolve(KEY_FILE), List.of(), launcher);
     Folders.copy(kept.resolve("disk"), nodes.data(0));
     return nodes.launchAll();
   }

@@ -24,7 +24,18 @@ public enum Threads {
       return name.startsWith("C1 ") ? C1 : C2;
     }
     // The serial collector runs on the VM thread, as does all other work at a safepoint.
-    boolean collects = Stream.of("VM Thread", "GC Thread", "G1 ").anyMatch(name::startsWith);
+    boolean collects =
+        Stream.of(
+                "VM Thread",
+                "GC Thread",
+                "G1 ",
+                "ZWorker",
+                "ZDriver",
+                "ZDirector",
+                "ZStat",
+                "ZUncommitter",
+                "RuntimeWorker")
+            .anyMatch(name::startsWith);
     return collects ? COLLECTOR : SERVICE;
   }
 

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A JDK 25. */
+/** A JDK 25, or a JDK 21 that the user has named. */
 public record Jdk(Path home) {
   private static final Path INSTALLED = Path.of("/usr/lib/jvm");
 
@@ -29,7 +29,7 @@ public record Jdk(Path home) {
       }
     }
     for (Path home : homes) {
-      if (new Jdk(home).is25()) {
+      if (new Jdk(home).is(25)) {
         return Optional.of(new Jdk(home));
       }
     }
@@ -41,8 +41,8 @@ public record Jdk(Path home) {
     if (home == null) {
       return find().orElseThrow(() -> new LabException("found no JDK 25; name one with --jdk25"));
     }
-    if (!new Jdk(home).is25()) {
-      throw new LabException("--jdk25: there is no JDK 25 in " + home);
+    if (!new Jdk(home).is(25) && !new Jdk(home).is(21)) {
+      throw new LabException("--jdk: there is no JDK 25 or 21 in " + home);
     }
     return new Jdk(home);
   }
@@ -56,7 +56,8 @@ public record Jdk(Path home) {
     return Files.readString(home.resolve("release"));
   }
 
-  private boolean is25() throws IOException {
-    return Files.isRegularFile(home.resolve("release")) && release().contains("JAVA_VERSION=\"25");
+  private boolean is(int version) throws IOException {
+    return Files.isRegularFile(home.resolve("release"))
+        && release().contains("JAVA_VERSION=\"" + version);
   }
 }

@@ -88,7 +88,7 @@ public record Job(
         roots);
   }
 
-  boolean isServer() {
+  public boolean isServer() {
     return arguments.stream().anyMatch(argument -> argument.contains(PORT));
   }
 }

@@ -25,9 +25,9 @@ public final class JvmOptions {
   }
 
   @Option(
-      names = "--jdk25",
+      names = {"--jdk", "--jdk25"},
       paramLabel = "JAVA_HOME",
-      description = "The JDK (default: any 25 that is installed).")
+      description = "A JDK 25 or 21 (default: any 25 that is installed).")
   @Nullable Path jdkHome;
 
   @Option(names = "--collector", description = "One of ${COMPLETION-CANDIDATES}.")

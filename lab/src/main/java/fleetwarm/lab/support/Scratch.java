@@ -50,6 +50,10 @@ public final class Scratch implements AutoCloseable {
     return output;
   }
 
+  public synchronized boolean isClosed() {
+    return closed;
+  }
+
   @Override
   public synchronized void close() {
     closed = true;
