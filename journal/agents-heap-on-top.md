@@ -20,7 +20,8 @@ We first subtracted the amount from every limit. The parallel collector never re
 The serial collector's old pool reads its limit from the field that we had already lowered, so it was lowered twice. `faults/agent/added-heap-is-hidden` found both.
 
 To keep the encoding of references at `-Xmx2g`, we lowered `HeapBaseMinAddress` by the added amount. That took 8 MB of the addresses that `MAP_32BIT` needs, and so brought back [a fixed bug](bugs/heap-takes-the-low-addresses.md).
-Letting the encoding change would cost such heaps about 3% of their speed, by an earlier measurement, and make them another build than smaller ones. So they get no room.
+Letting the encoding change would cost such heaps about 3% of their speed, by an earlier measurement, and make them another build than smaller ones. That bug's case forbids it too, as it demands plain `java`'s encoding.
+An unshifted heap ends at 4 GB at the latest, so one of over 2 GB must either start below 2 GB or be shifted. No change passes both cases, and such heaps get no room.
 
 **Cost.** On a busy machine, 30 starts of a program that ends at once, with no cache. The noise is larger than the differences.
 
