@@ -1,5 +1,5 @@
 # shellcheck shell=sh
-# Installs the programs that the checks need, and exports JAVA25_HOME, OTHER_JDK, OTHER_JDKS, KUBERNETES_BIN and PROMTOOL.
+# Installs the programs that the checks need, and exports JAVA25_HOME, JAVA21_HOME, OTHER_JDK, OTHER_JDKS, KUBERNETES_BIN and PROMTOOL.
 
 sudo=
 [ "$(id -u)" = 0 ] || sudo=sudo
@@ -45,6 +45,12 @@ if [ -z "${OTHER_JDKS=${OTHER_JDK-}}" ]; then
   done
 fi
 OTHER_JDK=${OTHER_JDKS%%:*}
+
+if [ -z "${JAVA21_HOME-}" ]; then
+  from_conda JAVA21_HOME conda-jdk-21 lib/jvm/bin/java openjdk=21.0.10=ha668962_0
+  JAVA21_HOME=$folder/lib/jvm
+fi
+export JAVA21_HOME
 
 if [ -z "${KUBERNETES_BIN-}" ]; then
   from_conda KUBERNETES_BIN kubernetes-1.34.3 bin/helm kubernetes-server=1.34.3 kubernetes-client=1.34.3 kubernetes-helm=4.2.0 etcd=3.4.16

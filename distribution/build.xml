@@ -42,6 +42,7 @@
     <note-length file="agent.jar"/>
     <note-length file="boot/agent.jar"/>
     <note-length file="heap.so"/>
+    <note-length file="heap.so.21"/>
     <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">
       <fileset dir="${fleetwarm.home}" includes="lib/instance.jar,conf/instance.options"/>
     </checksum>

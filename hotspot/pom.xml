@@ -21,6 +21,9 @@
     <!-- The agent's classes before and after PrivateNames. Tests that call them take the first. -->
     <unmarked>${project.build.directory}/unmarked.jar</unmarked>
     <marked>${project.build.directory}/marked</marked>
+    <for21>${project.build.directory}/jdk21</for21>
+    <!-- Without one, JDK 21 gets no agent. -->
+    <jdk21.home></jdk21.home>
   </properties>
 
   <dependencies>
@@ -114,8 +117,7 @@
             <configuration>
               <target xmlns:if="ant:if" xmlns:unless="ant:unless">
                 <delete dir="${lib}"/>
-                <delete dir="${marked}"/>
-                <delete file="${unmarked}"/>
+                <delete dir="${for21}"/>
                 <echo if:true="${jdk25.missing}" level="error" message="The hotspot module was skipped: it needs a JDK 25. Name one in JAVA25_HOME."/>
                 <sequential unless:true="${jdk25.missing}">
                   <presetdef name="tool">
@@ -142,50 +144,82 @@
                       <attribute name="Boot-Class-Path" value="../agent.jar"/>
                     </manifest>
                   </jar>
-                  <zip destfile="${unmarked}" compress="false">
-                    <fileset dir="${project.build.outputDirectory}" excludes="**/agent/** **/packaging/**"/>
-                    <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}">
-                      <include name="org/bouncycastle/math/ec/rfc7748/X25519*.class"/>
-                      <include name="org/bouncycastle/math/raw/Mod.class"/>
-                      <include name="org/bouncycastle/math/raw/Nat.class"/>
-                      <include name="org/bouncycastle/util/Arrays.class"/>
-                      <include name="org/bouncycastle/util/Integers.class"/>
-                    </zipfileset>
-                    <restrict>
-                      <archives>
-                        <zips>
-                          <restrict>
-                            <path refid="maven.runtime.classpath"/>
-                            <or>
-                              <name name="*fleetwarm-*.jar"/>
-                              <name name="*/org/ow2/asm/*.jar"/>
-                            </or>
-                          </restrict>
-                        </zips>
-                      </archives>
-                      <name name="**/*.class"/>
-                      <not>
-                        <name name="module-info.class"/>
-                      </not>
-                    </restrict>
-                  </zip>
-                  <unzip src="${unmarked}" dest="${marked}"/>
-                  <tool classname="fleetwarm.hotspot.packaging.PrivateNames">
-                    <arg file="${marked}"/>
-                  </tool>
-                  <!-- The first entry stands for all others in a fingerprint. -->
-                  <checksum algorithm="SHA-256" totalproperty="engine.digest" todir="${marked}-digests" forceoverwrite="true">
-                    <fileset dir="${marked}"/>
-                  </checksum>
-                  <echo file="${project.build.directory}/digest" message="${engine.digest}"/>
-                  <zip destfile="${lib}/hotspot.jar" compress="false">
-                    <fileset file="${project.build.directory}/digest"/>
-                    <fileset dir="${marked}"/>
-                  </zip>
-                  <tool classname="fleetwarm.hotspot.packaging.HeapLibrary">
-                    <jvmarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
-                    <arg file="${lib}/heap.so"/>
-                  </tool>
+                  <macrodef name="engine">
+                    <attribute name="jdk"/>
+                    <attribute name="classes"/>
+                    <attribute name="unmarked"/>
+                    <attribute name="marked"/>
+                    <attribute name="jar"/>
+                    <attribute name="heap"/>
+                    <sequential>
+                      <delete dir="@{marked}"/>
+                      <delete file="@{unmarked}"/>
+                      <zip destfile="@{unmarked}" compress="false">
+                        <fileset dir="@{classes}" excludes="**/agent/** **/packaging/**"/>
+                        <zipfileset src="${org.bouncycastle:bcprov-jdk18on:jar}">
+                          <include name="org/bouncycastle/math/ec/rfc7748/X25519*.class"/>
+                          <include name="org/bouncycastle/math/raw/Mod.class"/>
+                          <include name="org/bouncycastle/math/raw/Nat.class"/>
+                          <include name="org/bouncycastle/util/Arrays.class"/>
+                          <include name="org/bouncycastle/util/Integers.class"/>
+                        </zipfileset>
+                        <restrict>
+                          <archives>
+                            <zips>
+                              <restrict>
+                                <path refid="maven.runtime.classpath"/>
+                                <or>
+                                  <name name="*fleetwarm-*.jar"/>
+                                  <name name="*/org/ow2/asm/*.jar"/>
+                                </or>
+                              </restrict>
+                            </zips>
+                          </archives>
+                          <name name="**/*.class"/>
+                          <not>
+                            <name name="module-info.class"/>
+                          </not>
+                        </restrict>
+                      </zip>
+                      <unzip src="@{unmarked}" dest="@{marked}"/>
+                      <tool classname="fleetwarm.hotspot.packaging.PrivateNames">
+                        <arg file="@{marked}"/>
+                      </tool>
+                      <!-- The first entry stands for all others in a fingerprint. -->
+                      <checksum algorithm="SHA-256" totalproperty="digest.@{jar}" todir="@{marked}-digests" forceoverwrite="true">
+                        <fileset dir="@{marked}"/>
+                      </checksum>
+                      <echo file="${project.build.directory}/digest" message="${digest.@{jar}}"/>
+                      <zip destfile="${lib}/@{jar}" compress="false">
+                        <fileset file="${project.build.directory}/digest"/>
+                        <fileset dir="@{marked}"/>
+                      </zip>
+                      <java classname="fleetwarm.hotspot.packaging.HeapLibrary" fork="true" jvm="@{jdk}/bin/java" failonerror="true">
+                        <classpath path="@{classes}"/>
+                        <classpath refid="maven.compile.classpath"/>
+                        <jvmarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
+                        <arg file="${lib}/@{heap}"/>
+                      </java>
+                    </sequential>
+                  </macrodef>
+                  <engine jdk="${jdk25.home}" classes="${project.build.outputDirectory}" unmarked="${unmarked}" marked="${marked}" jar="hotspot.jar" heap="heap.so"/>
+                  <sequential unless:blank="${jdk21.home}">
+                    <mkdir dir="${for21}/classes"/>
+                    <!-- Without the classes for JDK 25, so that one that 21 lacks is missed. -->
+                    <pathconvert property="libraries">
+                      <restrict>
+                        <path refid="maven.compile.classpath"/>
+                        <name name="*.jar"/>
+                      </restrict>
+                    </pathconvert>
+                    <javac srcdir="src/main/java:src/main/jdk21" destdir="${for21}/classes" classpath="${libraries}" executable="${jdk21.home}/bin/javac" fork="true"
+                           debug="true" encoding="UTF-8" includeantruntime="false" createMissingPackageInfoClass="false">
+                      <compilerarg line="-proc:none -XDstringConcat=inline -J-XX:TieredStopAtLevel=1"/>
+                      <compilerarg value="--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED"/>
+                      <compilerarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
+                    </javac>
+                    <engine jdk="${jdk21.home}" classes="${for21}/classes" unmarked="${for21}/unmarked.jar" marked="${for21}/marked" jar="hotspot-21.jar" heap="heap.so.21"/>
+                  </sequential>
                 </sequential>
               </target>
             </configuration>
@@ -194,4 +228,33 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- With the linter, a change that does not compile for JDK 21 is found, if checks/install.sh has run. -->
+    <profile>
+      <id>installed-21</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+        <file>
+          <exists>${user.home}/.cache/fleetwarm-tests/conda-jdk-21/lib/jvm/bin/javac</exists>
+        </file>
+      </activation>
+      <properties>
+        <jdk21.home>${user.home}/.cache/fleetwarm-tests/conda-jdk-21/lib/jvm</jdk21.home>
+      </properties>
+    </profile>
+    <profile>
+      <id>named-21</id>
+      <activation>
+        <property>
+          <name>env.JAVA21_HOME</name>
+        </property>
+      </activation>
+      <properties>
+        <jdk21.home>${env.JAVA21_HOME}</jdk21.home>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -41,6 +41,12 @@ Jdk jdk_of(const char *java) {
 
 const char *agent_in(const char *home) { return format("%s/lib/hotspot/agent.jar", home); }
 
+static bool is_21(const Jdk *jdk) { return MATCHES(jdk->version, "21", "21.*"); }
+
+const char *heap_library_in(const char *home, const Jdk *jdk) {
+  return format("%s/lib/hotspot/heap.so%s", home, is_21(jdk) ? ".21" : "");
+}
+
 // jlink can build options into a runtime. Only its JVM can tell them, which here stops at once.
 static void note_built_in_options(const Jdk *jdk, JvmOptions *jvm) {
   Answer told = ask(ITEMS(jdk->java, LOG_ARGUMENTS, "-agentpath:/dev/null"), ERRORS_IN_OUTPUT);
@@ -54,13 +60,16 @@ static void note_built_in_options(const Jdk *jdk, JvmOptions *jvm) {
   }
 }
 
-static Obstacle obstacle_in_jdk(const Jdk *jdk) {
+static Obstacle obstacle_in_jdk(const char *home, const Jdk *jdk, const JvmOptions *jvm) {
   struct utsname system;
   uname(&system);
-  if (!MATCHES(jdk->version, "25", "25.*")) {
+  if (!MATCHES(jdk->version, "25", "25.*") && !(is_21(jdk) && jvm->tries_jdk_21)) {
     return OBSTACLE(format("shared code needs JDK 25, and this is %s",
                            *jdk->version ? jdk->version : "one with no release file"),
                     .remedy = USE_ANOTHER_JDK);
+  } else if (is_21(jdk) && !exists(heap_library_in(home, jdk))) {
+    return OBSTACLE("fleetwarm was built without a JDK 21",
+                    .remedy = "Build it with one in JAVA21_HOME");
   } else if (!equal(system.machine, "x86_64")) {
     return OBSTACLE(format("shared code needs Linux x86_64, and this is Linux %s", system.machine),
                     .remedy = "Run the service on an x86-64 machine");
@@ -114,11 +123,12 @@ static Obstacle missing_file(const char *home) {
 }
 
 Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm) {
-  Obstacle obstacle = obstacle_in_jdk(jdk);
+  Obstacle obstacle = obstacle_in_jdk(home, jdk, jvm);
   if (!obstacle.why) obstacle = obstacle_in_path(agent_in(home));
   if (!obstacle.why) obstacle = missing_file(home);
   if (obstacle.why) return obstacle;
   if (jdk->is_linked) note_built_in_options(jdk, jvm);
+  if (is_21(jdk)) jvm->unfit_option = "JDK 21";
   return obstacle_in(jvm);
 }
 

@@ -13,6 +13,8 @@ Jdk jdk_of(const char *java);
 
 const char *agent_in(const char *home);
 
+const char *heap_library_in(const char *home, const Jdk *jdk);
+
 // It adds the options that are built into the runtime to "jvm".
 Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm);
 

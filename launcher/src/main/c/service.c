@@ -70,8 +70,8 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (may_widen_profiles(jvm, own)) ADD(command, format("@%s/conf/profile.options", home));
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.
-  ADD(command, format("-agentpath:%s/heap.so%s", folder_of(agent_in(home)),
-                      doubles_stacks ? "=stacks" : ""));
+  ADD(command,
+      format("-agentpath:%s%s", heap_library_in(home, jdk), doubles_stacks ? "=stacks" : ""));
   add_agent(command, agent_in(home), jvm, own);
 }
 

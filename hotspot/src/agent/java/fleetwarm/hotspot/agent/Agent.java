@@ -10,6 +10,12 @@ import java.net.URISyntaxException;
  */
 public final class Agent {
 
+  /**
+   * With this property JDK 21 shares code as JDK 25 does. It is off because that JDK has not yet
+   * passed all that a JVM must. Turn it on only to try it; see journal/porting-to-jdk-21.md.
+   */
+  private static final String TRIES_JDK_21 = "fleetwarm.jdk21";
+
   private static boolean started;
 
   private Agent() {}
@@ -29,13 +35,14 @@ public final class Agent {
     try {
       String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
       String version = System.getProperty("java.vm.specification.version");
-      if (!version.equals("25") || !platform.equals("Linux amd64")) {
+      boolean is21 = version.equals("21") && Boolean.getBoolean(TRIES_JDK_21);
+      if (!(version.equals("25") || is21) || !platform.equals("Linux amd64")) {
         String found = version + " on " + platform;
         giveUp("shared code needs JDK 25 on Linux amd64, and this is JDK " + found);
         return;
       }
       String words = options == null ? "" : options;
-      File jar = new File(homeOf(told), "hotspot.jar");
+      File jar = new File(homeOf(told), is21 ? "hotspot-21.jar" : "hotspot.jar");
       // With this method's own parameters, reflection need generate no classes for the call.
       new EngineLoader(jar, ClassLoader.getPlatformClassLoader())
           .loadClass("fleetwarm.hotspot.instance.Instance")

@@ -35,13 +35,15 @@ final class Pieces {
       List<InputStream> streams = new ArrayList<>();
       pieces.forEach(piece -> streams.add(new ByteArrayInputStream(piece)));
       var joined = new SequenceInputStream(Collections.enumeration(streams));
-      try (Inflater inflater = new Inflater();
-          InputStream in = new InflaterInputStream(joined, inflater, BYTES);
+      Inflater inflater = new Inflater();
+      try (InputStream in = new InflaterInputStream(joined, inflater, BYTES);
           OutputStream out = Files.newOutputStream(file)) {
         byte[] buffer = new byte[BYTES];
         for (int length = in.read(buffer); length > 0; length = in.read(buffer)) {
           out.write(buffer, 0, length);
         }
+      } finally {
+        inflater.end();
       }
     }
   }

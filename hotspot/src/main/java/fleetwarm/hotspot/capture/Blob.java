@@ -67,6 +67,11 @@ final class Blob {
     return (bytes[at] & 0xFE) == 0x48 && (bytes[at + 1] & 0xF8) == 0xB8 && at + 10 <= codeEnd;
   }
 
+  /** For a wide move, whether it starts {@code mov r10, ADDRESS; call r10}. */
+  boolean isFarCall(int at) {
+    return at + 13 <= codeEnd && u2(at) == 0xBA49 && u2(at + 10) == 0xFF41 && u1(at + 12) == 0xD2;
+  }
+
   boolean isCallOrJump(int at) {
     return u1(at) == 0xE8 || u1(at) == 0xE9 || (u1(at) == 0x0F && (bytes[at + 1] & 0xF0) == 0x80);
   }

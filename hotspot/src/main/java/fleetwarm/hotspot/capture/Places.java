@@ -53,7 +53,9 @@ public final class Places {
 
   /** It lies in a library of its own. The VM picks the one for its processor, or has none. */
   private void addSorter(String label, String holder) {
-    entryPoints.add(new EntryPoint(label, offsetOf(Libjvm.symbol(holder)), false));
+    if (!holder.isEmpty()) {
+      entryPoints.add(new EntryPoint(label, offsetOf(Libjvm.symbol(holder)), false));
+    }
   }
 
   /** Null if the address is none of the VM's, or lies inside of code that may differ elsewhere. */

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.capture;
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.code.Patch;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.VmValue;
@@ -54,6 +55,11 @@ final class UnmarkedValues {
         }
       } else if (Libjvm.contains(value)) {
         cut(at + 2, naming.present(Objects.requireNonNull(places.of(value)).name()));
+      } else if (Make.CALLS_STUBS_UNMARKED && blob.isFarCall(at)) {
+        Places.Place stub = places.of(value);
+        if (stub != null && stub.address() == value) {
+          cut(at + 2, naming.present(stub.name()));
+        }
       }
     }
   }

@@ -72,7 +72,8 @@ public final class JdkImage {
 
   private static byte[] inflate(byte[] packed, long size) throws IOException {
     byte[] bytes = new byte[Math.clamp(size, 0, Source.MOST_BYTES)];
-    try (Inflater inflater = new Inflater()) {
+    Inflater inflater = new Inflater();
+    try {
       inflater.setInput(packed);
       if (inflater.inflate(bytes) != size) {
         throw new IOException("the JDK's image has an entry that ends early");
@@ -80,6 +81,8 @@ public final class JdkImage {
       return bytes;
     } catch (DataFormatException e) {
       throw new IOException("the JDK's image has a damaged entry", e);
+    } finally {
+      inflater.end();
     }
   }
 

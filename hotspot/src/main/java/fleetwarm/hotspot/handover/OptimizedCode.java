@@ -10,6 +10,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.VmCode;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -31,7 +32,7 @@ final class OptimizedCode {
   private final long deoptimize = deoptimizing();
 
   OptimizedCode() {
-    Raw.UNSAFE.putLong(null, functions, visiting());
+    Raw.UNSAFE.putLong(null, functions, VmCode.forMethods(visiting()));
   }
 
   /**
@@ -48,14 +49,14 @@ final class OptimizedCode {
     Native.run(deoptimize, null, null, compileId, 0);
   }
 
-  /** The code's table of classes and methods follows its relocations. It has the method too. */
+  /** The code's table of classes and methods has the method too. */
   private long listing() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label done = p.label();
     Word code = find(vm);
-    Word at = p.add(p.load(code, Header.TABLES), p.load(code, Header.RELOCATIONS_SIZE, 4));
-    Word end = p.add(at, p.load(code, Unpublished.CODE_METADATA_SIZE, 2));
+    Word at = VmCode.metadataOf(p, code);
+    Word end = p.add(at, VmCode.metadataBytesOf(p, code));
     Word count = p.variable(Word.ZERO);
     Label next = p.here();
     p.jumpIf(at, Test.NOT_BELOW, end, done);

@@ -12,6 +12,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Suspension;
+import fleetwarm.hotspot.vm.VmCode;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmProcedure;
 import java.util.ArrayList;
@@ -170,8 +171,8 @@ public final class Sampler {
     p.jumpIfZero(stack, done);
     Word stub = blobAt(p, returnAddress(p, stack), done);
     Label atPoll = p.label();
-    jumpIfKind(p, stub, "Safepoint", atPoll);
-    jumpIfKind(p, stub, "Nmethod", done);
+    VmCode.jumpIfSafepoint(p, stub, atPoll);
+    VmCode.jumpIfMethod(p, stub, done);
     p.store(question, FRAMES, Word.ZERO);
     p.store(question, CHARGED, Word.ZERO);
     p.jump(done);
@@ -218,7 +219,7 @@ public final class Sampler {
     Word frames = p.load(question, FRAMES);
     p.jumpIf(frames, Test.EQUAL, Word.of(MOST_FRAMES), otherwise);
     Word code = blobAt(p, address, otherwise);
-    jumpIfKind(p, code, "Nmethod", compiled);
+    VmCode.jumpIfMethod(p, code, compiled);
     p.jump(otherwise);
     p.mark(compiled);
     p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), otherwise);
@@ -229,7 +230,7 @@ public final class Sampler {
 
     p.jumpIf(p.load(question, CHARGED), Test.UNEQUAL, count, noted);
     Word instructions =
-        p.subtract(p.load(code, Header.OBJECTS_OFFSET, 4), p.load(code, Header.CODE_OFFSET, 4));
+        p.subtract(p.add(code, p.load(code, Header.OBJECTS_OFFSET, 4)), VmCode.startOf(p, code));
     p.jumpIf(Word.of(VmFlags.get("InlineSmallCode")), Test.BELOW, instructions, noted);
     p.store(question, CHARGED, p.add(count, 1));
     p.mark(noted);
@@ -240,11 +241,6 @@ public final class Sampler {
     Word blob = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), address);
     p.jumpIfZero(blob, none);
     return blob;
-  }
-
-  private static void jumpIfKind(Procedure p, Word blob, String kind, Label target) {
-    Word wanted = Word.of(VmTables.constant("CodeBlobKind::".concat(kind)));
-    p.jumpIf(p.load(blob, VmTables.offset("CodeBlob::_kind"), 1), Test.EQUAL, wanted, target);
   }
 
   /** Into the frame that starts at this place in the stack. */

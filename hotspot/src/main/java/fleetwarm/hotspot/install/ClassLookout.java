@@ -29,7 +29,7 @@ public final class ClassLookout extends Lookout {
     Procedure p = each.vm.code;
     Word name = p.load(each.row, 0);
     each.heed(VmEvents.slotOfAddress(p, name));
-    Word klass = p.call(VmLoader.FIND, each.vm.thread, name, each.vm.one);
+    Word klass = p.call(VmLoader.FIND, each.vm.thread, name, each.vm.one, Word.ZERO);
     p.jumpIfZero(klass, each.notDue);
     p.jumpIf(p.load(klass, VmClass.STATE, 1), Test.NOT_BELOW, Word.of(VmClass.LINKED), each.due);
     return each.finish();

@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.install;
 
-import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
@@ -24,14 +23,14 @@ final class Dependencies {
   private final Label done;
 
   /** Starts a loop over a method's dependencies. It goes on here for those on classes. */
-  private Dependencies(Procedure p, Word code) {
+  private Dependencies(Procedure p, Word code, Word table) {
     this.p = p;
     stream = p.buffer(Unpublished.DEPENDENCY_STREAM_BYTES);
     for (int at = 0; at < Unpublished.DEPENDENCY_STREAM_BYTES; at += Long.BYTES) {
       p.store(stream, at, Word.ZERO);
     }
     p.store(stream, 0, code);
-    p.store(stream, Unpublished.DEPENDENCY_STREAM_BUFFER, p.load(code, Header.SCOPES));
+    p.store(stream, Unpublished.DEPENDENCY_STREAM_BUFFER, table);
     onCallSite = p.label();
     done = p.label();
     next = p.here();
@@ -41,10 +40,10 @@ final class Dependencies {
   }
 
   /** Gives a class that contradicts one of them, or 0. */
-  static Word anyFalse(VmProcedure vm, Word code) {
+  static Word anyFalse(VmProcedure vm, Word code, Word table) {
     Procedure p = vm.code;
     Word witness = p.variable(Word.ZERO);
-    Dependencies each = new Dependencies(p, code);
+    Dependencies each = new Dependencies(p, code, table);
     // Given no change, this checks every kind against the whole hierarchy.
     p.set(witness, each.ask(Unexported.DEPENDENCIES_DEP_STREAM_CHECK_NEW_KLASS_DEPENDENCY));
     p.jumpIfZero(witness, each.next);
@@ -56,9 +55,9 @@ final class Dependencies {
     return witness;
   }
 
-  static void register(VmProcedure vm, Word code) {
+  static void register(VmProcedure vm, Word code, Word table) {
     Procedure p = vm.code;
-    Dependencies each = new Dependencies(p, code);
+    Dependencies each = new Dependencies(p, code, table);
     Word context = each.ask(Unexported.DEPENDENCIES_DEP_STREAM_CONTEXT_TYPE);
     p.jumpIfZero(context, each.next);
     p.call(Libjvm.symbol(Unexported.INSTANCE_KLASS_ADD_DEPENDENT_NMETHOD), context, code);

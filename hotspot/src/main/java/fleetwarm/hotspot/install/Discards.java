@@ -38,11 +38,15 @@ public final class Discards {
     Native.run(DEMOTE, null, null, method.address, compileId);
   }
 
-  /** Each update of JDK 25 so far takes the reason, which is for its logs, in another form. */
+  /**
+   * Each update of JDK 25 so far takes the reason, which is for its logs, in another form. JDK 21
+   * takes none.
+   */
   static void makeNotEntrant(Procedure p, Word code) {
     Symbol function = Symbols.find(Unexported.NMETHOD_MAKE_NOT_ENTRANT);
     long reason =
         switch (function.name().substring(Unexported.NMETHOD_MAKE_NOT_ENTRANT.length() - 1)) {
+          case "v" -> 0;
           case "PKc" -> Raw.allocate("not used");
           case "NS_12ChangeReasonE" -> Unpublished.CHANGE_NOT_USED;
           case "NS_18InvalidationReasonE" -> Unpublished.REASON_NOT_USED;

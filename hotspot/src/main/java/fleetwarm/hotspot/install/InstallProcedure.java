@@ -13,6 +13,7 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmCode;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
@@ -38,7 +39,7 @@ final class InstallProcedure {
   static final long LOCK_AT_ONCE = Libjvm.symbol(Unexported.MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK);
   static final long UNLOCK = Libjvm.symbol(Unexported.MUTEX_UNLOCK);
   private static final long ALLOCATE = Libjvm.symbol(Unexported.ALLOCATE_HEAP);
-  private static final long COPY = Native.function("memcpy");
+  static final long COPY = Native.function("memcpy");
 
   private final VmProcedure vm = new VmProcedure();
   private final Procedure p = vm.code;
@@ -48,6 +49,7 @@ final class InstallProcedure {
   private final Word draft = part(Image.BLOB);
   private final Word outcome = p.variable(Word.ZERO);
   private final Label unlock = p.label();
+  private final Assembly assembly = new Assembly(this, p, plan, draft);
 
   long finish() {
     prepareMethod();
@@ -55,12 +57,11 @@ final class InstallProcedure {
     Word hierarchy = lock(Unexported.COMPILE_LOCK, LOCK);
     checkState();
     Patching.fill(vm, plan);
-    p.store(draft, Header.TABLES, part(Image.TABLES));
-    p.store(draft, Header.SCOPES, part(Image.SCOPES));
+    assembly.prepareDraft();
     if (Zgc.IS_ON) {
       disarmDraft();
     }
-    failIf(Dependencies.anyFalse(vm, draft), Outcome.LOST_BET);
+    failIf(Dependencies.anyFalse(vm, draft, part(Image.SCOPES)), Outcome.LOST_BET);
     Word code = place();
     cancelCompiles(Unexported.COMPILE_BROKER_C1_COMPILE_QUEUE);
     cancelCompiles(Unexported.COMPILE_BROKER_C2_COMPILE_QUEUE);
@@ -122,7 +123,7 @@ final class InstallProcedure {
   private Word place() {
     Label full = p.label();
     Label placed = p.label();
-    Word size = p.load(draft, Header.SIZE, 4);
+    Word size = assembly.size();
     Word cache = lock(Unexported.CODE_CACHE_LOCK, LOCK_AT_ONCE);
     Word free = p.call(Libjvm.symbol(Unexported.CODE_CACHE_UNALLOCATED_CAPACITY));
     p.jumpIf(free, Test.BELOW, p.add(size, RESERVE_BYTES), full);
@@ -141,9 +142,10 @@ final class InstallProcedure {
     p.mark(placed);
     Patching.move(p, plan, code);
     completeHeader();
-    p.call(COPY, code, draft, size);
+    assembly.copyTo(code);
+    p.store(code, Unpublished.CODE_GC_EPOCH, p.call(Libjvm.symbol(Unexported.CODE_CACHE_GC_EPOCH)));
     commit(code);
-    Dependencies.register(vm, code);
+    Dependencies.register(vm, code, part(Image.SCOPES));
     p.call(UNLOCK, cache);
     return code;
   }
@@ -166,22 +168,10 @@ final class InstallProcedure {
     p.call(Libjvm.symbol(Unexported.CODE_CACHE_COMMIT), code);
   }
 
-  /** The VM frees these tables with the code, so they come from its own allocator. */
   private void completeHeader() {
-    Word scopes = copyOf(Image.SCOPES);
-    p.store(draft, Header.SCOPES, scopes);
-    p.store(draft, Header.TABLES, copyOf(Image.TABLES));
     p.store(draft, Header.MAPS, copyOf(Image.MAPS));
     p.store(draft, Header.NAME, Word.of(Reliances.NAME));
-    Word listBytes = p.load(plan, Plan.RELIANCES_BYTES);
-    Word recent = allocate(p.add(listBytes, Reliances.START));
-    p.call(COPY, p.add(recent, Reliances.START), p.load(plan, Plan.RELIANCES), listBytes);
-    for (int row = 0; row < Unpublished.CODE_PC_CACHE_ROWS; row++) {
-      p.store(recent, (long) Long.BYTES * row, p.add(scopes, p.load(draft, Header.PCS_OFFSET, 4)));
-    }
-    p.store(draft, Unpublished.CODE_PC_CACHE, recent);
-    p.store(
-        draft, Unpublished.CODE_GC_EPOCH, p.call(Libjvm.symbol(Unexported.CODE_CACHE_GC_EPOCH)));
+
     Word id =
         p.call(Libjvm.symbol(Unexported.COMPILE_BROKER_ASSIGN_COMPILE_ID), handle, Word.of(-1));
     p.store(draft, Header.COMPILE_ID, id, 4);
@@ -232,19 +222,20 @@ final class InstallProcedure {
     p.call(Libjvm.symbol(Unexported.METHOD_SET_CODE), handle, code);
     p.mark(discarded);
     p.call(UNLOCK, states);
-    p.store(plan, Plan.ENTRY, p.add(code, p.load(code, Header.CODE_OFFSET, 4)));
+    p.store(plan, Plan.ENTRY, VmCode.startOf(p, code));
   }
 
-  private Word part(int part) {
+  Word part(int part) {
     return p.load(plan, Plan.PARTS + (long) Long.BYTES * part);
   }
 
-  private Word copyOf(int part) {
+  /** The VM frees it with the code, so it comes from the VM's own allocator. */
+  Word copyOf(int part) {
     Word size = p.subtract(part(part + 1), part(part));
     return p.call(COPY, allocate(size), part(part), size);
   }
 
-  private Word allocate(Word size) {
+  Word allocate(Word size) {
     return p.call(ALLOCATE, size, Word.of(Unpublished.MEMORY_TAG_CODE), Word.ZERO);
   }
 

@@ -12,6 +12,7 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Roots;
+import fleetwarm.hotspot.vm.VmCompilers;
 
 /**
  * The thread that makes a method hot asks C2 for it, and first loads the classes in its descriptor,
@@ -29,7 +30,7 @@ public final class OwnRequests {
     Label ask = p.label();
     Word method = p.argument(0);
     Word level = p.argument(2);
-    Word thread = p.argument(5);
+    Word thread = p.argument(VmCompilers.AFTER_REASON);
     OwnCode.keepFromC2(p, method, level);
     Stopgaps.dropProfile(p, method, p.argument(1), level);
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), ask);
@@ -78,7 +79,11 @@ public final class OwnRequests {
     p.jumpIfZero(name, lacking);
     Word type =
         p.call(
-            Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS), thread, name, loader);
+            Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS),
+            thread,
+            name,
+            loader,
+            Word.ZERO);
     p.call(Libjvm.symbol(Unexported.SYMBOL_DECREMENT_REFCOUNT), name);
     p.jumpUnlessZero(type, next);
     p.mark(lacking);

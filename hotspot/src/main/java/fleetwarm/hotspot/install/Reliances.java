@@ -12,14 +12,14 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmCode;
 import fleetwarm.hotspot.vm.VmMethod;
 
 /**
  * What each piece of shared code relies on that the {@link Tripwires} watch, so that they discard
  * no other code. A reliance is the address of a class plus a kind.
  *
- * <p>The list ends with a zero. It stands behind the code's cache of positions, in a block that the
- * VM frees with the code.
+ * <p>The list ends with a zero. {@link Assembly} puts it where the VM frees it with the code.
  */
 final class Reliances {
   /** The code has folded one of the class's statics. */
@@ -33,9 +33,6 @@ final class Reliances {
 
   /** In place of a reliance, for all shared code. */
   static final long ANY = 0;
-
-  /** Where the list starts in its block. */
-  static final int START = Long.BYTES * Unpublished.CODE_PC_CACHE_ROWS;
 
   /** What the VM calls compiled methods. Only shared code has this copy of the word. */
   static final long NAME = Raw.allocate("nmethod");
@@ -102,7 +99,7 @@ final class Reliances {
   /** Has a function called with the visitor and each compiled method. It sets the first word. */
   static void visitAllCode(Procedure p, Word visitor, long function) {
     long functions = Raw.allocate(Long.BYTES);
-    Raw.UNSAFE.putLong(null, functions, function);
+    Raw.UNSAFE.putLong(null, functions, VmCode.forMethods(function));
     p.store(visitor, 0, Word.of(functions));
     Word cache = p.load(Word.of(Libjvm.symbol(Unexported.CODE_CACHE_LOCK)), 0);
     p.call(InstallProcedure.LOCK_AT_ONCE, cache);
@@ -125,7 +122,7 @@ final class Reliances {
     jumpIfUnloading(p, code, done);
     Label found = p.label();
     p.jumpIf(p.load(visitor, VISITOR_RELIANCE), Test.EQUAL, Word.of(ANY), found);
-    Word at = p.add(p.load(code, Unpublished.CODE_PC_CACHE), START);
+    Word at = Assembly.reliancesOf(p, code);
     Label next = p.here();
     Word reliance = p.load(at, 0);
     p.jumpIfZero(reliance, done);

@@ -143,7 +143,8 @@ public final class Tripwires {
             Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_OR_ARRAY_KLASS),
             thread,
             p.call(Libjvm.symbol(Unexported.CONSTANT_POOL_KLASS_NAME_AT), pool, index),
-            Roots.lend(p, p.load(data, VmTables.offset("ClassLoaderData::_class_loader"))));
+            Roots.lend(p, p.load(data, VmTables.offset("ClassLoaderData::_class_loader"))),
+            Word.ZERO);
     p.jumpIfZero(loaded, done);
     jumpIfInaccessible(p, user, loaded, done);
     p.call(discard, p.add(user, Reliances.RESOLUTIONS));

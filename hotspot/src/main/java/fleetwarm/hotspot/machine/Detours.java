@@ -24,6 +24,9 @@ public final class Detours {
 
   /** The function whose calls a hook of the JDK's description takes. */
   public static long callee(String hook) {
+    if (hook.isEmpty()) {
+      throw new UnsupportedJvm("this JDK has no place for a hook");
+    }
     return Libjvm.symbol(hook.substring(0, hook.indexOf(' ')));
   }
 

@@ -197,11 +197,21 @@ public final class Procedure {
   }
 
   public Word call(Word function, Word... values) {
-    for (int i = 0; i < values.length; i++) {
+    // An even number, so that the stack stays aligned.
+    int pushed = (Math.max(values.length - ARGUMENTS.length, 0) + 1) & ~1;
+    for (int i = ARGUMENTS.length + pushed - 1; i >= ARGUMENTS.length; i--) {
+      fetch(RAX, i < values.length ? values[i] : Word.ZERO);
+      emit(0x50, 1); // push rax
+    }
+    for (int i = 0; i < Math.min(values.length, ARGUMENTS.length); i++) {
       fetch(ARGUMENTS[i], values[i]);
     }
     fetch(11, function);
     emit(0xD3FF41C031L, 5); // xor eax, eax; call r11
+    if (pushed > 0) {
+      emit(0xC48148, 3); // add rsp, ...
+      emit((long) Long.BYTES * pushed, 4);
+    }
     return result(RAX);
   }
 

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.machine;
 
+import fleetwarm.hotspot.jdk.Description.Published;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -48,6 +49,13 @@ public final class VmTables {
   /** The offset of a field such as {@code Klass::_name}; for a static, its address. */
   public static long offset(String field) {
     long row = rowOf(field);
+    if (row == 0) {
+      int unpublished = Published.offsetOf(field);
+      if (unpublished >= 0) {
+        return unpublished;
+      }
+      row = rowOf(Published.renamed(field));
+    }
     return Raw.word(require(row, field) + (Raw.i4(row + IS_STATIC) == 0 ? OFFSET : ADDRESS));
   }
 

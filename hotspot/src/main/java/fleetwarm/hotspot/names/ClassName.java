@@ -21,7 +21,7 @@ public final class ClassName extends Name {
   @Override
   protected @Nullable Object find(World world) {
     if (loader.equals(PRIMITIVE)) {
-      return Class.forPrimitiveName(name);
+      return primitive(name);
     }
     VmLoader definer = world.loader(loader);
     if (definer == null || name.startsWith("[")) {
@@ -32,6 +32,26 @@ public final class ClassName extends Name {
       type = Jdk.load(name);
     }
     return type != null && definer.refersTo(type.getClassLoader()) ? type : null;
+  }
+
+  private static @Nullable Class<?> primitive(String name) {
+    for (Class<?> type :
+        new Class<?>[] {
+          boolean.class,
+          byte.class,
+          char.class,
+          short.class,
+          int.class,
+          long.class,
+          float.class,
+          double.class,
+          void.class
+        }) {
+      if (type.getName().equals(name)) {
+        return type;
+      }
+    }
+    return null;
   }
 
   @Override

@@ -3,7 +3,7 @@ package fleetwarm.hotspot.names;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.VmCode;
 import org.jspecify.annotations.Nullable;
 
 /** A way from compiled code into the VM, by the static of the JVM's library that points to it. */
@@ -22,9 +22,7 @@ public final class EntryPoint extends Name {
   /** Where it is in this process, or 0 if the VM has yet to generate it. */
   public long address() {
     long pointer = Raw.UNSAFE.getLongVolatile(null, Libjvm.BASE + staticOffset);
-    return toBlob && pointer != 0
-        ? pointer + Raw.i4(pointer + VmTables.offset("CodeBlob::_code_offset"))
-        : pointer;
+    return toBlob && pointer != 0 ? VmCode.startOf(pointer) : pointer;
   }
 
   @Override

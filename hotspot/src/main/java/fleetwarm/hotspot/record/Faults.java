@@ -45,7 +45,9 @@ public final class Faults {
     Procedure no = new Procedure();
     no.give(Word.ZERO);
     long never = no.finish();
-    detours.redirect(Hook.JUDGED_TRACE, never);
+    if (!Hook.JUDGED_TRACE.isEmpty()) {
+      detours.redirect(Hook.JUDGED_TRACE, never);
+    }
     long wasDropped = Detours.callee(Hook.JUDGED_INSTRUCTION);
     detours.redirect(Hook.JUDGED_INSTRUCTION, askingOfInstruction(wasDropped));
     detours.redirect(Hook.JUDGED_TRAPS, never);

@@ -3,9 +3,10 @@ package fleetwarm.hotspot.record;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.jdk.Description.Hook;
-import fleetwarm.hotspot.jdk.Description.Relocation;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.jdk.Relocation;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -20,12 +21,11 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmCode;
+import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmProcedure;
 import fleetwarm.hotspot.vm.Zgc;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.HexFormat;
 
 /**
  * What runs on C2's threads. Each hook stands in for one of HotSpot's functions, and calls it. They
@@ -45,9 +45,6 @@ final class Hooks {
 
   /** {@code mov rax, [rdi + OFFSET]}, but for its last byte. */
   private static final int LOAD_FIELD = 0x478B48;
-
-  /** {@code xor r9d, r9d; jmp [rip]}: clears the sixth argument, and leaves the seventh. */
-  private static final byte[] NOT_BLOCKING = HexFormat.of().parseHex("4531c9" + "ff2500000000");
 
   static final long GET = Native.function("pthread_getspecific");
 
@@ -99,9 +96,10 @@ final class Hooks {
    */
   private void compileInBackground() {
     long original = Detours.callee(Hook.QUEUED_COMPILE);
-    ByteBuffer code = ByteBuffer.allocate(NOT_BLOCKING.length + Long.BYTES);
-    code.order(ByteOrder.LITTLE_ENDIAN).put(NOT_BLOCKING).putLong(original);
-    detours.redirect(Hook.QUEUED_COMPILE, Native.place(code.array()));
+    Procedure p = new Procedure();
+    p.set(p.argument(VmCompilers.AFTER_REASON), Word.ZERO);
+    p.passTo(original);
+    detours.redirect(Hook.QUEUED_COMPILE, p.finish());
   }
 
   /** Notes each instruction that C2 parses. It leaves out those that the profile never saw. */
@@ -124,6 +122,9 @@ final class Hooks {
     p.store(trace, Trace.ENVIRONMENT, environment);
     p.store(trace, Trace.STEP_COUNT, Word.ZERO);
     p.store(trace, Trace.HAS_LOOKALIKE, Word.ZERO);
+    if (Make.LISTS_INLINED_ON_REQUEST) {
+      p.store(environment, Unpublished.ENV_LISTS_INLINED, Word.ONE, 1);
+    }
     p.mark(same);
 
     Word method = p.load(p.load(parser, Unpublished.PARSE_METHOD), Unpublished.CI_SUBJECT);
@@ -142,8 +143,7 @@ final class Hooks {
     Word maps = p.load(code, Header.MAPS);
     p.jumpIfZero(maps, go);
     copy(p, trace, Image.BLOB, code, p.load(code, Header.SIZE, 4));
-    copy(p, trace, Image.TABLES, p.load(code, Header.TABLES), p.load(code, Header.TABLES_SIZE, 4));
-    copy(p, trace, Image.SCOPES, p.load(code, Header.SCOPES), p.load(code, Header.SCOPES_SIZE, 4));
+    Parts.copyTables(p, trace, code);
     copy(p, trace, Image.MAPS, maps, p.load(maps, VmTables.offset("ImmutableOopMapSet::_size"), 4));
     p.store(trace, Trace.CODE_ADDRESS, code);
     p.store(trace, Trace.REDEFINITIONS, p.load(Word.of(Vm.REDEFINITIONS), 0));
@@ -158,7 +158,7 @@ final class Hooks {
   private static void noteTable(Procedure p, Word trace, Word code) {
     Label done = p.label();
     Word at = p.add(code, p.load(code, Header.OBJECTS_OFFSET, 4));
-    Word end = p.add(at, p.load(code, Unpublished.CODE_OOPS_SIZE, 2));
+    Word end = p.add(at, VmCode.objectBytesOf(p, code));
     Label loop = p.here();
     p.jumpIf(at, Test.NOT_BELOW, end, done);
     Word object = p.load(at, 0);
@@ -197,6 +197,7 @@ final class Hooks {
     Word trace = traceOf(p, compileIdOf(p, p.argument(1)), done);
     p.jumpIfZero(p.load(trace, Trace.COPIES), done);
     p.store(trace, Trace.CODE_FLAGS, flags);
+    Parts.copyLateTables(p, trace, code);
     Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
     p.store(trace, Trace.THREAD, thread);
     VmProcedure.leaveVm(p, thread);
@@ -247,6 +248,9 @@ final class Hooks {
   private void markClassBases() {
     String[] moves = {Hook.CLASS_BASE_UNSIGNED, Hook.CLASS_BASE_SIGNED, Hook.CLASS_BASE_WIDE};
     for (int i = 0; i < moves.length; i++) {
+      if (moves[i].isEmpty()) {
+        continue;
+      }
       long original = Detours.callee(moves[i]);
       Procedure p = new Procedure();
       Label notC2 = p.label();
@@ -294,9 +298,9 @@ final class Hooks {
   private static long zeroing(long allocator) {
     Procedure p = new Procedure();
     Label failed = p.label();
-    Word memory = p.call(allocator, p.argument(0), p.argument(1), p.argument(2));
+    Word memory = p.call(allocator, p.argument(0), p.argument(1), p.argument(2), p.argument(3));
     p.jumpIfZero(memory, failed);
-    p.call(Native.function("memset"), memory, Word.ZERO, p.argument(0));
+    p.call(Native.function("memset"), memory, Word.ZERO, p.low(p.argument(0), 4));
     p.mark(failed);
     p.give(memory);
     return p.finish();
@@ -327,7 +331,7 @@ final class Hooks {
   }
 
   /** A copy starts with its length. */
-  private static void copy(Procedure p, Word trace, int part, Word source, Word bytes) {
+  static void copy(Procedure p, Word trace, int part, Word source, Word bytes) {
     Word copy = p.call(Native.function("malloc"), p.add(bytes, Long.BYTES));
     Label failed = p.label();
     p.store(trace, Trace.COPIES + (long) Long.BYTES * part, copy);

@@ -25,7 +25,7 @@ import fleetwarm.hotspot.vm.VmFlags;
  */
 public final class Receivers {
   private static final int OTHERS = 8;
-  private static final int ROWS = 16;
+  private static final int ROWS = OTHERS + Long.BYTES * Unpublished.RECORD_CELLS_BEFORE_ROWS;
   private static final int ROW = 16;
   private static final int COUNT = 8;
   private static final int BYTES = ROWS + ROW * (int) VmFlags.get("TypeProfileWidth");

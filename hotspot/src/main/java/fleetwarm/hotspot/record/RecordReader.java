@@ -103,7 +103,7 @@ final class RecordReader {
     }
     parts[Image.BLOB][Unpublished.CODE_FLAGS] =
         (byte) (Raw.u1(trace + Trace.CODE_FLAGS) & Unpublished.CODE_FLAGS_OF_COMPILER);
-    return true;
+    return Parts.arrange(parts, Raw.word(trace + Trace.CODE_ADDRESS));
   }
 
   private void readMetadata() {

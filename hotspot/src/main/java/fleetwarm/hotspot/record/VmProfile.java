@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.record;
 
+import fleetwarm.hotspot.jdk.Description;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -65,6 +66,9 @@ public final class VmProfile {
   }
 
   public VmRecord handlers() {
+    if (Unpublished.PROFILE_HANDLERS == Description.NO_NUMBER) {
+      return new VmRecord(address, address);
+    }
     long start = address + DATA + Raw.i4(address + Unpublished.PROFILE_HANDLERS);
     return new VmRecord(start, address + Raw.i4(address + SIZE));
   }

@@ -176,11 +176,11 @@ public final class VmRecord {
   }
 
   private long receiverCell(int row) {
-    return cell(1 + 2 * Objects.checkIndex(row, rows()));
+    return cell(Unpublished.RECORD_CELLS_BEFORE_ROWS + 2 * Objects.checkIndex(row, rows()));
   }
 
   private int firstTypeCell() {
-    return 2 + 2 * rows();
+    return (is(WITH_ROWS) ? Unpublished.RECORD_CELLS_BEFORE_ROWS + 2 * WIDTH : 1) + 1;
   }
 
   private long typeCell(int index) {

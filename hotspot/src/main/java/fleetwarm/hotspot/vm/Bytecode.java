@@ -206,7 +206,9 @@ public final class Bytecode {
 
   /** The operand of a rewritten instruction, which is an index in one of the VM's tables. */
   int tableIndex(int at) {
-    return opcode(at) == LDC ? u1(at + 1) : u1(at + 1) | u1(at + 2) << 8;
+    int opcode = opcode(at);
+    int operand = opcode == LDC ? u1(at + 1) : u1(at + 1) | u1(at + 2) << 8;
+    return opcode == INVOKEDYNAMIC ? operand ^ Unpublished.DYNAMIC_INDEX_FLIPS : operand;
   }
 
   /** The entry of the constant pool that an instruction refers to, or 0. */

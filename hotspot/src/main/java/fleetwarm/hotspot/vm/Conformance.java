@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.CommonHooks;
+import fleetwarm.hotspot.jdk.CommonSymbols;
 import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Neighbours;
 import fleetwarm.hotspot.jdk.Description.Unexported;
@@ -53,11 +55,15 @@ public final class Conformance {
     List<String> lines = new ArrayList<>();
     Vm vm = new Vm(new Loaders());
     try {
-      for (Class<?> part : List.of(Unexported.class, Hook.class)) {
+      for (Class<?> part :
+          List.of(CommonSymbols.class, Unexported.class, CommonHooks.class, Hook.class)) {
         Raw.UNSAFE.ensureClassInitialized(part);
         for (VmField field : vm.classOf(part).fields()) {
           String line = (String) Raw.UNSAFE.getReference(part, field.offset);
-          lines.add(line.endsWith(Marked.MARK) ? line.substring(0, line.length() - 1) : line);
+          line = line.endsWith(Marked.MARK) ? line.substring(0, line.length() - 1) : line;
+          if (!line.isEmpty()) {
+            lines.add(line);
+          }
         }
       }
       return lines;

@@ -40,7 +40,7 @@ public final class FramedCopy {
         code.put(HexFormat.of().parseHex(LOAD_ID)).putLong(id);
         code.put(HexFormat.of().parseHex(LOAD_AND_JUMP));
         code.putInt((int) VmTables.offset("Method::_from_compiled_entry"));
-        address = blob + Raw.i4(blob + VmTables.offset("CodeBlob::_code_offset"));
+        address = VmCode.startOf(blob);
         Raw.put(address, code.array());
       }
     }

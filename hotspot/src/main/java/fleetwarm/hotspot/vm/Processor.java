@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
@@ -15,7 +16,9 @@ public final class Processor {
   public static long setOf(String names) {
     long set = 0;
     for (String name : names.split(" ")) {
-      set |= 1L << VmTables.constant("VM_Version::CPU_" + name);
+      if (!Make.LACKS_FEATURES.contains(" " + name + " ")) {
+        set |= 1L << VmTables.constant("VM_Version::CPU_" + name);
+      }
     }
     return set;
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
@@ -14,7 +15,10 @@ public final class VmCompilers {
   private static final long COMPILERS = Libjvm.symbol(Unexported.COMPILE_BROKER_COMPILERS);
 
   /** {@code CompileBroker::compile_method(method, bci, level, count, reason, thread)}. */
-  public static final long REQUEST = Libjvm.symbol(Unexported.COMPILE_BROKER_COMPILE_METHOD);
+  private static final long REQUEST = Libjvm.symbol(Unexported.COMPILE_BROKER_COMPILE_METHOD);
+
+  /** The argument that follows the reason in such a request. */
+  public static final int AFTER_REASON = Make.REQUESTS_NAME_HOT_METHOD ? 6 : 5;
 
   private static final int FIRST_OF_C2 = 4;
   private static final long COMPILE = compileProcedure();
@@ -38,7 +42,11 @@ public final class VmCompilers {
   /** Has a procedure that runs in the VM do what {@link #compile} does, for a handle. */
   public static void request(Procedure p, Word method, Word level, Word thread) {
     Word reason = Word.of(Unpublished.REASON_FOR_GOOD);
-    p.call(REQUEST, method, Word.of(-1), level, Word.ZERO, reason, thread);
+    if (Make.REQUESTS_NAME_HOT_METHOD) {
+      p.call(REQUEST, method, Word.of(-1), level, method, Word.ZERO, reason, thread);
+    } else {
+      p.call(REQUEST, method, Word.of(-1), level, Word.ZERO, reason, thread);
+    }
   }
 
   private static long compileProcedure() {

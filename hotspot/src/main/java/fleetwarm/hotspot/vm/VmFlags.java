@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
@@ -39,7 +40,11 @@ public final class VmFlags {
   }
 
   public static boolean isOn(String name) {
-    return get(name) != 0;
+    return exists(name) && get(name) != 0;
+  }
+
+  static boolean exists(String name) {
+    return Make.LACKS_FLAGS.isEmpty() || !Make.LACKS_FLAGS.contains(" " + name + " ");
   }
 
   public static long addressOf(String name) {

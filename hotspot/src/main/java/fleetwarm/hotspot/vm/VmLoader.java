@@ -26,7 +26,10 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
 
   private static final long CLASSES = Raw.UNSAFE.objectFieldOffset(ClassLoader.class, "classes");
 
-  /** {@code SystemDictionary::find_instance_klass(thread, name, loader)}. */
+  /**
+   * {@code SystemDictionary::find_instance_klass(thread, name, loader, 0)}. Only JDK 21 reads the
+   * last, a protection domain.
+   */
   public static final long FIND = Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS);
 
   private static final long ASKED = lookUp(FIND);
@@ -169,7 +172,7 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
     Word text = p.add(p.load(vm.other, 0), Raw.BYTES);
     Word name = p.call(Libjvm.symbol(Unexported.SYMBOL_TABLE_LOOKUP_ONLY), text, vm.a, p.buffer(4));
     vm.giveIfZero(name, Word.ZERO);
-    Word klass = p.call(find, vm.thread, name, vm.one);
+    Word klass = p.call(find, vm.thread, name, vm.one, Word.ZERO);
     p.call(Libjvm.symbol(Unexported.SYMBOL_DECREMENT_REFCOUNT), name);
     vm.give(klass);
     return vm.finish();

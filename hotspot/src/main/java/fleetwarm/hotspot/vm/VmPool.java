@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -209,11 +210,21 @@ public final class VmPool {
 
   private static final class Table {
     final long poolIndexAt;
+
+    /** Where the cache points to the rows, or -1 if they follow it. */
     private final long at;
+
     private final long rowsAt;
     private final long rowBytes;
 
     Table(String kind, String row) {
+      if (Make.HAS_ONE_TABLE_OF_MEMBERS && !kind.equals("indy")) {
+        at = -1;
+        rowsAt = VmTables.sizeOf("ConstantPoolCache");
+        rowBytes = VmTables.sizeOf("ConstantPoolCacheEntry");
+        poolIndexAt = VmTables.offset("ConstantPoolCacheEntry::_indices");
+        return;
+      }
       at = VmTables.offset("ConstantPoolCache::_resolved_" + kind + "_entries");
       rowsAt = VmTables.offset("Array<" + row + ">::_data");
       rowBytes = VmTables.sizeOf(row);
@@ -221,7 +232,7 @@ public final class VmPool {
     }
 
     long row(long cache, int index) {
-      return Raw.word(cache + at) + rowsAt + rowBytes * index;
+      return (at < 0 ? cache : Raw.word(cache + at)) + rowsAt + rowBytes * index;
     }
   }
 }

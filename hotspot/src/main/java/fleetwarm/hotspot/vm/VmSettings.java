@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
@@ -99,7 +100,7 @@ public final class VmSettings {
             "Raise -XX:ReservedCodeCacheSize");
       }
       for (String flag : NEEDED) {
-        if (!VmFlags.isOn(flag)) {
+        if (VmFlags.exists(flag) && !VmFlags.isOn(flag)) {
           return new UnsupportedJvm(
               "shared code needs -XX:+".concat(flag), "Leave out -XX:-".concat(flag));
         }
@@ -126,8 +127,15 @@ public final class VmSettings {
     traits.put("JDK", version + " (" + Libjvm.buildId().substring(0, 8) + ")");
     Map<String, String> given = VmFlags.given();
     for (String flag : CONTRACT.split(" ")) {
-      traits.put(flag, VmFlags.text(flag));
-      given.remove(flag);
+      if (VmFlags.exists(flag)) {
+        traits.put(flag, VmFlags.text(flag));
+        given.remove(flag);
+      }
+    }
+    if (Make.OPTIMIZES_BARRIERS && VmFlags.isOn("UseG1GC")) {
+      traits.put(
+          "size of G1's regions (which the heap's size, -Xmx, decides)",
+          (1 << (VmEncodings.regionShift() - 20)) + " MB");
     }
     traits.put(
         "encoding of references (which the heap's size, -Xmx, decides)",

@@ -89,7 +89,10 @@ public final class VmSite {
           != 0;
     }
     return Raw.UNSAFE.getLongVolatile(
-            null, isFieldAccess() ? pool.fieldRow(row) : pool.dynamicRow(row))
+            null,
+            isFieldAccess()
+                ? pool.fieldRow(row) + Unpublished.MEMBER_ENTRY_TARGET
+                : pool.dynamicRow(row))
         != 0;
   }
 
@@ -109,8 +112,9 @@ public final class VmSite {
 
   /** The method that a call of a handle was linked to. */
   public @Nullable VmMethod callee() {
+    int target = opcode == Bytecode.INVOKEDYNAMIC ? 0 : Unpublished.MEMBER_ENTRY_TARGET;
     return callsHandle() && isResolved()
-        ? code.method.holder.vm.methodAt(Raw.word(linkage()))
+        ? code.method.holder.vm.methodAt(Raw.word(linkage() + target))
         : null;
   }
 

@@ -9,6 +9,16 @@ import org.junit.jupiter.api.Test;
 
 class ProcedureTest {
   @Test
+  void call_withSevenArguments_passesTheLastOnAnAlignedStack() {
+    Procedure callee = new Procedure();
+    callee.give(callee.add(callee.argument(6), callee.and(callee.buffer(16), 15)));
+    Procedure p = new Procedure();
+    Word zero = Word.ZERO;
+    p.give(p.call(callee.finish(), zero, zero, zero, zero, zero, zero, p.argument(0)));
+    assertThat(Native.call(p.finish(), 42, 0, 0)).isEqualTo(42);
+  }
+
+  @Test
   void call_reachesTheCLibraryAndTheKernel() {
     long pid = ProcessHandle.current().pid();
     assertThat((int) Native.call(Native.function("getpid"), 0, 0, 0)).isEqualTo(pid);

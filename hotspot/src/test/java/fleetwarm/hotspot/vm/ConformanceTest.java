@@ -23,7 +23,11 @@ class ConformanceTest {
   @Test
   void mangledNames_standInTheDescriptionAlone() throws IOException {
     try (Stream<Path> files = Files.walk(Path.of("src/main/java"))) {
-      List<Path> sources = files.filter(Files::isRegularFile).toList();
+      List<Path> sources =
+          files
+              .filter(Files::isRegularFile)
+              .filter(file -> !file.getParent().endsWith("jdk"))
+              .toList();
       assertThat(sources).isNotEmpty();
       for (Path source : sources) {
         assertThat(Files.readString(source).contains("\"_Z")).as("%s has one", source).isFalse();

@@ -2,7 +2,10 @@ package fleetwarm.hotspot.code;
 
 import fleetwarm.hotspot.machine.VmTables;
 
-/** Where the header of a compiled method, HotSpot's {@code nmethod}, keeps what we touch. */
+/**
+ * Where the header of a compiled method, HotSpot's {@code nmethod}, keeps what we touch. Each JDK
+ * has such a class. It describes an image. Where the parts of live code are, {@code VmCode} tells.
+ */
 public final class Header {
   public static final int BYTES = VmTables.sizeOf("nmethod");
   public static final int MAPS = at("CodeBlob::_oop_maps");

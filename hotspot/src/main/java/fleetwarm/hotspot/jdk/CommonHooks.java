@@ -1,0 +1,123 @@
+package fleetwarm.hotspot.jdk;
+
+import fleetwarm.hotspot.jdk.Description.Unexported;
+
+/**
+ * The calls that we redirect in each described JDK. Each is the name of a callee, and then, with a
+ * space before each, how the names of its callers start. Each caller must have such a call.
+ *
+ * <p>A name behind {@code <} is a <em>host</em>: a function in the same source file that calls the
+ * names before it, back to the caller. Where a C++ compiler has inlined those, the host has their
+ * calls, and we redirect them there. The last host must exist.
+ */
+public class CommonHooks {
+  // For the package install.
+  public static final String OFFSET_OF_MEMBER =
+      "_ZL24find_member_field_offsetP7oopDescbP10JavaThread" + " MHN_staticFieldOffset";
+  public static final String OFFSET_OF_STATIC =
+      Unexported.INSTANCE_KLASS_FIELD + " Unsafe_StaticFieldOffset0";
+  public static final String ID_OF_STATIC =
+      "_ZN13InstanceKlass10jni_id_forEi" + " jni_GetStaticFieldID" + " jni_FromReflectedField";
+  public static final String FAILED_RESOLUTION =
+      "_ZN12ConstantPool24save_and_throw_exceptionERK18constantPoolHandlei11constantTagP10JavaThread"
+          + " _ZN12ConstantPool13klass_at_impl"
+          + " <_ZN12ConstantPool12klass_ref_atE"
+          + " <_ZN12ConstantPool24resolve_constant_at_impl";
+  public static final String THREAD_START =
+      "_ZN9JavaCalls12call_virtualEP9JavaValue6HandleP5KlassP6SymbolS6_P10JavaThread"
+          + " _ZL12thread_entry";
+  public static final String THREAD_ATTACH =
+      "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
+  public static final String LINKING =
+      "_ZN13InstanceKlass15link_class_implEP10JavaThread"
+          + " _ZN13InstanceKlass10link_classE"
+          + " _ZN13InstanceKlass15link_class_implE"
+          + " _ZN13InstanceKlass15initialize_implE"
+          + " <_ZN13InstanceKlass10initializeE";
+  public static final String FIRST_CALL =
+      Unexported.METHOD_BUILD_METHOD_COUNTERS
+          + " _ZN18InterpreterRuntime21build_method_countersE"
+          + " _ZN8ciMethod22ensure_method_countersE";
+
+  // For the package instance.
+  public static final String CACHED_CLASS =
+      "_ZN22SystemDictionaryShared25find_or_load_shared_classEP6Symbol6HandleP10JavaThread"
+          + " JVM_FindLoadedClass";
+
+  // For the package record.
+  public static final String CLASS_BASE_WIDE =
+      "_ZN9Assembler5mov64E8Registerl"
+          + " _ZN14MacroAssembler21decode_klass_not_null"
+          + " <_ZN14MacroAssembler10load_klassE"
+          + " _ZN14MacroAssembler21encode_klass_not_null"
+          + " <_ZN14MacroAssembler11store_klassE"
+          + " _ZN14MacroAssembler30decode_and_move_klass_not_null"
+          + " _ZN14MacroAssembler30encode_and_move_klass_not_null";
+  public static final String CALL_PROFILE =
+      "_ZN8ciMethod19call_profile_at_bciEi"
+          + " _ZN7Compile14call_generator"
+          + " <_ZN5Parse7do_callE";
+  public static final String METHOD_SELECTION =
+      "_ZN8ciMethod14resolve_invokeEP7ciKlassS1_bb"
+          + " _ZN7Compile14call_generator"
+          + " <_ZN5Parse7do_callE";
+  public static final String NEW_ARRAY =
+      "_ZN8GraphKit9new_arrayEP4NodeS1_iPS1_b"
+          + " _ZN14LibraryCallKit22inline_unsafe_newArrayE"
+          + " <_ZN14LibraryCallKit13try_to_inlineE";
+  public static final String TRAPS_OF_COPY_OF =
+      "_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE"
+          + " _ZN14LibraryCallKit19inline_array_copyOfE"
+          + " <_ZN14LibraryCallKit13try_to_inlineE";
+  public static final String CONSTANT_LONG = "_ZN8TypeLong4makeEl" + " _ZNK8LoadNode5ValueE";
+  public static final String SIGNATURE_CLASSES =
+      "_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread"
+          + " _ZN13CompileBroker14compile_methodE";
+  public static final String OMITTED_TRACE =
+      "_ZNK8ciMethod20can_omit_stack_traceEv"
+          + " _ZN8GraphKit13builtin_throw"
+          + " <_ZN8GraphKit13gen_checkcastE"
+          + " <_ZN8GraphKit17null_check_commonE";
+  public static final String FIELD_VIEW =
+      "_ZN7ciField15initialize_fromEP15fieldDescriptor"
+          + " _ZN7ciFieldC1EP15ciInstanceKlass"
+          + " _ZN7ciFieldC1EP15fieldDescriptor";
+  public static final String MEMORY_OF_MAPS =
+      Unexported.ALLOCATE_HEAP
+          + " _ZN22ImmutableOopMapBuilder5build"
+          + " <_ZN18ImmutableOopMapSet10build_from";
+  public static final String CODE_IN_USE =
+      "_ZN7nmethod20post_compiled_methodEP11CompileTask" + " _ZN5ciEnv15register_method";
+  public static final String PARSED_INSTRUCTION =
+      "_ZN5Parse15do_one_bytecodeEv" + " _ZN5Parse12do_one_blockEv" + " <_ZN5Parse13do_all_blocksE";
+  public static final String LONG_IN_CODE =
+      "_ZN9Assembler5mov64E8Registerl" + " _ZNK12loadConLNode4emit";
+  public static final String TEXT_OF_NUMBER =
+      Unexported.PHASE_STRING_OPTS_COPY_STRING
+          + " _ZN15PhaseStringOpts12int_getChars"
+          + " <_ZN15PhaseStringOpts21replace_string_concat";
+  public static final String JOINED_CHAIN =
+      Unexported.PHASE_STRING_OPTS_REPLACE_STRING_CONCAT + " _ZN15PhaseStringOptsC1E";
+  public static final String CANDIDATE_CHAIN =
+      "_ZN15PhaseStringOpts15build_candidateEP18CallStaticJavaNode" + " _ZN15PhaseStringOptsC1E";
+  public static final String CONSTANT_FIELD =
+      "_ZN4Type24make_constant_from_fieldEP10ciInstanceib9BasicType" + " _ZNK8LoadNode5ValueE";
+  public static final String MATURE_PROFILE =
+      "_ZNK10MethodData9is_matureEv" + " _ZN12ciMethodData9load_dataEv";
+  public static final String COMPILED_SIZE =
+      "_ZN8ciMethod24inline_instructions_sizeEv" + " _ZN10InlineTree";
+  public static final String COMPILED_AT_ALL =
+      "_ZN8ciMethod17has_compiled_codeEv" + " _ZN10InlineTree";
+  public static final String CONSTANT_ELEMENT =
+      "_ZN4Type32make_constant_from_array_elementEP7ciArrayii9BasicTypeb" + " _ZNK8LoadNode5ValueE";
+
+  // For the package vm.
+  public static final String CLASS_DEFINITION =
+      "_ZL23jvm_define_class_commonPKcP8_jobjectPKaiS2_S0_P10JavaThread"
+          + " JVM_DefineClassWithSource";
+  public static final String LAST_THREAD =
+      "_ZN17ThreadsSMRSupport24wait_until_not_protectedEP10JavaThread"
+          + " _ZN7Threads10destroy_vmEv";
+
+  CommonHooks() {}
+}

@@ -1,0 +1,296 @@
+package fleetwarm.hotspot.jdk;
+
+/**
+ * The functions and statics that each described JDK has, by their names in the symbol table. In
+ * alphabetical order. A star stands for parameters that differ between updates.
+ */
+public class CommonSymbols {
+  public static final String ARENA_SET_SIZE_IN_BYTES = "_ZN5Arena17set_size_in_bytesEm";
+  public static final String ARGUMENTS_MAX_HEAP_FOR_COMPRESSED_OOPS =
+      "_ZN9Arguments28max_heap_for_compressed_oopsEv";
+  public static final String ASSEMBLER_LOCATE_NEXT_INSTRUCTION =
+      "_ZN9Assembler23locate_next_instructionEPh";
+  public static final String ASSEMBLER_LOCATE_OPERAND =
+      "_ZN9Assembler14locate_operandEPhNS_12WhichOperandE";
+  public static final String ASSEMBLER_MOV64 =
+      "_ZN9Assembler5mov64E8RegisterlN9relocInfo9relocTypeEi";
+  public static final String ASYNC_HANDSHAKE_CLOSURE_IS_ASYNC =
+      "_ZN21AsyncHandshakeClosure8is_asyncEv";
+  public static final String BARRIER_SET_NMETHOD_DISARM = "_ZN17BarrierSetNMethod6disarmEP7nmethod";
+  public static final String BYTECODES_JAVA_CODE = "_ZN9Bytecodes10_java_codeE";
+  public static final String BYTECODES_LENGTHS = "_ZN9Bytecodes8_lengthsE";
+  public static final String C2_COMPILER_VTABLE = "_ZTV10C2Compiler";
+  public static final String CI_ENV_COMPILE_ID = "_ZN5ciEnv10compile_idEv";
+  public static final String CI_INSTANCE_FIELD_VALUE_BY_OFFSET =
+      "_ZN10ciInstance21field_value_by_offsetEi";
+  public static final String CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET =
+      "_ZN15ciInstanceKlass19get_field_by_offsetEib";
+  public static final String CI_INSTANCE_KLASS_VTABLE = "_ZTV15ciInstanceKlass";
+  public static final String CI_KLASS_IS_SUBTYPE_OF = "_ZN7ciKlass13is_subtype_ofEPS_";
+  public static final String CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI =
+      "_ZN8ciMethod33get_declared_method_holder_at_bciEi";
+  public static final String CI_METHOD_VTABLE = "_ZTV8ciMethod";
+  public static final String CI_OBJECT_CHECK_CONSTANT_VALUE_CACHE =
+      "_ZN8ciObject26check_constant_value_cacheEi9BasicType";
+  public static final String CI_OBJECT_FACTORY_GET = "_ZN15ciObjectFactory3getEP7oopDesc";
+  public static final String CI_OBJECT_FACTORY_SHARED_CI_METADATA =
+      "_ZN15ciObjectFactory19_shared_ci_metadataE";
+  public static final String CI_OBJECT_KLASS = "_ZN8ciObject5klassEv";
+  public static final String CI_OBJ_ARRAY_KLASS_VTABLE = "_ZTV15ciObjArrayKlass";
+  public static final String CI_TYPE_ARRAY_KLASS_VTABLE = "_ZTV16ciTypeArrayKlass";
+  public static final String CLASS_LOADER_DATA_HOLDER = "_ZNK15ClassLoaderData6holderEv";
+  public static final String CLASS_LOADER_DATA_IS_PLATFORM_CLASS_LOADER_DATA =
+      "_ZNK15ClassLoaderData29is_platform_class_loader_dataEv";
+  public static final String CLASS_LOADER_DATA_THE_NULL_CLASS_LOADER_DATA =
+      "_ZN15ClassLoaderData27_the_null_class_loader_dataE";
+  public static final String CLASS_LOADER_LOADER_DATA_OFFSET =
+      "_ZN21java_lang_ClassLoader19_loader_data_offsetE";
+  public static final String CODE_CACHE_COMMIT = "_ZN9CodeCache6commitEP8CodeBlob";
+  public static final String CODE_CACHE_FIND_BLOB = "_ZN9CodeCache9find_blobEPv";
+  public static final String CODE_CACHE_GC_EPOCH = "_ZN9CodeCache8gc_epochEv";
+  public static final String CODE_CACHE_GC_ON_ALLOCATION = "_ZN9CodeCache16gc_on_allocationEv";
+  public static final String CODE_CACHE_GET_CODE_HEAP =
+      "_ZN9CodeCache13get_code_heapE12CodeBlobType";
+  public static final String CODE_CACHE_LOCK = "CodeCache_lock";
+  public static final String CODE_CACHE_UNALLOCATED_CAPACITY =
+      "_ZN9CodeCache20unallocated_capacityEv";
+  public static final String CODE_CACHE_UNLOADING_CYCLE = "_ZN9CodeCache16_unloading_cycleE";
+  public static final String COLLECTED_HEAP_MEMORY_USAGE = "_ZN13CollectedHeap12memory_usageEv";
+  public static final String COMPILER_ORACLE_SHOULD_NOT_INLINE =
+      "_ZN14CompilerOracle17should_not_inlineERK12methodHandle";
+  public static final String COMPILER_THREAD_VTABLE = "_ZTV14CompilerThread";
+  public static final String COMPILE_BROKER_ASSIGN_COMPILE_ID =
+      "_ZN13CompileBroker17assign_compile_idERK12methodHandlei";
+  public static final String COMPILE_BROKER_C1_COMPILE_QUEUE =
+      "_ZN13CompileBroker17_c1_compile_queueE";
+  public static final String COMPILE_BROKER_C2_COMPILE_QUEUE =
+      "_ZN13CompileBroker17_c2_compile_queueE";
+  public static final String COMPILE_BROKER_COMPILATION_ID = "_ZN13CompileBroker15_compilation_idE";
+  public static final String COMPILE_BROKER_COMPILERS = "_ZN13CompileBroker10_compilersE";
+  public static final String COMPILE_BROKER_SHOULD_BLOCK = "_ZN13CompileBroker13_should_blockE";
+  public static final String COMPILE_BROKER_SHOULD_COMPILE_NEW_JOBS =
+      "_ZN13CompileBroker24_should_compile_new_jobsE";
+  public static final String COMPILE_LOCK = "Compile_lock";
+  public static final String COMPILE_QUEUE_REMOVE_AND_MARK_STALE =
+      "_ZN12CompileQueue21remove_and_mark_staleEP11CompileTask";
+  public static final String CONSTANT_POOL_HANDLE_END = "_ZN18constantPoolHandleD1Ev";
+  public static final String CONSTANT_POOL_HANDLE_NEW = "_ZN18constantPoolHandleC1ERKS_";
+  public static final String CONSTANT_POOL_KLASS_NAME_AT = "_ZNK12ConstantPool13klass_name_atEi";
+  public static final String CON_P_NODE_VTABLE = "_ZTV8ConPNode";
+  public static final String DATA_LAYOUT_CELL_COUNT = "_ZN10DataLayout10cell_countEv";
+  public static final String DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED =
+      "_ZN19DeoptimizationScope17deoptimize_markedEv";
+  public static final String DEOPTIMIZATION_SCOPE_NEW = "_ZN19DeoptimizationScopeC1Ev";
+  public static final String DEPENDENCIES_DEP_STREAM_ARGUMENT_OOP =
+      "_ZN12Dependencies9DepStream12argument_oopEi";
+  public static final String DEPENDENCIES_DEP_STREAM_CHECK_CALL_SITE_DEPENDENCY =
+      "_ZN12Dependencies9DepStream26check_call_site_dependencyEP17CallSiteDepChange";
+  public static final String DEPENDENCIES_DEP_STREAM_CHECK_NEW_KLASS_DEPENDENCY =
+      "_ZN12Dependencies9DepStream26check_new_klass_dependencyEP17NewKlassDepChange";
+  public static final String DEPENDENCIES_DEP_STREAM_CONTEXT_TYPE =
+      "_ZN12Dependencies9DepStream12context_typeEv";
+  public static final String DEPENDENCIES_DEP_STREAM_NEXT = "_ZN12Dependencies9DepStream4nextEv";
+  public static final String DIRECTIVES_STACK_GET_DEFAULT_DIRECTIVE =
+      "_ZN15DirectivesStack19getDefaultDirectiveEP16AbstractCompiler";
+  public static final String DIRECTIVES_STACK_GET_MATCHING_DIRECTIVE =
+      "_ZN15DirectivesStack20getMatchingDirectiveERK12methodHandleP16AbstractCompiler";
+  public static final String DIRECTIVES_STACK_RELEASE =
+      "_ZN15DirectivesStack7releaseEP12DirectiveSet";
+  public static final String DIRECTIVE_SET_IS_INTRINSIC_DISABLED =
+      "_ZN12DirectiveSet21is_intrinsic_disabledE13vmIntrinsicID";
+  public static final String FIELD_CLAZZ_OFFSET = "_ZN23java_lang_reflect_Field13_clazz_offsetE";
+  public static final String FIELD_NAME_OFFSET = "_ZN23java_lang_reflect_Field12_name_offsetE";
+  public static final String FREE_HEAP = "_Z8FreeHeapPv";
+  public static final String G1_ARGUMENTS_CREATE_HEAP = "_ZN11G1Arguments11create_heapEv";
+  public static final String G1_COLLECTED_HEAP_COLLECT =
+      "_ZN15G1CollectedHeap7collectEN7GCCause5CauseE";
+  public static final String G1_COLLECTED_HEAP_MEMORY_USAGE =
+      "_ZN15G1CollectedHeap12memory_usageEv";
+  public static final String G1_COLLECTED_HEAP_REGISTER_NMETHOD =
+      "_ZN15G1CollectedHeap16register_nmethodEP7nmethod";
+  public static final String G1_OLD_GEN_POOL_GET_MEMORY_USAGE =
+      "_ZN12G1OldGenPool16get_memory_usageEv";
+  public static final String GC_CAUSE_TO_STRING = "_ZN7GCCause9to_stringENS_5CauseE";
+  public static final String GC_CONFIG_ARGUMENTS = "_ZN8GCConfig10_argumentsE";
+  public static final String HANDLE_MARK_END = "_ZN10HandleMarkD1Ev";
+  public static final String HANDLE_MARK_INITIALIZE = "_ZN10HandleMark10initializeEP6Thread";
+  public static final String HANDSHAKE_CLOSURE_IS_ASYNC_EXCEPTION =
+      "_ZN16HandshakeClosure18is_async_exceptionEv";
+  public static final String HANDSHAKE_CLOSURE_IS_SUSPEND = "_ZN16HandshakeClosure10is_suspendEv";
+  public static final String HANDSHAKE_EXECUTE =
+      "_ZN9Handshake7executeEP21AsyncHandshakeClosureP10JavaThread";
+  public static final String INLINE_MATCHER_MATCH = "_ZN13InlineMatcher5matchERK12methodHandlei";
+  public static final String INSTANCE_KLASS_ADD_DEPENDENT_NMETHOD =
+      "_ZN13InstanceKlass21add_dependent_nmethodEP7nmethod";
+  public static final String INSTANCE_KLASS_COMPUTE_MODIFIER_FLAGS =
+      "_ZNK13InstanceKlass22compute_modifier_flagsEv";
+  public static final String INSTANCE_KLASS_FIELD = "_ZNK13InstanceKlass5fieldEi";
+  public static final String INSTANCE_KLASS_LINK_CLASS =
+      "_ZN13InstanceKlass10link_classEP10JavaThread";
+  public static final String INSTANCE_MIRROR_KLASS_OFFSET_OF_STATIC_FIELDS =
+      "_ZN19InstanceMirrorKlass24_offset_of_static_fieldsE";
+  public static final String JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION =
+      "_ZN10JavaThread37handle_special_runtime_exit_conditionEv";
+  public static final String JAVA_THREAD_RESUME = "_ZN10JavaThread11java_resumeE*";
+  public static final String JAVA_THREAD_SUSPEND = "_ZN10JavaThread12java_suspendE*";
+  public static final String JAVA_THREAD_THREAD_OBJ = "_ZNK10JavaThread9threadObjEv";
+  public static final String JAVA_THREAD_VTABLE = "_ZTV10JavaThread";
+  public static final String JNI_HANDLES_MAKE_LOCAL = "_ZN10JNIHandles10make_localEP7oopDesc";
+  public static final String JNI_HANDLES_RESOLVE_EXTERNAL_GUARD =
+      "_ZN10JNIHandles22resolve_external_guardEP8_jobject";
+  public static final String JNI_IS_INSTANCE_OF = "jni_IsInstanceOf";
+  public static final String JNI_NEW_GLOBAL_REF = "jni_NewGlobalRef";
+  public static final String JNI_NEW_OBJECT_ARRAY = "jni_NewObjectArray";
+  public static final String JNI_SET_OBJECT_ARRAY_ELEMENT = "jni_SetObjectArrayElement";
+  public static final String JVMCI_INT_CONSTANTS =
+      "_ZN14JVMCIVMStructs26localHotSpotVMIntConstantsE";
+  public static final String JVMCI_STRUCTS = "_ZN14JVMCIVMStructs21localHotSpotVMStructsE";
+  public static final String JVMTI_CLASS_FILE_RECONSTITUTER_WRITE_CLASS_FILE_FORMAT =
+      "_ZN27JvmtiClassFileReconstituter23write_class_file_formatEv";
+  public static final String JVMTI_CONSTANT_POOL_RECONSTITUTER_NEW =
+      "_ZN30JvmtiConstantPoolReconstituterC1EP13InstanceKlass";
+  public static final String JVMTI_ENV_BASE_HEAD_ENVIRONMENT =
+      "_ZN12JvmtiEnvBase17_head_environmentE";
+  public static final String JVMTI_EXPORT_CAN_ACCESS_LOCAL_VARIABLES =
+      "_ZN11JvmtiExport27_can_access_local_variablesE";
+  public static final String JVMTI_EXPORT_CAN_GET_OWNED_MONITOR_INFO =
+      "_ZN11JvmtiExport27_can_get_owned_monitor_infoE";
+  public static final String JVMTI_EXPORT_CAN_POP_FRAME = "_ZN11JvmtiExport14_can_pop_frameE";
+  public static final String JVMTI_EXPORT_CAN_POST_ON_EXCEPTIONS =
+      "_ZN11JvmtiExport23_can_post_on_exceptionsE";
+  public static final String JVMTI_EXPORT_CAN_WALK_ANY_SPACE =
+      "_ZN11JvmtiExport19_can_walk_any_spaceE";
+  public static final String JVMTI_EXPORT_REDEFINITION_COUNT =
+      "_ZN11JvmtiExport19_redefinition_countE";
+  public static final String JVMTI_EXPORT_SHOULD_POST_CLASS_FILE_LOAD_HOOK =
+      "_ZN11JvmtiExport33_should_post_class_file_load_hookE";
+  public static final String JVMTI_GET_LOADED_CLASSES_GET_LOADED_CLASSES =
+      "_ZN21JvmtiGetLoadedClasses16getLoadedClassesEP8JvmtiEnvPiPPP7_jclass";
+  public static final String JVM_FREE_MEMORY = "JVM_FreeMemory";
+  public static final String JVM_MAX_MEMORY = "JVM_MaxMemory";
+  public static final String JVM_TOTAL_MEMORY = "JVM_TotalMemory";
+  public static final String LOG_TAG_FROM_STRING = "_ZN6LogTag11from_stringEPKc";
+  public static final String LOG_TAG_SET_LIST = "_ZN9LogTagSet5_listE";
+  public static final String LOG_TAG_SET_LOG = "_ZN9LogTagSet3logEN8LogLevel4typeEPKc";
+  public static final String MAIN_VM = "main_vm";
+  public static final String MEMBER_NAME_CLAZZ = "_ZN27java_lang_invoke_MemberName5clazzEP7oopDesc";
+  public static final String MEMBER_NAME_CLAZZ_OFFSET =
+      "_ZN27java_lang_invoke_MemberName13_clazz_offsetE";
+  public static final String MEMBER_NAME_FLAGS = "_ZN27java_lang_invoke_MemberName5flagsEP7oopDesc";
+  public static final String MEMBER_NAME_FLAGS_OFFSET =
+      "_ZN27java_lang_invoke_MemberName13_flags_offsetE";
+  public static final String MEMBER_NAME_NAME_OFFSET =
+      "_ZN27java_lang_invoke_MemberName12_name_offsetE";
+  public static final String MEMORY_SERVICE_POOLS_LIST = "_ZN13MemoryService11_pools_listE";
+  public static final String METHOD_BUILD_METHOD_COUNTERS =
+      "_ZN6Method21build_method_countersEP6ThreadPS_";
+  public static final String METHOD_COMPILE_QUEUE_LOCK = "MethodCompileQueue_lock";
+  public static final String METHOD_HANDLES_ADD_DEPENDENT_NMETHOD =
+      "_ZN13MethodHandles21add_dependent_nmethodEP7oopDescP7nmethod";
+  public static final String METHOD_IS_VALID_METHOD = "_ZN6Method15is_valid_methodEPKS_";
+  public static final String METHOD_JMETHOD_ID = "_ZN6Method10jmethod_idEv";
+  public static final String METHOD_SET_NATIVE_FUNCTION = "_ZN6Method19set_native_functionEPhb";
+  public static final String MHN_METHODS = "_ZL11MHN_methods";
+  public static final String MHN_STATIC_FIELD_OFFSET = "MHN_staticFieldOffset";
+  public static final String MUTEX_LOCK = "_ZN5Mutex4lockEv";
+  public static final String MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK =
+      "_ZN5Mutex28lock_without_safepoint_checkEv";
+  public static final String MUTEX_UNLOCK = "_ZN5Mutex6unlockEv";
+  public static final String NMETHOD_FINALIZE_RELOCATIONS = "_ZN7nmethod20finalize_relocationsEv";
+  public static final String NMETHOD_IS_UNLOADING = "_ZN7nmethod12is_unloadingEv";
+  public static final String NMETHOD_MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE*";
+  public static final String NMETHOD_POST_COMPILED_METHOD_LOAD_EVENT =
+      "_ZN7nmethod31post_compiled_method_load_eventEP16JvmtiThreadState";
+  public static final String OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK =
+      "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
+  public static final String OOP_DESC_OBJ_FIELD_ACQUIRE = "_ZNK7oopDesc17obj_field_acquireEi";
+  public static final String OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA =
+      "_ZN11OptoRuntime20_slow_arraycopy_JavaE";
+  public static final String OS_CREATE_ATTACHED_THREAD =
+      "_ZN2os22create_attached_threadEP10JavaThread";
+  public static final String OS_CREATE_THREAD = "_ZN2os13create_threadEP6ThreadNS_10ThreadTypeEm";
+  public static final String OS_FREE = "_ZN2os4freeEPv";
+  public static final String OS_POSIX_GET_INITIAL_STACK_SIZE =
+      "_ZN2os5Posix22get_initial_stack_sizeENS_10ThreadTypeEm";
+  public static final String PARALLEL_ARGUMENTS_CREATE_HEAP =
+      "_ZN17ParallelArguments11create_heapEv";
+  public static final String PARALLEL_SCAVENGE_HEAP_REGISTER_NMETHOD =
+      "_ZN20ParallelScavengeHeap16register_nmethodEP7nmethod";
+  public static final String PARKER_UNPARK = "_ZN6Parker6unparkEv";
+  public static final String PARSE_DO_ONE_BLOCK = "_ZN5Parse12do_one_blockEv";
+  public static final String PHASE_STRING_OPTS_COPY_STRING =
+      "_ZN15PhaseStringOpts11copy_stringER8GraphKitP4NodeS3_S3_S3_";
+  public static final String PHASE_STRING_OPTS_REPLACE_STRING_CONCAT =
+      "_ZN15PhaseStringOpts21replace_string_concatEP12StringConcat";
+  public static final String POSIX_SIGNALS_HOTSPOT_SIGMASK =
+      "_ZN12PosixSignals15hotspot_sigmaskEP6Thread";
+  public static final String PS_GENERATION_POOL_GET_MEMORY_USAGE =
+      "_ZN16PSGenerationPool16get_memory_usageEv";
+  public static final String REFLECTION_VERIFY_CLASS_ACCESS =
+      "_ZN10Reflection19verify_class_accessEPK5KlassPK13InstanceKlassb";
+  public static final String RESOLVED_METHOD_NAME_VMTARGET_OFFSET =
+      "_ZN35java_lang_invoke_ResolvedMethodName16_vmtarget_offsetE";
+  public static final String RESOURCE_ALLOCATE_BYTES =
+      "_Z23resource_allocate_bytesmN17AllocFailStrategy13AllocFailEnumE";
+  public static final String SAFEPOINT_MECHANISM_PROCESS =
+      "_ZN18SafepointMechanism7processEP10JavaThreadbb";
+  public static final String SERIAL_ARGUMENTS_CREATE_HEAP = "_ZN15SerialArguments11create_heapEv";
+  public static final String SERIAL_HEAP_PIN_OBJECT =
+      "_ZN10SerialHeap10pin_objectEP10JavaThreadP7oopDesc";
+  public static final String SHARED_RUNTIME_POLLING_PAGE_RETURN_HANDLER_BLOB =
+      "_ZN13SharedRuntime33_polling_page_return_handler_blobE";
+  public static final String SHARED_RUNTIME_WIDE_SAFEPOINT_HANDLER_BLOB =
+      "_ZN13SharedRuntime44_polling_page_vectors_safepoint_handler_blobE";
+  public static final String STACK_WATERMARK_SET_START_PROCESSING =
+      "_ZN17StackWatermarkSet16start_processingEP10JavaThread18StackWatermarkKind";
+  public static final String STRING_AS_SYMBOL_OR_NULL =
+      "_ZN16java_lang_String17as_symbol_or_nullEP7oopDesc";
+  public static final String STRING_TABLE_LOOKUP_CHARS = "_ZN11StringTable6lookupEPKti";
+  public static final String STRING_TABLE_LOOKUP_SYMBOL = "_ZN11StringTable6lookupEP6Symbol";
+  public static final String STRING_UTF8_LENGTH = "_ZN16java_lang_String11utf8_lengthEP7oopDesc";
+  public static final String STUB_CODE_DESC_LIST = "_ZN12StubCodeDesc5_listE";
+  public static final String STUB_ROUTINES_COMPILER_STUBS_CODE =
+      "_ZN12StubRoutines20_compiler_stubs_codeE";
+  public static final String STUB_ROUTINES_COUNTER_MODE_AES_CRYPT =
+      "_ZN12StubRoutines21_counterMode_AESCryptE";
+  public static final String STUB_ROUTINES_GHASH_PROCESS_BLOCKS =
+      "_ZN12StubRoutines20_ghash_processBlocksE";
+  public static final String STUB_ROUTINES_SHA256_IMPL_COMPRESS_MB =
+      "_ZN12StubRoutines22_sha256_implCompressMBE";
+  public static final String SYMBOL_DECREMENT_REFCOUNT = "_ZN6Symbol18decrement_refcountEv";
+  public static final String SYMBOL_TABLE_LOOKUP_ONLY = "_ZN11SymbolTable11lookup_onlyEPKciRj";
+  public static final String SYMBOL_TABLE_NEW_SYMBOL = "_ZN11SymbolTable10new_symbolEPKci";
+  public static final String SYSTEM_DICTIONARY_FIND_CONSTRAINED_INSTANCE_OR_ARRAY_KLASS =
+      "_ZN16SystemDictionary40find_constrained_instance_or_array_klassEP6ThreadP6Symbol6Handle";
+  public static final String SYSTEM_DICTIONARY_FIND_METHOD_HANDLE_INTRINSIC =
+      "_ZN16SystemDictionary28find_method_handle_intrinsicE13vmIntrinsicIDP6SymbolP10JavaThread";
+  public static final String SYSTEM_DICTIONARY_METHODS_DO =
+      "_ZN16SystemDictionary10methods_doEPFvP6MethodE";
+  public static final String THREADS_LIST_HANDLE_CV_INTERNAL_THREAD_TO_JAVA_THREAD =
+      "_ZN17ThreadsListHandle32cv_internal_thread_to_JavaThreadEP8_jobjectPP10JavaThreadPP7oopDesc";
+  public static final String THREADS_LIST_HANDLE_END = "_ZN17ThreadsListHandleD1Ev";
+  public static final String THREADS_LIST_HANDLE_NEW = "_ZN17ThreadsListHandleC1EP6Thread";
+  public static final String THREADS_LOCK = "Threads_lock";
+  public static final String THREAD_LOCAL_STORAGE_THREAD = "_ZN18ThreadLocalStorage6threadEv";
+  public static final String THREAD_THREAD_GROUP = "_ZN16java_lang_Thread11threadGroupEP7oopDesc";
+  public static final String TYPE_INST_PTR_JAVA_MIRROR_TYPE =
+      "_ZNK11TypeInstPtr16java_mirror_typeEv";
+  public static final String TYPE_INST_PTR_VTABLE = "_ZTV11TypeInstPtr";
+  public static final String TYPE_LONG_LONG = "_ZN8TypeLong4LONGE";
+  public static final String TYPE_MAKE_CONSTANT_FROM_FIELD =
+      "_ZN4Type24make_constant_from_fieldEP7ciFieldP10ciInstance9BasicTypeb";
+  public static final String TYPE_NARROW_OOP_VTABLE = "_ZTV13TypeNarrowOop";
+  public static final String TYPE_NODE_BOTTOM_TYPE = "_ZNK8TypeNode11bottom_typeEv";
+  public static final String UNIVERSE_COLLECTED_HEAP = "_ZN8Universe14_collectedHeapE";
+  public static final String UNSAFE_GET_INT = "Unsafe_GetInt";
+  public static final String UNSAFE_GET_REFERENCE = "Unsafe_GetReference";
+  public static final String UNSAFE_METHODS = "_ZL32jdk_internal_misc_Unsafe_methods";
+  public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
+  public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
+  public static final String VM_VERSION_FEATURES_NAMES = "_ZN10VM_Version15_features_namesE";
+  public static final String Z_COLLECTED_HEAP_REGISTER_NMETHOD =
+      "_ZN14ZCollectedHeap16register_nmethodEP7nmethod";
+  public static final String Z_GENERATION_OLD = "_ZN11ZGeneration4_oldE";
+
+  CommonSymbols() {}
+}
