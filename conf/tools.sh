@@ -41,6 +41,7 @@ become() {
 
 case $launcher:${1-}:${2-} in
 *:java:--help | *:doctor:--help) ;;
+*:--count-plain:*) exit 1 ;; # Only the compiled launcher can.
 compiled:java:* | compiled:doctor:* | compiled:--stand-in:?* | compiled:prepare:--aot* | compiled:prepare:--while*)
   case $1 in *:*) ;; *) become_launcher "$home/fleetwarm" "$@" ;; esac
   ;;
@@ -50,7 +51,7 @@ esac
 . "$home/conf/jdk.sh"
 
 run_plain() {
-  say "running as plain java: fleetwarm was not built, or was built without Linux and a C compiler"
+  say "running as plain java: fleetwarm was not built, or was built without Linux and a C compiler. Build it with both."
   become "$java" "$@"
 }
 

@@ -11,6 +11,12 @@ groups:
         annotations:
           summary: Most instances of {{ $labels.service }} run no shared code.
           description: Run "fleetwarm status" to see why.
+      - alert: FleetwarmServiceStartsPlain
+        expr: time() - max by (service, cause) (fleetwarm_node_plain_start_timestamp_seconds) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: An instance of {{ $labels.service }} has started as plain java ({{ $labels.cause }}).
+          description: Its standard error and "fleetwarm doctor" say what to change.
       - alert: FleetwarmInstancesMissTheCache
         expr: avg by (job) (fleetwarm_instance_cache_reachable) < 0.5
         for: 15m

@@ -72,6 +72,10 @@ f.is_done("seeder") or broken("nothing was seeded")
 f.stop("seeder")
 f.starts_warm("warm", "buy", "--metrics", r.addresses[1]) or broken("the instance is cold")
 node = scrape(0, WARM, "\nfleetwarm_node_ready 1")
+r.spawn("plain", "java", "--name", "pay-1", "--", "-XX:ReservedCodeCacheSize=8m", "-cp", "mart", "Mart")
+plain = "\n".join(
+    re.findall(r"^fleetwarm_node_plain_start.*", scrape(0, "plain_starts_total{", "start_timestamp_seconds{"), re.M)
+)
 instance = scrape(1, "fleetwarm_instance_warm 1", "fleetwarm_instance_cache_reachable 1")
 node = re.sub(r'^fleetwarm_node_instances\{(?!.*"warm").*', "", node, flags=re.M)  # The seeder may linger.
 
@@ -101,5 +105,12 @@ check(
     gives(panels.pop("Quota used"), {'{instance="node",job="node"}': 0.9}),
 )
 check("so does a dead cache", series("fleetwarm_node_ready 0", "node", 0), fires("CacheIsDown", "NodeIsNotReady"))
-f.expect("those were all panels and alerts", not panels and rules.count("alert:") == 8, list(panels))
+plain = series(changed(plain, start_timestamp_seconds=100 * 60), "node", 1) + series(
+    "fleetwarm_node_ready 1", "node", 0
+)
+starts, labels = panels.pop("Starts as plain java"), '{service="pay",cause="jvm-options"}'
+check("the first plain start shows", plain, fires("ServiceStartsPlain"), gives(starts, {labels: 1}))
+next(each for each in plain if "_total" in each["series"])["values"] = "5x59 7x19 stale 7x19 stale 1x60"
+check("older ones, a lost scrape and a node's restart add none", plain, gives(starts, {labels: 3}))
+f.expect("those were all panels and alerts", not panels and rules.count("alert:") == 9, list(panels))
 f.finish()

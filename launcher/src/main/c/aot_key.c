@@ -9,6 +9,7 @@
 #include "checksum.h"
 #include "files.h"
 
+#define MAKE_AGAIN ". Make or fetch it again, with 'fleetwarm prepare --aot'."
 #define FORMAT_NAME "fleetwarm's key 2"
 
 enum { FORMAT, OPTIONS_SUM, CACHE_SUM, SOURCES_SUM, FIRST_SOURCE };
@@ -94,20 +95,22 @@ static bool differs(const char *sum, const char *kept) { return !sum || !equal(s
 AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm) {
   List key = split(read_file(aot_key_in(folder), NULL), '\n');
   if (jvm->unfit_option) {
-    return (AotFit){.misfit =
-                        format("no AOT cache is known to be right with %s", jvm->unfit_option)};
+    return (AotFit){
+        .misfit = format("no AOT cache is known to be right with %s. Leave out that, or --aot.",
+                         jvm->unfit_option)};
   } else if (key.count <= FIRST_SOURCE || !equal(key.items[FORMAT], FORMAT_NAME)) {
-    return (AotFit){.misfit = "make it with 'fleetwarm prepare --aot', or by a seeder"};
+    return (AotFit){.misfit =
+                        "there is none; make it with 'fleetwarm prepare --aot', or by a seeder."};
   }
   List sources = {key.items + FIRST_SOURCE, key.count - FIRST_SOURCE};
   // Before the sums, so that no change lies between.
   AotFit fit = {.stamp = stamp_files(folder, sources)};
   if (differs(sum_options(jdk, jvm), key.items[OPTIONS_SUM])) {
-    fit.misfit = "it was made for other options, or another runtime image";
+    fit.misfit = "it was made for other options, or another runtime image" MAKE_AGAIN;
   } else if (differs(sum_sources(sources), key.items[SOURCES_SUM])) {
-    fit.misfit = "it was made for other jars, or in another place";
+    fit.misfit = "it was made for other jars, or in another place" MAKE_AGAIN;
   } else if (differs(sum_file(aot_cache_in(folder)), key.items[CACHE_SUM])) {
-    fit.misfit = "it is damaged";
+    fit.misfit = "it is damaged" MAKE_AGAIN;
   }
   return fit;
 }

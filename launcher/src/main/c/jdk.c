@@ -53,7 +53,7 @@ static void note_built_in_options(const Jdk *jdk, JvmOptions *jvm) {
   const char *line = line_after(told.output, "jvm_args: ");
   if (!line)
     jvm->obstacle = OBSTACLE("the JVM does not tell its built-in options",
-                             .remedy = "Link the runtime without --add-options");
+                             .remedy = "Link the runtime without --add-options", .cause = "jdk");
   List options = split(line ? line : "", ' ');
   for (size_t i = 0; i < options.count && !equal(options.items[i], LOG_ARGUMENTS); i++) {
     note_option(jvm, options.items[i]);
@@ -66,18 +66,19 @@ static Obstacle obstacle_in_jdk(const char *home, const Jdk *jdk, const JvmOptio
   if (!MATCHES(jdk->version, "25", "25.*") && !(is_21(jdk) && jvm->tries_jdk_21)) {
     return OBSTACLE(format("shared code needs JDK 25, and this is %s",
                            *jdk->version ? jdk->version : "one with no release file"),
-                    .remedy = USE_ANOTHER_JDK);
+                    .remedy = USE_ANOTHER_JDK, .cause = "jdk");
   } else if (is_21(jdk) && !exists(heap_library_in(home, jdk))) {
     return OBSTACLE("fleetwarm was built without a JDK 21",
-                    .remedy = "Build it with one in JAVA21_HOME");
+                    .remedy = "Build it with one in JAVA21_HOME", .cause = "installation");
   } else if (!equal(system.machine, "x86_64")) {
     return OBSTACLE(format("shared code needs Linux x86_64, and this is Linux %s", system.machine),
-                    .remedy = "Run the service on an x86-64 machine");
+                    .remedy = "Run the service on an x86-64 machine", .cause = "machine");
   } else if (!has(jdk, "lib/server/libjvm.so") || has(jdk, "lib/j9vm")) {
-    return OBSTACLE("shared code needs HotSpot's server VM", .remedy = USE_ANOTHER_JDK);
+    return OBSTACLE("shared code needs HotSpot's server VM", .remedy = USE_ANOTHER_JDK,
+                    .cause = "jdk");
   } else if (!has(jdk, "lib/libinstrument.so")) {
     return OBSTACLE("this JDK lacks the module java.instrument",
-                    .remedy = "Add it to jlink's --add-modules");
+                    .remedy = "Add it to jlink's --add-modules", .cause = "jdk");
   }
   return NO_OBSTACLE;
 }
@@ -124,8 +125,10 @@ static Obstacle missing_file(const char *home) {
 
 Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm) {
   Obstacle obstacle = obstacle_in_jdk(home, jdk, jvm);
-  if (!obstacle.why) obstacle = obstacle_in_path(agent_in(home));
+  if (obstacle.why) return obstacle;
+  obstacle = obstacle_in_path(agent_in(home));
   if (!obstacle.why) obstacle = missing_file(home);
+  obstacle.cause = "installation";
   if (obstacle.why) return obstacle;
   if (jdk->is_linked) note_built_in_options(jdk, jvm);
   if (is_21(jdk)) jvm->unfit_option = "JDK 21";

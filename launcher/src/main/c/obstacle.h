@@ -7,8 +7,10 @@
 typedef struct {
   const char *why;
   const char *culprit;
-  // What to change, for "fleetwarm doctor".
+  // What to change, as a sentence without its full stop.
   const char *remedy;
+  // One of the words of the nodes' PlainStarts. NULL stands for "jvm-options".
+  const char *cause;
 } Obstacle;
 
 #define NO_OBSTACLE ((Obstacle){0})

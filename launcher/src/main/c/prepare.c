@@ -15,6 +15,7 @@
 #include "messages.h"
 #include "own_options.h"
 #include "processes.h"
+#include "search.h"
 
 // For the handler of signals.
 static volatile sig_atomic_t service, traffic, is_stopped;
@@ -63,7 +64,8 @@ static void remove_file(const char *path) {
 static Making begin(const char *home, const char *folder, const Jdk *jdk, JvmOptions *jvm,
                     const char *words) {
   Obstacle obstacle = obstacle_to_agent(home, jdk, jvm);
-  if (obstacle.why) fail(format("cannot make an AOT cache: %s.", in_words(obstacle)));
+  if (obstacle.why)
+    fail(format("cannot make an AOT cache: %s. %s.", in_words(obstacle), obstacle.remedy));
   if (jvm->unfit_option) {
     fail(format("no AOT cache is known to be right with %s; leave that out.", jvm->unfit_option));
   }
@@ -107,9 +109,10 @@ static void spare_the_service(const char *classes) {
   long long needed_mb = LEAST_MB + (long long)split(classes, '\n').count / CLASSES_PER_MB;
   long long free_mb = free_memory() >> 20;
   if (free_mb < needed_mb) {
-    fail(format(
-        "made no AOT cache: that takes %lld MB of free memory, and %lld are known to be free.",
-        needed_mb, free_mb));
+    fail(
+        format("made no AOT cache: that takes %lld MB of free memory, and %lld are known to be "
+               "free. Raise the seeder's memory limit.",
+               needed_mb, free_mb));
   }
   setpriority(PRIO_PROCESS, 0, 10);
 }
@@ -136,15 +139,14 @@ static bool has_fitting_cache(const char *home, const char *folder, const Jdk *j
 }
 
 // This comes before a start, which must go on whatever happens here.
-static void fetch(const char *home, const char *java, const char *folder, List arguments,
-                  const char *words) {
+static void fetch(const char *home, const char *folder, List arguments, const char *words) {
   signal(SIGCHLD, SIG_DFL);
   pid_t child = fork();
   if (child != 0) {
     if (status_of(child) == 0) puts(folder);
     return;
   }
-  Jdk jdk = jdk_of(java);
+  Jdk jdk = jdk_of(find_java(NULL));
   if (has_fitting_cache(home, folder, &jdk, arguments)) exit(0);
   // Of those that share a folder one fetches, and its failure is theirs too.
   bool is_first = lock_folder(folder, false);
@@ -192,7 +194,7 @@ static Request read_words(List words) {
   return request;
 }
 
-void prepare_aot(const char *home, const char *java, List words, List arguments) {
+void prepare_aot(const char *home, List words, List arguments) {
   Request request = read_words(words);
   if (request.class_list) {
     make_from_a_seeder(home, request.class_list, request.build);
@@ -202,8 +204,8 @@ void prepare_aot(const char *home, const char *java, List words, List arguments)
     fail("--cache and --key-file are for --fetch, and --while is not.");
   } else if (request.fetches) {
     OwnOptions own = take_own_options(home, request.for_cluster);
-    fetch(home, java, request.folder, arguments, agent_words(&own));
+    fetch(home, request.folder, arguments, agent_words(&own));
   } else {
-    make_from_a_run(home, java, request.folder, arguments, request.sender);
+    make_from_a_run(home, find_java(NULL), request.folder, arguments, request.sender);
   }
 }

@@ -4,4 +4,4 @@
 #include "text.h"
 
 // "prepare --aot". It takes the words before "--", and the JVM's arguments.
-void prepare_aot(const char *home, const char *java, List words, List arguments);
+void prepare_aot(const char *home, List words, List arguments);

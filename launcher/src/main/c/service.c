@@ -7,6 +7,7 @@
 #include "doctor.h"
 #include "files.h"
 #include "messages.h"
+#include "plain_starts.h"
 #include "processes.h"
 #include "stacks.h"
 
@@ -80,11 +81,11 @@ static Obstacle start_with_agent(const char *home, const char *java, List given,
                                  const OwnOptions *own) {
   if (own->wrong)
     return OBSTACLE("FLEETWARM_OPTIONS is wrong", own->wrong,
-                    .remedy = "See 'fleetwarm java --help'");
+                    .remedy = "See 'fleetwarm java --help'", .cause = "fleetwarm-options");
   const char *options = join(own->for_agent, " ");
   if (!is_utf8(options, 4))
-    return OBSTACLE("fleetwarm's options are not UTF-8", options,
-                    .remedy = "Rename what they name");
+    return OBSTACLE("fleetwarm's options are not UTF-8", options, .remedy = "Rename what they name",
+                    .cause = "fleetwarm-options");
   Jdk jdk = jdk_of(java);
   Obstacle obstacle = obstacle_to_agent(home, &jdk, jvm);
   if (obstacle.why) return obstacle;
@@ -97,10 +98,10 @@ static Obstacle start_with_agent(const char *home, const char *java, List given,
   add_all(&command, rest.items + 1);
   if (strlen(join(given, " ")) < VISIBLE_BYTES && strlen(join(command, " ")) + 1 >= VISIBLE_BYTES) {
     return OBSTACLE(
-        "our options would take the command line past the 4 KiB that ProcessHandle reads; put some "
-        "of yours in an @file",
-        .remedy = "Shorten the command line");
+        "our options would take the command line past the 4 KiB that ProcessHandle reads",
+        .remedy = "Put some of yours in an @file");
   }
+  if (!own->examines) count_if_keyless(home, agent_words(own));
   return OBSTACLE("the system does not start java with our options",
                   try_to_become(java, (own->examines ? for_examination(command) : command).items),
                   .remedy = "See whether that java runs by itself");
@@ -111,7 +112,8 @@ void start_service(const char *home, const char *java, List command, const OwnOp
   if (!jvm.runs_nothing) {
     Obstacle obstacle = start_with_agent(home, java, command, &jvm, own);
     if (own->examines) refuse(obstacle);
-    say(format("running as plain java: %s", in_words(obstacle)));
+    say(format("running as plain java: %s. %s.", in_words(obstacle), obstacle.remedy));
+    count_plain_start(home, obstacle.cause ? obstacle.cause : "jvm-options", agent_words(own));
     if (own->seeds) {
       List teller = {0};
       ADD(&teller, java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home));

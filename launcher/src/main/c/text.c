@@ -93,3 +93,11 @@ const char *percent_encoded(const char *text) {
   }
   return encoded;
 }
+
+const char *percent_decoded(const char *text) {
+  unsigned char *decoded = resized(NULL, strlen(text) + 1), *end = decoded;
+  for (; (*end = (unsigned char)*text); text++, end++) {
+    if (MATCHES(text, "%[[:xdigit:]][[:xdigit:]]*") && sscanf(text + 1, "%2hhx", end)) text += 2;
+  }
+  return (const char *)decoded;
+}

@@ -38,6 +38,7 @@ bool is_utf8(const char *text, int longest);
 
 // Escapes what Arguments.ofAgent would not take as it is, and what the JVM would garble.
 const char *percent_encoded(const char *text);
+const char *percent_decoded(const char *text);
 
 // As realloc, but it ends the process if there is no memory.
 void *resized(void *block, size_t bytes);

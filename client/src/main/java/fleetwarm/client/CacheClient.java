@@ -154,7 +154,8 @@ public final class CacheClient implements AutoCloseable {
       startThreads();
     }
     if (lacksThreads) {
-      desk.inbox.warn("no thread for the cache, so code is compiled here for now");
+      desk.inbox.warn(
+          "no thread for the cache, so code is compiled here for now. Raise the limit on threads.");
     }
   }
 

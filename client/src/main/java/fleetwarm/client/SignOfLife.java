@@ -49,7 +49,7 @@ public final class SignOfLife implements Runnable {
   public boolean await() throws InterruptedException {
     try {
       if (!awaitAnswerOrFailures()) {
-        log.println("fleetwarm: the cache is away, so code is compiled here for now: " + problem());
+        log.println("fleetwarm: " + inWords(problem()));
         if (awaitAnswer()) {
           log.println("fleetwarm: the cache is back");
         }
@@ -71,6 +71,13 @@ public final class SignOfLife implements Runnable {
   /** Why each node that has failed did so at first, in words for the user. */
   public synchronized String problem() {
     return problems.isEmpty() ? "no node has answered" : String.join("; ", problems);
+  }
+
+  /** What an instance says when it reaches no node. */
+  public static String inWords(String problem) {
+    return "the cache is away, so code is compiled here for now: "
+        + problem
+        + ". Check its addresses and the key with 'fleetwarm status'.";
   }
 
   /** Stops asking. */

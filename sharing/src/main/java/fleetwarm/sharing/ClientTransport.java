@@ -3,6 +3,7 @@ package fleetwarm.sharing;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Keeper;
 import fleetwarm.client.Publication;
+import fleetwarm.client.SignOfLife;
 import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Run;
@@ -245,7 +246,10 @@ public final class ClientTransport implements Transport {
     @Override
     public void unseeded(String difference) {
       if (expectsEntries) {
-        warn("starting cold, as the cache has no code for this build: " + difference);
+        warn(
+            "starting cold, as the cache has no code for this build: "
+                + difference
+                + ". It needs a seeder with the same code, JDK and JVM options.");
       }
     }
 
@@ -262,9 +266,7 @@ public final class ClientTransport implements Transport {
     public void reachable(boolean reachable) {
       if (!reachable) {
         inbox.crowd(0);
-        warn(
-            "the cache is away, so code is compiled here for now: "
-                + client().counters().problem());
+        warn(SignOfLife.inWords(client().counters().problem()));
       } else if (away) {
         warn("the cache is back");
       }
@@ -278,7 +280,7 @@ public final class ClientTransport implements Transport {
       inbox.tick();
       warn(
           isRevoked
-              ? "the build's shared code is revoked, so all code is compiled here"
+              ? "the build's shared code is revoked, so all code is compiled here until 'fleetwarm revoke --lift'"
               : "the build's shared code is no longer revoked");
       revoked = isRevoked;
       inbox.tick();

@@ -64,7 +64,8 @@ final class Delivery implements Receiver {
 
   @Override
   public void booted() {
-    fail("no seeder has published one for this JDK, these jars and these options");
+    fail(
+        "no seeder has published one for this JDK, these jars and these options. Give one --aot, and the same arguments");
   }
 
   @Override

@@ -155,7 +155,10 @@ final class AotGuard {
       throw new UncheckedIOException("cannot turn off the AOT cache, though " + why, e);
     }
     new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8)
-        .println("fleetwarm: going on without the AOT cache: " + why);
+        .println(
+            "fleetwarm: going on without the AOT cache: "
+                + why
+                + ". Change no jar while the service starts.");
   }
 
   /** A loader asks this map for a class's lock before it looks for the class. */

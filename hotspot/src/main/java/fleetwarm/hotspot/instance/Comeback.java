@@ -77,7 +77,7 @@ final class Comeback {
         work(options, covered, volunteer);
       } else {
         instance.log.println(
-            "fleetwarm: not seeding: its code's files have changed since its start");
+            "fleetwarm: not seeding: its code's files have changed since its start. Restart it, or name them with --not-code.");
         volunteer.quit();
         work(options, build, null);
       }

@@ -181,16 +181,18 @@ public final class Instance implements Runnable {
         exit();
       }
     } catch (UsageException e) {
+      String remedy = "See 'fleetwarm java --help'";
       if (isExamined) {
-        Doctor.refuse(String.valueOf(e.getMessage()), "See 'fleetwarm java --help'");
+        Doctor.refuse(String.valueOf(e.getMessage()), remedy);
       }
       // The message quotes options, which are not for the cache's readers.
-      log.println("fleetwarm: running as plain java: " + e.getMessage());
+      tellOfPlainStart("fleetwarm-options", String.valueOf(e.getMessage()), remedy);
       tellAwait("fleetwarm's options are wrong, as its standard error tells");
     } catch (OutOfMemoryError e) {
       monitor.stopped();
       if (room.await(Room.SETTLE_NS)) {
-        log.println("fleetwarm: sharing no more code: the service's memory was full");
+        log.println(
+            "fleetwarm: sharing no more code: the service's memory was full. Give it more heap or metaspace.");
       }
     } catch (RuntimeException | LinkageError e) {
       monitor.stopped();
@@ -264,8 +266,13 @@ public final class Instance implements Runnable {
     if (isExamined) {
       Doctor.refuse("this JVM would run as plain java: " + why, obstacle.remedy);
     }
-    log.println("fleetwarm: running as plain java: " + why);
+    tellOfPlainStart(obstacle.kind, why, obstacle.remedy);
     tellAwait(why);
+  }
+
+  private void tellOfPlainStart(String cause, String why, String remedy) {
+    log.println("fleetwarm: running as plain java: " + why + ". " + remedy + ".");
+    PlainStart.count(cause, words, engine, threads);
   }
 
   /** The options may not have been read. */

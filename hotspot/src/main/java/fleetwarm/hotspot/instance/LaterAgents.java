@@ -46,7 +46,11 @@ final class LaterAgents implements ClassFileTransformer {
       try {
         instance.begin();
       } catch (RuntimeException | LinkageError e) {
-        instance.runPlain(new UnsupportedJvm(e.getClass().getName()));
+        instance.runPlain(
+            new UnsupportedJvm(
+                "jvm-options",
+                "its agent failed beside another, with ".concat(e.getClass().getName()),
+                "Have that agent skip the package fleetwarm"));
       }
     }
     return null;

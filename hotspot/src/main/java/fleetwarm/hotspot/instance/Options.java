@@ -144,9 +144,12 @@ final class Options {
     if (ancestor != 0 || evidence.excludes(program)) {
       if (seed && ancestor == 0) {
         log.println(
-            "fleetwarm: not seeding: --program names another main class, or other arguments");
+            "fleetwarm: not seeding: --program names another main class, or other arguments. If this is the service, correct it.");
       } else if (seed) {
-        log.println("fleetwarm: not seeding: --seed is inherited from process " + ancestor);
+        log.println(
+            "fleetwarm: not seeding: --seed is inherited from process "
+                + ancestor
+                + ". If this is the service, give it to this JVM alone.");
       }
       seed = false;
       autoSeed = false;
@@ -161,7 +164,8 @@ final class Options {
     try {
       if (seed && !cache.key().mayPublish()) {
         seed = false;
-        log.println("fleetwarm: not seeding: --seed needs the fleet key, and this is a reader's");
+        log.println(
+            "fleetwarm: not seeding: --seed needs the fleet key or a service's, and this is a reader's");
       }
     } catch (IOException noKey) {
       seed = false; // The client says so.

@@ -36,7 +36,10 @@ final class OwnThreads extends ThreadGroup {
   public void uncaughtException(Thread thread, Throwable thrown) {
     try {
       if (!NO_MEMORY.isInstance(thrown) && !NO_MEMORY.isInstance(thrown.getCause())) {
-        log.println("fleetwarm: taking no more shared code: " + thrown);
+        log.println(
+            "fleetwarm: taking no more shared code: "
+                + thrown
+                + ". Restart the instance, and report this as a bug of fleetwarm's.");
       }
     } catch (Throwable again) {
       // The JVM would print it.

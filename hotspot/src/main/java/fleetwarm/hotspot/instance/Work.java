@@ -139,7 +139,8 @@ final class Work implements Monitor.Source {
     SharedCode.dropAll();
     if (seeds && volunteer != null) {
       volunteer.quit();
-      instance.log.println("fleetwarm: this instance seeds no more, and runs on as plain java");
+      instance.log.println(
+          "fleetwarm: this instance seeds no more, since its build is revoked. Restart it once that is lifted.");
     }
     while (!instance.exiting && transport.isRevoked()) {
       transport.reportRevoked();

@@ -6,15 +6,23 @@ import org.jspecify.annotations.Nullable;
 public final class UnsupportedJvm extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  /** What to change, for {@code fleetwarm doctor}. */
+  /** What to change, as a sentence without its full stop. */
   public final String remedy;
+
+  /** The cause under which the nodes count this start. docs/monitoring.md lists them. */
+  public final String kind;
 
   public UnsupportedJvm(String why) {
     this(why, "Use one of the JDKs that docs/jdks.md lists, or a later fleetwarm");
   }
 
   public UnsupportedJvm(String why, String remedy) {
+    this("jdk", why, remedy);
+  }
+
+  public UnsupportedJvm(String kind, String why, String remedy) {
     super(why);
+    this.kind = kind;
     this.remedy = remedy;
   }
 

@@ -115,7 +115,9 @@ final class Reader implements Runnable {
   public void run() {
     if (!VmFlags.isOn("BackgroundCompilation")) {
       // This thread would wait for C2, while C2 waits for it.
-      setup.unable().accept("its threads wait for C2, as under -Xbatch or -Xcomp");
+      setup
+          .unable()
+          .accept("its threads wait for C2, as under -Xbatch or -Xcomp. Leave that option out");
       return;
     }
     try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null, heir);
@@ -130,7 +132,9 @@ final class Reader implements Runnable {
     } catch (RuntimeException | LinkageError e) {
       UnsupportedJvm cause = UnsupportedJvm.behind(e);
       if (cause != null) {
-        setup.unable().accept("this JVM is not supported: " + cause.getMessage());
+        setup
+            .unable()
+            .accept("this JVM is not supported: " + cause.getMessage() + ". " + cause.remedy);
       } else {
         // The reason goes to the cache, and a message may quote a path or a value.
         setup.log().println("fleetwarm: " + e);

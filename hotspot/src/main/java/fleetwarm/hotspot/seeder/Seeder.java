@@ -132,7 +132,7 @@ public final class Seeder implements Role {
       aot.reap();
       if (reader.starved && !gaveUp && !isSeeded) {
         gaveUp = true;
-        setup.unable().accept("the heap was full");
+        setup.unable().accept("the heap was full. Give the seeder a larger one");
       }
       if (thread.isAlive() && !reader.isFinishing()) {
         publish(survey.draw(/* isLast= */ isDrained && !hasLastMap), nowNs);

@@ -82,6 +82,7 @@ public final class VmSettings {
       for (long ability : debuggingAbilities()) {
         if (Raw.u1(ability) != 0) {
           return new UnsupportedJvm(
+              "debugger",
               "a debugger or agent may look into frames, which shared code does not allow",
               "Leave out -agentlib:jdwp, or that agent");
         }
@@ -91,22 +92,27 @@ public final class VmSettings {
           && !VmFlags.isOn("UseG1GC")
           && !Zgc.isAllowed()) {
         return new UnsupportedJvm(
+            "collector",
             "only G1 and the serial and parallel collectors are supported",
             "Give -XX:+UseG1GC in place of your collector");
       }
       if (VmFlags.get("ReservedCodeCacheSize") < LEAST_CODE_CACHE_BYTES) {
         return new UnsupportedJvm(
+            "jvm-options",
             "a code cache of under 16 MB has no room for the agent",
             "Raise -XX:ReservedCodeCacheSize");
       }
       for (String flag : NEEDED) {
         if (VmFlags.exists(flag) && !VmFlags.isOn(flag)) {
           return new UnsupportedJvm(
-              "shared code needs -XX:+".concat(flag), "Leave out -XX:-".concat(flag));
+              "jvm-options",
+              "shared code needs -XX:+".concat(flag),
+              "Leave out -XX:-".concat(flag));
         }
       }
       return optimizingCompiler() == 0 || VmFlags.get("TieredStopAtLevel") < 4
           ? new UnsupportedJvm(
+              "jvm-options",
               "its optimizing compiler, C2, is turned off",
               "Leave out -XX:TieredStopAtLevel, -Xint and their like; on GraalVM give -XX:-UseJVMCICompiler")
           : null;

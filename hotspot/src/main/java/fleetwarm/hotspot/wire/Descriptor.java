@@ -60,10 +60,6 @@ final class Descriptor {
     }
   }
 
-  static boolean isOurs(int number) {
-    return Linux.call(Linux.FCNTL, number, F_GETSIG, 0) == MARK;
-  }
-
   synchronized void enter() throws IOException {
     checkOpen();
     entered = true;

@@ -64,6 +64,12 @@ final class Metrics {
   private final Map<String, Gauge> gauges = new HashMap<>();
   private final long startNs = System.nanoTime();
 
+  final PlainStarts plainStarts =
+      new PlainStarts(
+          counter("plain_starts_total", "Starts that ran as plain java.", "service", "cause"),
+          gauge(
+              "plain_start_timestamp_seconds", "When the last of those was.", "service", "cause"));
+
   private Counter counter(String name, String help, String... labels) {
     Counter.Builder builder = Counter.builder().name(PREFIX + name).help(help);
     return builder.labelNames(labels).withoutExemplars().register(registry);

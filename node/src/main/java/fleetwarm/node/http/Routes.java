@@ -58,6 +58,10 @@ final class Routes {
         case "POST " + Request.PATH ->
             serveClient(new Incoming(shop.sealer(), body), isRelayed, responder);
         case "POST " + PeerFrames.PATH -> servePeer(body, responder);
+        case "POST " + PlainStarts.PATH -> {
+          metrics.plainStarts.count(head.uri());
+          responder.text(OK, "counted\n");
+        }
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET " + Roster.PATH ->
             responder.text(OK, String.join("\n", roster.get().names()) + "\n");

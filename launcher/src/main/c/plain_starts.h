@@ -1,0 +1,15 @@
+// Has a node count a start that runs as plain java. That JVM may be one in which nothing of ours
+// works, and its container may have no room for a second, so a small process of ours does it.
+#pragma once
+
+// The launcher's first word in that process. The agent's PlainStart gives it too.
+#define COUNT_PLAIN "--count-plain"
+
+// Starts that process if a cache is named, and returns at once. "words" are the agent's options.
+void count_plain_start(const char *home, const char *cause, const char *words);
+
+// Likewise, if the agent will find no key that it can read.
+void count_if_keyless(const char *home, const char *words);
+
+// That process's work. It tells the first node that listens, and ends within half a minute.
+void tell_a_node(const char *cause, const char *words);
