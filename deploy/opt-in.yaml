@@ -10,6 +10,8 @@ spec:
             - name: FLEETWARM_CACHE
               value: fleetwarm-0.fleetwarm.fleetwarm.svc:7400,fleetwarm-1.fleetwarm.fleetwarm.svc:7400,fleetwarm-2.fleetwarm.fleetwarm.svc:7400,fleetwarm-3.fleetwarm.fleetwarm.svc:7400,fleetwarm-4.fleetwarm.fleetwarm.svc:7400
             - {name: FLEETWARM_KEY_FILE, value: /etc/fleetwarm-agent/key}
+            # With the chart's relays:
+            # - {name: FLEETWARM_RELAY, value: fleetwarm-relay.fleetwarm.svc:7401}
             - {name: FLEETWARM_OPTIONS, value: --auto-seed}
             - {name: LD_PRELOAD, value: /opt/fleetwarm-agent/lib/libfleetwarm.so}
           volumeMounts:

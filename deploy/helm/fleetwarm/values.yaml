@@ -19,6 +19,18 @@ nodes:
     requests: {cpu: "1", memory: 1Gi}
     limits: {memory: 1536Mi}
 
+relays:
+  # One on each host, which downloads a pack once for all pods there. It is off because it takes memory on every
+  # host. Turn it on when many pods start at once and fill the nodes' links. See journal/relays-and-near-nodes.md.
+  enabled: false
+  # They should reach every host that runs pods which opt in.
+  nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}
+  tolerations: []
+  # A relay keeps packs in a seventh of its limit.
+  resources:
+    requests: {cpu: 100m, memory: 512Mi}
+    limits: {memory: 1Gi}
+
 keys:
   # Each gets the secrets fleetwarm-NAME and fleetwarm-NAME-reader in its namespace:
   #   - {name: shop, namespace: production}

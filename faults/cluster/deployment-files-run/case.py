@@ -1,36 +1,36 @@
 """Builds both images, rolls out a service on five nodes, and runs the unit's node."""
 
+import base64
 import os
 import re
-import socket
 import sys
-import time
-import urllib.request
 from pathlib import Path
 
 import yaml
 from boxes import PATH, SHOP, Image, Network, run
+from kubelet import Kubelet, eventually, get, passes_probes
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
 home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
 deploy, jdk25 = home / "deploy", Path(os.environ["JAVA_HOME"])
-web = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-boxes, images = [], {}
+images = {}
+KEYS = {"fleetwarm-key": "fleet.key", "shop-seeder-key": "seeder.key", "shop-reader-key": "reader.key"}
 
 
-def get(box, port, path):
-    try:
-        return web.open(f"http://{box.address}:{port}{path}", timeout=10).read().decode()
-    except OSError:
-        return None
+class Manifests:
+    """In place of an API server."""
+
+    variables = {}
+
+    def get(self, namespace, what):
+        kind, name = what.split("/")
+        if kind == "secret":
+            return {"data": {KEYS[name]: base64.b64encode((work / KEYS[name]).read_bytes())}}
+        return objects["ConfigMap", name]
 
 
 def wait_for(what, box, condition):
-    deadline = time.monotonic() + 300
-    while not condition():
-        assert box.process.poll() is None and time.monotonic() < deadline, f"{box.name}: not {what}"
-        time.sleep(0.1)
-    print(f"{box.name}: {what}")
+    eventually(f"{box.name}: {what}", condition, step=0.1)
 
 
 def folder(name, owner, mode, files=()):
@@ -62,72 +62,41 @@ def build_images():
     build("shop:v42", deploy / "service.Dockerfile", work, JAR="shop.jar")
 
 
-def volume(pod, spec, mount):
-    user = spec["securityContext"]["fsGroup"]
-    secret = next((v.get("secret") for v in spec["volumes"] if v["name"] == mount["name"]), None)
-    files = []
-    if secret:
-        keys = {"fleetwarm-key": "fleet.key", "shop-seeder-key": "seeder.key", "shop-reader-key": "reader.key"}
-        key = keys[secret["secretName"]]
-        items = secret.get("items", [{"key": key, "path": key}])
-        assert secret["defaultMode"] == 0o440 and all(item["key"] == key for item in items), secret
-        files = [(item["path"], work / key) for item in items]
-    source = folder(f"{pod}-{mount['name']}", user, 0o2775, files)
-    return source, mount["mountPath"], "ro" if mount.get("readOnly") else "rw"
-
-
-def start_pod(workload, pod, host):
-    spec = objects[workload]["spec"]["template"]["spec"]
-    (container,) = spec["containers"]
-    env = {}
-    for source in container.get("envFrom", []):
-        env |= objects["ConfigMap", source["configMapRef"]["name"]]["data"]
-    for variable in container.get("env", []):
-        assert "value" in variable or variable["valueFrom"] == {"fieldRef": {"fieldPath": "metadata.name"}}
-        env[variable["name"]] = variable.get("value", pod)
-    limit = container.get("resources", {}).get("limits", {}).get("memory")
-    if limit:  # In place of a control group.
-        env["JAVA_TOOL_OPTIONS"] = "-XX:MaxRAM=" + limit.removesuffix("i")
-    image = images[container["image"]]
-    arguments = [re.sub(r"\$\((\w+)\)", lambda name: env[name[1]], word) for word in container.get("args", [])]
-    volumes = [volume(pod, spec, mount) for mount in container["volumeMounts"]]
-    box = image.start(host, image.entry + arguments, spec["securityContext"]["runAsUser"], env, volumes)
-    box.container = container
-    box.ports = {port["name"]: port["containerPort"] for port in container.get("ports", [])}
-    boxes.append(box)
-    return box
-
-
-def passes(box, probe):
-    if "httpGet" in probe:
-        return get(box, box.ports[probe["httpGet"]["port"]], probe["httpGet"]["path"]) is not None
-    with socket.socket() as connection:
-        return connection.connect_ex((box.address, box.ports[probe["tcpSocket"]["port"]])) == 0
+def pod_of(workload, name, **more):
+    spec = objects[workload]["spec"]["template"]["spec"] | more
+    spec["volumes"] = spec["volumes"] + [
+        c["metadata"] for c in objects[workload]["spec"].get("volumeClaimTemplates", [])
+    ]
+    assert all(v["secret"]["defaultMode"] == 0o440 for v in spec["volumes"] if "secret" in v), spec["volumes"]
+    pod = {"metadata": {"name": name, "namespace": "default"}, "spec": spec}
+    kubelet.give_address(pod)
+    return pod
 
 
 def wait_for_probes(box):
-    probes = [probe for name, probe in box.container.items() if name.endswith("Probe")]
-    wait_for("ready", box, lambda: all(passes(box, probe) for probe in probes))
+    wait_for("ready", box, lambda: passes_probes(box))
 
 
 def roll_out():
-    cache = objects["StatefulSet", "fleetwarm"]["spec"]
-    hosts = {f"fleetwarm-{i}": f"fleetwarm-{i}.{cache['serviceName']}" for i in range(cache["replicas"])}
-    for host in *hosts.values(), "seeder", "await", "instance":
-        network.add(host)
-    nodes = [start_pod(("StatefulSet", "fleetwarm"), pod, host) for pod, host in hosts.items()]
+    cache = ("StatefulSet", "fleetwarm")
+    spec = objects[cache]["spec"]
+    pods = [pod_of(cache, f"fleetwarm-{i}", subdomain=spec["serviceName"]) for i in range(spec["replicas"])]
+    seeding = pod_of(("Deployment", "shop-seeder"), "seeder")
+    awaiting = pod_of(("Job", "shop-await-run-0"), "await")
+    serving = pod_of(("Deployment", "shop"), "instance")
+    nodes = [kubelet.start(pod) for pod in pods]
     for node in nodes:
         wait_for_probes(node)
 
-    seeder = start_pod(("Deployment", "shop-seeder"), "seeder", "seeder")
+    seeder = kubelet.start(seeding)
     wait_for_probes(seeder)
-    job = start_pod(("Job", "shop-await-run-0"), "await", "await")
+    job = kubelet.start(awaiting)
     while job.process.poll() is None:
         answer = get(seeder, seeder.ports["http"], "/")
     assert job.process.returncode == 0, "the job failed"
     print("await: complete")
 
-    instance = start_pod(("Deployment", "shop"), "instance", "instance")
+    instance = kubelet.start(serving)
     wait_for_probes(instance)
 
     def is_warm():
@@ -179,7 +148,7 @@ def run_unit():
             machine.path("var/lib").mkdir(parents=True)
             machine.path(f"var/lib/{unit['StateDirectory']}").symlink_to(f"private/{unit['StateDirectory']}")
         nodes.append(machine.start(peer.partition(":")[0], command, user, env, volumes))
-    boxes.extend(nodes)
+    kubelet.boxes.extend(nodes)
     for node in nodes:
         wait_for("ready", node, lambda: get(node, example["LISTEN"].partition(":")[2], "/ready"))
     clean = ["0", *unit.get("SuccessExitStatus", "").split()]
@@ -189,9 +158,10 @@ def run_unit():
 
 
 os.umask(0o022)
+run("mount", "-t", "tmpfs", "none", work)
+network = Network()
+kubelet = Kubelet(Manifests(), network, images, work, limits_memory=True)
 try:
-    run("mount", "-t", "tmpfs", "none", work)
-    network = Network()
     network.add("builder")
     documents = [d for name in ("kubernetes.yaml", "service.yaml") for d in yaml.safe_load_all((deploy / name).open())]
     objects = {(document["kind"], document["metadata"]["name"]): document for document in documents}
@@ -203,7 +173,4 @@ try:
     roll_out()
     run_unit()
 except Exception as failure:
-    print(f"failed: {failure!r}")
-    for box in boxes:
-        print(f"== {box.name}\n{box.output()}")
-    sys.exit(1 if isinstance(failure, AssertionError) else 2)
+    sys.exit(kubelet.report(failure))

@@ -5,29 +5,21 @@ import json
 import os
 import re
 import sys
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import yaml
-from boxes import SHOP, Image, Network, run
-from kubernetes import BIN, ControlPlane, Kubelet, eventually
+from boxes import JDK, SHOP, Image, Network, run
+from kubelet import Kubelet, eventually, get, passes_probes
+from kubernetes import BIN, ControlPlane
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
 home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
 deploy, jdk = home / "deploy", Path(os.environ["JAVA_HOME"])
 chart = deploy / "helm/fleetwarm"
-web = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 SERVICES = '--set-json=keys.services=[{"name":"shop","namespace":"production"}]'
+SEEDING = "--seed --requests 200 --counter http://127.0.0.1:8080/actuator/prometheus#http_server_requests_seconds_count"
 OPT_IN = {"fleetwarm/key-secret": "fleetwarm-shop"}
-
-
-def get(box, port, path):
-    assert box.process.poll() is None, f"{box.name} has ended"
-    try:
-        return web.open(f"http://{box.address}:{port}{path}", timeout=10).read().decode()
-    except OSError:
-        return None
 
 
 def build_images():
@@ -174,12 +166,73 @@ def resize():
     assert members() == 5, "the pods were not added"
 
 
+def add_relays():
+    for host in "left", "right":
+        labels = {"kubernetes.io/os": "linux", "kubernetes.io/arch": "amd64"}
+        node = {"apiVersion": "v1", "kind": "Node", "metadata": {"name": host, "labels": labels}}
+        api.must("kubectl create -f -", text=json.dumps(node))
+    # No kubelet says that these hosts are ready.
+    relays = ["--set=relays.enabled=true", '--set-json=relays.tolerations=[{"operator":"Exists"}]']
+    api.must("helm upgrade fleetwarm -n fleetwarm --reuse-values", chart, *relays)
+    pod = api.pods("fleetwarm", "fleetwarm-relay-", count=2)[0]
+    service = api.get("fleetwarm", "service/fleetwarm-relay")["spec"]
+    assert (
+        service["internalTrafficPolicy"] == "Local" and service["selector"].items() <= pod["metadata"]["labels"].items()
+    )
+    network.add(pod["metadata"]["name"], "fleetwarm-relay.fleetwarm.svc")
+    kubelet.limits_memory = True
+    relay = kubelet.start(pod)
+    assert [port["targetPort"] for port in service["ports"]] == list(relay.ports.values())
+    eventually("a relay is ready", lambda: passes_probes(relay))
+    return relay
+
+
+def fetch_aot_cache(relay):
+    """Of a build that is not seeded yet, and whose arguments need the container's variables and folder."""
+
+    def with_aot(secret, **env):
+        arguments = "$(COLLECTOR)  -Xmx128m\n-jar ../shop.jar"
+        annotations = {"fleetwarm/key-secret": secret, "fleetwarm/aot": arguments}
+        pod = template(annotations, COLLECTOR="-XX:+UseParallelGC", **env)
+        pod["spec"]["containers"][0] |= {"command": [f"{JDK}/bin/java", *arguments.split()], "workingDir": "/etc"}
+        return pod
+
+    def serving(pod):
+        box = kubelet.start(create(f"aot-{len(kubelet.boxes)}", pod))
+        return box, eventually(f"{box.name} serves", lambda: get(box, 8080, "/"))
+
+    def has_published():
+        assert all(get(seeder, 8080, "/") == answer for _ in range(200))
+        return "published the AOT cache" in seeder.output()
+
+    # A fetch leaves a relay that is held up, so it may take more than one pod.
+    def has_come_through_the_relay():
+        box, its_answer = serving(with_aot("fleetwarm-shop-reader", FLEETWARM_OPTIONS="--metrics 0.0.0.0:9404"))
+        assert its_answer == answer and "/fleetwarm-aot/fleetwarm.aot" in Path(f"/proc/{box.pid()}/maps").read_text()
+        eventually("it has kept its own options", lambda: get(box, 9404, "/metrics"))
+        box.stop()
+        served = re.search(r"^fleetwarm_relay_served_bytes_total (\S+)", get(relay, 7401, "/metrics") or "", re.M)
+        return served and float(served[1]) > 100_000
+
+    for name in "memory.max", "memory/memory.limit_in_bytes":  # A seeder asks its control group for room.
+        limit = kubelet.images["shop"].path(f"sys/fs/cgroup/{name}")
+        limit.parent.mkdir(parents=True)
+        limit.write_text(f"{2 << 30}\n")
+    probe = with_aot("fleetwarm-shop")
+    eventually("pods get the relay", lambda: "FLEETWARM_RELAY" in str(create("probe", probe, "--dry-run=server")))
+    assert "'--auto-seed --aot /var/cache/fleetwarm-aot'" in str(create("probe", probe, "--dry-run=server"))
+    serving(with_aot("missing", JAVA_HOME="/nowhere"))[0].stop()
+    seeder, answer = serving(with_aot("fleetwarm-shop", FLEETWARM_OPTIONS=SEEDING))
+    eventually("the seeder has published an AOT cache", has_published, step=0)
+    eventually("a pod starts from it, through the relay", has_come_through_the_relay)
+
+
 os.umask(0o022)
 run("mount", "-t", "tmpfs", "none", work)
 network = Network()
 network.add("builder")
 api = ControlPlane(work)
-kubelet = Kubelet(api, network, build_images(), work)
+kubelet = Kubelet(api, network, build_images(), work, limits_memory=False)
 try:
     check_templates()
     install()
@@ -187,8 +240,6 @@ try:
     roll_out()
     expire()
     resize()
+    fetch_aot_cache(add_relays())
 except Exception as failure:
-    print(f"failed: {failure}")
-    for box in kubelet.boxes:
-        print(f"== {box.name}\n{box.output()}")
-    sys.exit(1 if isinstance(failure, AssertionError) else 2)
+    sys.exit(kubelet.report(failure))
