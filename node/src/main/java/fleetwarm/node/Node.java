@@ -14,6 +14,7 @@ import fleetwarm.node.serve.Budgets;
 import fleetwarm.node.serve.ReplicaThread;
 import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Spool;
+import fleetwarm.node.serve.Steps;
 import fleetwarm.node.serve.Storeroom;
 import fleetwarm.node.serve.Workshop;
 import fleetwarm.node.store.Store;
@@ -105,7 +106,14 @@ public final class Node implements AutoCloseable {
     listener =
         new Server(service, shop, replica::roster, descriptors.connections(), this::onBug)
             .listen(settings.listen(), threads.serverLoops);
-    threads.onReplicaEvery(Replica.TICK_MS, () -> tick(replica));
+    threads.onReplicaEvery(
+        Replica.TICK_MS,
+        () -> {
+          tick(replica);
+          store.whenDurable(room.steps.begin(Steps.Step.COMMIT));
+        });
+    threads.every(
+        Service.BEAT_MS, () -> threads.replica.execute(room.steps.begin(Steps.Step.REPLICA)));
     threads.every(Service.BEAT_MS, service::beat);
   }
 

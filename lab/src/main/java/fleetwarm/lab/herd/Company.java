@@ -160,6 +160,7 @@ final class Company extends Scenario {
   private void serve(Stage stage, List<Child> crowds) throws Exception {
     Traffic traffic = new Traffic(stage, builds, this::routinesOf);
     long thirdMs = 1_000L * seededRoutines() / rate / 3;
+    NodeSteps steps = new NodeSteps(stage.addresses.subList(kill, nodeCount));
     double cpuBefore = stage.nodes.cpuSeconds();
     long startNs = System.nanoTime();
     Parallel.run(
@@ -186,6 +187,8 @@ final class Company extends Scenario {
     if (IntStream.range(kill, nodeCount).anyMatch(node -> !stage.nodes.isRunning(node))) {
       throw new LabException("a node has died by itself");
     }
+    steps.print();
+    Delays.printHeading();
     Staff.collect(crowds, traffic, seededRoutines());
   }
 
@@ -198,6 +201,7 @@ final class Company extends Scenario {
   /** Real clients, which check that every entry comes. */
   private void timeUnbuiltPacks(Stage stage) throws InterruptedException, ExecutionException {
     Delays delays = new Delays();
+    double cpuBefore = stage.nodes.cpuSeconds();
     Parallel.run(
         packs,
         worker -> {
@@ -206,6 +210,9 @@ final class Company extends Scenario {
           delays.add(System.currentTimeMillis() - startMs, 1);
         });
     delays.print("unbuilt pack");
+    System.out.printf(
+        "those took %s CPU-seconds of all nodes%n",
+        format(stage.nodes.cpuSeconds() - cpuBefore, 0));
   }
 
   private static void timeCatchUp(Stage stage) throws IOException, InterruptedException {

@@ -42,7 +42,7 @@ final class Crowd implements Callable<Integer> {
             Stage.fingerprint(Followers.NEW_BUILD),
             new SegmentIndex(Stage.fingerprint(Followers.NEW_BUILD)),
             new Delays(),
-            (routine, ms) -> {},
+            (routine, arrival) -> {},
             new CountDownLatch(followers),
             new AtomicLong());
     for (int i = 0; i < followers; i++) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.ObjLongConsumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ final class LightFollower {
       Hash fingerprint,
       SegmentIndex index,
       Delays delays,
-      ObjLongConsumer<Integer> onArrival,
+      BiConsumer<Integer, Arrival> onArrival,
       CountDownLatch booted,
       AtomicLong failures) {}
 
@@ -50,6 +50,9 @@ final class LightFollower {
   private int emptyAnswers;
   private int node;
   private boolean hasBooted;
+  private boolean hasMoved;
+  private long askedAtMs;
+  private long answeredAtMs;
   private byte[] position = Cursor.START.position();
 
   LightFollower(Shared shared, List<Address> nodes, int node) {
@@ -79,7 +82,7 @@ final class LightFollower {
   }
 
   private void poll(HttpCaller caller) {
-    long startMs = System.currentTimeMillis();
+    askedAtMs = System.currentTimeMillis();
     int waitMs = hasBooted ? Heartbeat.waitMsAfter(emptyAnswers) : 0;
     Request request =
         new Request.Follow(shared.fingerprint(), "", new Cursor(chain, position), waitMs);
@@ -98,9 +101,10 @@ final class LightFollower {
                     hasBooted = true;
                     shared.booted().countDown();
                   }
+                  hasMoved = false;
                   position = response.head.position();
                   emptyAnswers = response.head.nonces().isEmpty() ? emptyAnswers + 1 : 0;
-                  long pauseMs = startMs + response.head.pollGapMs() - System.currentTimeMillis();
+                  long pauseMs = askedAtMs + response.head.pollGapMs() - System.currentTimeMillis();
                   var unusedPoll =
                       caller.loop().schedule(() -> poll(caller), pauseMs, TimeUnit.MILLISECONDS);
                 });
@@ -108,6 +112,7 @@ final class LightFollower {
 
   private void retry() {
     shared.failures().incrementAndGet();
+    hasMoved = true;
     node = ThreadLocalRandom.current().nextInt(nodes.size());
     var unused = Caller.LOOPS.schedule(this::connect, RETRY_MS, TimeUnit.MILLISECONDS);
   }
@@ -116,14 +121,12 @@ final class LightFollower {
   private void note(SegmentIndex.Contents contents) {
     long oldestMs = Long.MAX_VALUE;
     int fresh = 0;
+    Arrival now = new Arrival(askedAtMs, answeredAtMs, System.currentTimeMillis(), hasMoved);
     for (int i = 0; i < contents.routines().length; i++) {
       if (contents.publishedAtMs()[i] >= STARTED_MS && !routines.get(contents.routines()[i])) {
         routines.set(contents.routines()[i]);
         oldestMs = Math.min(oldestMs, contents.publishedAtMs()[i]);
-        shared
-            .onArrival()
-            .accept(
-                contents.routines()[i], System.currentTimeMillis() - contents.publishedAtMs()[i]);
+        shared.onArrival().accept(contents.routines()[i], now.after(contents.publishedAtMs()[i]));
         fresh++;
       }
     }
@@ -178,6 +181,7 @@ final class LightFollower {
         note(known != null ? known : shared.index().add(nonce, outgoing.openSegment(nonce, frame)));
       } else if (outgoing.openAnswer(frame) instanceof Answer.Segments announced) {
         head = announced;
+        answeredAtMs = System.currentTimeMillis();
       } else {
         throw new LabException("the node refused");
       }

@@ -3,10 +3,12 @@ package fleetwarm.lab.herd;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.Address;
+import fleetwarm.lab.net.Caller;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Sealer;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -31,6 +33,8 @@ import picocli.CommandLine.Parameters;
 final class Staff implements Callable<Integer> {
   /** The instances of a rollout that have started before its seeding has ended. */
   private static final int FOLLOWERS_OF_A_NEW_BUILD = 2;
+
+  private static final int TICK_MS = 50;
 
   @Parameters(index = "0")
   String addresses = "";
@@ -70,7 +74,7 @@ final class Staff implements Callable<Integer> {
               fingerprint,
               new SegmentIndex(fingerprint),
               i < builds ? ofOld : ofSeeded,
-              (routine, ms) -> arrivals.add(build, routine, ms),
+              (routine, arrival) -> arrivals.add(build, routine, arrival),
               following,
               new AtomicLong());
       for (int n = 0; n < counts[i]; n++) {
@@ -82,15 +86,34 @@ final class Staff implements Callable<Integer> {
       throw new LabException(following.getCount() + " followers could not connect");
     }
     System.out.println("following");
+    Delays lags = watchLoops();
     BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     long probes = Long.parseLong(in.readLine());
     long routines = Long.parseLong(in.readLine());
+    String lag = lags.export();
     report(ofOld, probes * (counts[Traffic.POPULAR] + counts[Traffic.quietOf(builds)]));
     report(ofSeeded, routines * seeded * FOLLOWERS_OF_A_NEW_BUILD);
+    System.out.println(lag);
     System.out.println(arrivals.export());
     // The rest of the scenario has these followers too.
     in.readLine();
     return 0;
+  }
+
+  /** How late this process's own threads are, which would pass for the nodes' delay. */
+  private static Delays watchLoops() {
+    Delays lags = new Delays();
+    for (EventExecutor loop : Caller.LOOPS) {
+      long[] lastMs = {System.currentTimeMillis()};
+      Runnable tick =
+          () -> {
+            long nowMs = System.currentTimeMillis();
+            lags.add(nowMs - lastMs[0] - TICK_MS, 1);
+            lastMs[0] = nowMs;
+          };
+      var unused = loop.scheduleWithFixedDelay(tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    }
+    return lags;
   }
 
   /** Every build has one. Of the others, the nth build has an nth as many as the first. */
@@ -128,11 +151,13 @@ final class Staff implements Callable<Integer> {
       }
       delays.print(title);
     }
-    Arrivals last = new Arrivals();
+    Delays lags = new Delays();
     for (Child crowd : crowds) {
-      last.merge(crowd.readLine());
+      lags.merge(crowd.readLine());
+      traffic.arrivals.merge(crowd.readLine());
     }
-    last.since(traffic.saves).print("saved to last feed");
+    lags.print("the load's own lag");
+    traffic.arrivals.print();
     if (missing != 0) {
       throw new LabException(missing + " deliveries are missing, or came unasked");
     }

@@ -34,7 +34,7 @@ final class Traffic {
   private final Delays freshFetches = new Delays();
   private final Delays oldFetches = new Delays();
   private final Delays downloads = new Delays();
-  final Arrivals saves = new Arrivals();
+  final Arrivals arrivals = new Arrivals();
   private int probes;
 
   Traffic(Stage stage, int builds, IntUnaryOperator routinesOf) {
@@ -94,7 +94,7 @@ final class Traffic {
 
   private void noteSave(int build, int routine, Publication publication, Delays delays) {
     delays.add(publication.elapsedNs() / 1_000_000, 1);
-    saves.add(build, routine, publication.elapsedNs() / 1_000_000);
+    arrivals.saved(build, routine, publication.elapsedNs() / 1_000_000);
   }
 
   private Publication publishProbe(CacheClient client, int probe) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.serve.Fullness;
 import fleetwarm.node.serve.Gauges;
+import fleetwarm.node.serve.Steps;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
@@ -69,6 +70,10 @@ final class Metrics {
           counter("plain_starts_total", "Starts that ran as plain java.", "service", "cause"),
           gauge(
               "plain_start_timestamp_seconds", "When the last of those was.", "service", "cause"));
+
+  Metrics(Steps steps) {
+    registry.register(steps.seconds);
+  }
 
   private Counter counter(String name, String help, String... labels) {
     Counter.Builder builder = Counter.builder().name(PREFIX + name).help(help);

@@ -26,7 +26,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
   /** A herd connects at once; the kernel caps this at {@code net.core.somaxconn}. */
   private static final int BACKLOG = 8_192;
 
-  private final Metrics metrics = new Metrics();
+  private final Metrics metrics;
   private final BodyBudget budget = new BodyBudget();
   private final Admission admission;
   private final Routes routes;
@@ -39,6 +39,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
       Supplier<Roster> roster,
       int maxConnections,
       Consumer<Throwable> onBug) {
+    metrics = new Metrics(shop.room().steps);
     admission = new Admission(maxConnections, metrics.connections, shop.log());
     this.onBug = onBug;
     routes = new Routes(service, shop, metrics, roster);

@@ -11,13 +11,13 @@ import java.util.function.BiConsumer;
  * the peers share the next. Any thread may call it.
  */
 final class Boots {
-  private final ReplicaThread replica;
+  private final Workshop shop;
   private final BiConsumer<View, List<Poll>> onView;
   private List<Poll> waiting = new ArrayList<>();
   private boolean isAsking;
 
-  Boots(ReplicaThread replica, BiConsumer<View, List<Poll>> onView) {
-    this.replica = replica;
+  Boots(Workshop shop, BiConsumer<View, List<Poll>> onView) {
+    this.shop = shop;
     this.onView = onView;
   }
 
@@ -35,15 +35,16 @@ final class Boots {
     }
     List<Poll> boots = waiting;
     waiting = new ArrayList<>();
-    replica.promptView(
-        view -> {
-          ask();
-          serve(view, Laggards.holdBack(boots, view, replica, this::serve));
-        },
-        refusal -> {
-          ask();
-          boots.forEach(boot -> boot.reply().answer(refusal));
-        });
+    shop.replica()
+        .promptView(
+            view -> {
+              ask();
+              serve(view, Laggards.holdBack(boots, view, shop, this::serve));
+            },
+            refusal -> {
+              ask();
+              boots.forEach(boot -> boot.reply().answer(refusal));
+            });
   }
 
   private void serve(View view, List<Poll> boots) {

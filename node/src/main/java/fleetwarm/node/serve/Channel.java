@@ -201,21 +201,24 @@ final class Channel {
     hasWork = true;
     if (!working && latest != null) {
       working = true;
+      Runnable queued = shop.begin(Steps.Step.QUEUE);
       if (shop.nowMs() < bulkyUntilMs) {
         long sinceMs = shop.nowMs();
-        shop.bulk().execute(() -> workInBulk(sinceMs));
+        shop.bulk().execute(() -> workInBulk(sinceMs, queued));
       } else {
-        shop.workers().execute(this::work);
+        shop.workers().execute(() -> work(queued));
       }
     }
   }
 
-  private void workInBulk(long sinceMs) {
+  private void workInBulk(long sinceMs, Runnable queued) {
     shop.room().noteWait(sinceMs, shop.nowMs());
-    work();
+    work(queued);
   }
 
-  private void work() {
+  private void work(Runnable queued) {
+    queued.run();
+    Runnable turn = shop.begin(Steps.Step.TURN);
     View view;
     boolean heartbeat;
     synchronized (this) {
@@ -229,6 +232,7 @@ final class Channel {
       hasWork = false;
     }
     boolean hasMore = view != null && takeTurn(view, heartbeat);
+    turn.run();
     synchronized (this) {
       working = false;
       if (hasWork || hasMore) {

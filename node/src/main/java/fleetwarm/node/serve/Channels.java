@@ -56,7 +56,7 @@ final class Channels {
   Channels(Workshop shop) {
     this.shop = shop;
     tallies = new TallyCache(shop);
-    boots = new Boots(shop.replica(), this::boot);
+    boots = new Boots(shop, this::boot);
   }
 
   Channel of(Hash fingerprint, String asked) {
@@ -111,13 +111,14 @@ final class Channels {
       return;
     }
     long askedAtMs = shop.nowMs();
+    Runnable asking = shop.begin(Steps.Step.MAJORITY);
     shop.replica()
         .promptView(
             view -> {
+              asking.run();
               if (view.isComplete()) {
                 boolean isPrompt = shop.nowMs() - askedAtMs <= PROMPT_MS;
-                List<Poll> served =
-                    Laggards.holdBack(polls, view, shop.replica(), this::deliverLate);
+                List<Poll> served = Laggards.holdBack(polls, view, shop, this::deliverLate);
                 deliver(view, served, heartbeat && isPrompt);
               } else {
                 // Any answer to a poll passes for complete.

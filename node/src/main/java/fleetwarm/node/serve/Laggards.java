@@ -17,7 +17,7 @@ final class Laggards {
    * each with a view that speaks for them, or are refused.
    */
   static List<Poll> holdBack(
-      List<Poll> polls, View view, ReplicaThread replica, BiConsumer<View, List<Poll>> later) {
+      List<Poll> polls, View view, Workshop shop, BiConsumer<View, List<Poll>> later) {
     List<Poll> prompt = new ArrayList<>();
     Map<Hash, List<Poll>> lagging = new LinkedHashMap<>();
     for (Poll poll : polls) {
@@ -26,11 +26,17 @@ final class Laggards {
           .add(poll);
     }
     lagging.forEach(
-        (build, its) ->
-            replica.completeView(
-                build,
-                next -> later.accept(next, its),
-                refusal -> its.forEach(poll -> poll.reply().answer(refusal))));
+        (build, its) -> {
+          Runnable pull = shop.begin(Steps.Step.PULL);
+          shop.replica()
+              .completeView(
+                  build,
+                  next -> {
+                    pull.run();
+                    later.accept(next, its);
+                  },
+                  refusal -> its.forEach(poll -> poll.reply().answer(refusal)));
+        });
     return prompt;
   }
 }

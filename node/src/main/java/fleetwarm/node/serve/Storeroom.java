@@ -9,6 +9,7 @@ public final class Storeroom {
 
   private static final long CONGESTED_MS = 3_000;
 
+  public final Steps steps = new Steps();
   final Quotas quotas;
   final Budgets budgets;
   final Spool spool;

@@ -29,6 +29,11 @@ public record Workshop(
     return shelf.build(build.fingerprint()).id().epoch() > build.epoch();
   }
 
+  /** See {@link Steps#begin}. */
+  Runnable begin(Steps.Step step) {
+    return room.steps.begin(step);
+  }
+
   long nowMs() {
     return clockMs.getAsLong();
   }
