@@ -11,12 +11,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +35,6 @@ final class Backlog {
     /** The last listing that had ended before this page was read. */
     private final @Nullable Round before;
 
-    private final Set<Hash> builds = new LinkedHashSet<>();
     private int left;
 
     private Page(Position end, @Nullable Round round, @Nullable Round before) {
@@ -82,7 +78,7 @@ final class Backlog {
         (build, its) -> {
           stagger(its, random);
           byBuild.computeIfAbsent(build, first -> new ArrayDeque<>()).addAll(its);
-          page.builds.add(build);
+
           page.left += its.size();
         });
     size += page.left;
@@ -130,25 +126,21 @@ final class Backlog {
     return oldest.isEmpty() ? listing : oldest.get(0).page().before;
   }
 
-  /** Of the builds that pass the test, the one that has waited longest. */
-  Optional<Hash> oldest(Predicate<Hash> test) {
-    return pages.stream()
-        .flatMap(page -> page.builds.stream().filter(build -> isWaitingIn(page, build)))
-        .filter(test)
-        .findFirst();
+  /** Those that have waited longest first. */
+  List<Hash> oldestFirst() {
+    return sorted(Comparator.comparingLong(its -> its.getFirst().sequence()));
   }
 
-  private boolean isWaitingIn(Page page, Hash build) {
-    Deque<Wanted> its = byBuild.get(build);
-    return its != null && its.getFirst().page().equals(page);
+  /** Those that lack least first. */
+  List<Hash> shortestFirst() {
+    return sorted(Comparator.comparingInt(Deque::size));
   }
 
-  /** Of the builds that pass the test, the one that lacks least. */
-  Optional<Hash> shortest(Predicate<Hash> test) {
+  private List<Hash> sorted(Comparator<Deque<Wanted>> order) {
     return byBuild.entrySet().stream()
-        .filter(each -> test.test(each.getKey()))
-        .min(Comparator.comparingInt(each -> each.getValue().size()))
-        .map(Map.Entry::getKey);
+        .sorted(Map.Entry.comparingByValue(order))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** A build's first entries that the store lacks. It forgets those before them. */

@@ -12,6 +12,8 @@ import java.util.List;
 
 /** A request or a reply between two nodes. */
 public record PeerMessage(Greeting greeting, Body body) {
+  private static final int SEVERAL = 7;
+
   /** What follows the greeting. */
   public sealed interface Body {
     void write(ByteWriter out);
@@ -63,6 +65,10 @@ public record PeerMessage(Greeting greeting, Body body) {
 
   /** The first so many of the entries or chunks asked for; none if the first one is missing. */
   public record Values(List<byte[]> values) implements Body {
+    long bytes() {
+      return values.stream().mapToLong(value -> value.length).sum();
+    }
+
     @Override
     public void write(ByteWriter out) {
       Lists.write(out.u8(5), values, (value, to) -> to.bytes(value));
@@ -74,6 +80,18 @@ public record PeerMessage(Greeting greeting, Body body) {
     @Override
     public void write(ByteWriter out) {
       Lists.write(out.u8(6), uses, LastUse::write);
+    }
+  }
+
+  /**
+   * Requests for the entries or chunks of several builds, or the replies to the first so many. An
+   * earlier release does not know it, so it goes only to a peer that answers {@link Nothing} with
+   * it.
+   */
+  public record Several(List<Body> bodies) implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      Lists.write(out.u8(SEVERAL), bodies, Body::write);
     }
   }
 
@@ -89,6 +107,12 @@ public record PeerMessage(Greeting greeting, Body body) {
 
   private static Body readBody(ByteReader in) {
     int kind = in.u8();
+    return kind == SEVERAL
+        ? new Several(Lists.read(in, each -> readOne(each.u8(), each)))
+        : readOne(kind, in);
+  }
+
+  private static Body readOne(int kind, ByteReader in) {
     return switch (kind) {
       case 0 -> new Nothing();
       case 1 -> new ReadLog(Position.read(in));

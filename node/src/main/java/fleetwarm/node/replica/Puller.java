@@ -6,7 +6,9 @@ import fleetwarm.node.replica.PeerMessage.Body;
 import fleetwarm.node.replica.PeerMessage.GetChunks;
 import fleetwarm.node.replica.PeerMessage.GetEntries;
 import fleetwarm.node.replica.PeerMessage.LogPage;
+import fleetwarm.node.replica.PeerMessage.Nothing;
 import fleetwarm.node.replica.PeerMessage.ReadLog;
+import fleetwarm.node.replica.PeerMessage.Several;
 import fleetwarm.node.replica.PeerMessage.Values;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Store;
@@ -14,19 +16,21 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Copies one peer's log: the names in a page, then the entries that this node lacks, then the
  * chunks that those lack. It reads on in the log between two batches of entries, so the {@link
- * Backlog} soon shows which builds lack nothing. One method a step; any failure starts again after
- * the last page that was copied whole.
+ * Backlog} soon shows which builds lack nothing. A batch has many builds, since each costs round
+ * trips and a commit. One method a step; any failure starts again after the last page that was
+ * copied whole.
  */
 final class Puller {
   private static final long IDLE_INTERVAL_MS = 200;
@@ -40,6 +44,9 @@ final class Puller {
    */
   private static final long TRANSFER_MS = 1_000;
 
+  /** For so long, other pullers leave a batch's builds alone. This peer may be slow or hung. */
+  private static final long LEFT_ALONE_MS = 500;
+
   final Peer peer;
 
   private final Self self;
@@ -50,7 +57,10 @@ final class Puller {
   private final Line line;
   private final Backlog backlog;
   private int entriesPerCall = MAX_ENTRIES_PER_CALL;
-  private @Nullable Hash copying;
+  private final Set<Hash> copying = new LinkedHashSet<>();
+  private long copyingSinceMs;
+  private long askedRun = Position.START.run();
+  private boolean takesSeveral;
   private boolean favoursTheShortest;
   private boolean busy;
   private long ticket;
@@ -77,9 +87,8 @@ final class Puller {
     }
   }
 
-  /** The build of the entries that are on their way. */
-  @Nullable Hash copying() {
-    return copying;
+  boolean hasJustTaken(Hash build) {
+    return copying.contains(build) && host.nowMs() < copyingSinceMs + LEFT_ALONE_MS;
   }
 
   private boolean isListingDue() {
@@ -113,27 +122,35 @@ final class Puller {
   }
 
   private void startOver() {
-    copying = null;
+    copying.clear();
     backlog.clear();
     readPage();
   }
 
   private void getEntries() {
-    List<Wanted> asked = nextBatch();
     Backlog.Page last = backlog.last();
+    if (last != null && last.end.run() != askedRun && backlog.builds().size() > 1) {
+      askWhetherItTakesSeveral(last.end.run());
+      rounds.onProgress();
+      return;
+    }
+    List<List<Wanted>> asked = nextBatch();
     settle();
     if (!asked.isEmpty()) {
-      BuildId build = asked.get(0).build();
-      copying = build.fingerprint();
+      List<Body> requests = new ArrayList<>();
+      for (List<Wanted> its : asked) {
+        BuildId build = its.get(0).build();
+        copying.add(build.fingerprint());
+        requests.add(new GetEntries(build, its.stream().map(Wanted::name).toList()));
+      }
+      copyingSinceMs = host.nowMs();
       get(
-          new GetEntries(build, asked.stream().map(Wanted::name).toList()),
-          values -> {
-            // What did not fit in the reply stays in the backlog.
-            long end =
-                asked.stream().limit(values.size()).mapToLong(Wanted::sequence).max().orElseThrow();
-            Position origin = new Position(asked.get(0).page().end.run(), end);
-            getChunks(build, values.stream().map(Entry::decode).toList(), origin, 0);
-          });
+          requests,
+          replies ->
+              getChunks(
+                  IntStream.range(0, replies.size())
+                      .mapToObj(i -> new Load(asked.get(i), replies.get(i)))
+                      .toList()));
       rounds.onProgress();
     } else if (last != null && last.round == null) {
       readPage();
@@ -142,22 +159,40 @@ final class Puller {
     }
   }
 
-  /**
-   * Every other batch is of the build that lacks least, so that a few entries pass a flood. It
-   * leaves a build to another puller that is copying it, while there is other work.
-   */
-  private List<Wanted> nextBatch() {
-    favoursTheShortest = !favoursTheShortest;
-    List<Wanted> batch = List.of();
-    while (batch.isEmpty() && !backlog.builds().isEmpty()) {
-      Hash build = choose(rounds::isLeftAlone).or(() -> choose(any -> true)).orElseThrow();
-      batch = backlog.lacking(build, entriesPerCall);
-    }
-    return batch;
+  private void askWhetherItTakesSeveral(long run) {
+    line.call(
+        new Nothing(),
+        (greeting, reply) -> {
+          askedRun = run;
+          takesSeveral = reply instanceof Several;
+          getEntries();
+        });
   }
 
-  private Optional<Hash> choose(Predicate<Hash> test) {
-    return favoursTheShortest ? backlog.shortest(test) : backlog.oldest(test);
+  /**
+   * The entries of as many builds as fit, the fewest first. Every other batch begins with the
+   * builds that lack least, so that a few entries pass a flood. It leaves a build to another puller
+   * that is copying it, while there is other work.
+   */
+  private List<List<Wanted>> nextBatch() {
+    favoursTheShortest = !favoursTheShortest;
+    List<Hash> builds = favoursTheShortest ? backlog.shortestFirst() : backlog.oldestFirst();
+    List<List<Wanted>> batch = batchOf(builds.stream().filter(rounds::isLeftAlone).toList());
+    return batch.isEmpty() ? batchOf(builds) : batch;
+  }
+
+  private List<List<Wanted>> batchOf(List<Hash> builds) {
+    List<List<Wanted>> batch = new ArrayList<>();
+    int room = entriesPerCall;
+    for (int i = 0; i < builds.size() && room > 0; i++) {
+      List<Wanted> its = backlog.lacking(builds.get(i), room);
+      if (!its.isEmpty()) {
+        batch.add(its);
+        room = takesSeveral ? room - its.size() : 0;
+      }
+    }
+    batch.sort(Comparator.comparingInt(List::size));
+    return batch;
   }
 
   /** Moves the cursor past the pages that have been copied whole. */
@@ -171,10 +206,12 @@ final class Puller {
     }
   }
 
-  private void afterBatch(BuildId build) {
-    copying = null;
-    boolean hasMore =
-        !backlog.lacking(build.fingerprint(), 1).isEmpty() || !backlog.builds().isEmpty();
+  private void afterBatch() {
+    for (Hash build : copying) {
+      var unused = backlog.lacking(build, 1);
+    }
+    copying.clear();
+    boolean hasMore = !backlog.builds().isEmpty();
     if (hasMore && isListingDue() && !backlog.isFull()) {
       settle();
       readPage();
@@ -184,48 +221,67 @@ final class Puller {
     }
   }
 
-  private void getChunks(BuildId build, List<Entry> entries, Position origin, long gotBytes) {
-    if (!store.isCurrent(build)) {
-      afterBatch(build);
-      return;
-    }
-    List<Hash> missing = store.missingChunks(build, entries);
-    if (missing.isEmpty()) {
-      if (hasRoom(entries, entries.stream().map(Entry::encoded))) {
-        long bytes = gotBytes + sizeOf(entries.stream().map(Entry::encoded));
-        store.putApart(
-            build,
-            entries,
-            record -> origins.note(new Origin(build, record, peer.member, origin, bytes)));
-        store.whenDurable(() -> afterBatch(build));
-      } else {
-        skim();
+  /** Each build's entries are stored as soon as their chunks are. */
+  private void getChunks(List<Load> loads) {
+    List<Load> waiting = new ArrayList<>();
+    List<Body> requests = new ArrayList<>();
+    int room = CHUNKS_PER_ENTRY * entriesPerCall;
+    for (Load load : loads) {
+      if (!store.isCurrent(load.build)) {
+        continue;
       }
-      return;
+      List<Hash> missing = store.missingChunks(load.build, load.entries);
+      if (!missing.isEmpty()) {
+        waiting.add(load);
+        if (room > 0) {
+          requests.add(
+              new GetChunks(load.build, missing.subList(0, Math.min(missing.size(), room))));
+        }
+        room -= missing.size();
+      } else if (!putEntries(load)) {
+        skim();
+        return;
+      }
     }
-    get(
-        new GetChunks(
-            build, missing.subList(0, Math.min(missing.size(), CHUNKS_PER_ENTRY * entriesPerCall))),
-        values -> {
-          if (!hasRoom(entries, values.stream())) {
-            skim();
-            return;
-          }
-          if (store.isCurrent(build)) {
-            values.forEach(chunk -> store.putChunk(build, Chunk.of(chunk)));
-          }
-          long bytes = gotBytes + sizeOf(values.stream());
-          store.whenRoom(() -> getChunks(build, entries, origin, bytes));
-        });
+    if (waiting.isEmpty()) {
+      store.whenDurable(this::afterBatch);
+    } else {
+      get(requests, replies -> onChunks(waiting, replies));
+    }
+  }
+
+  private void onChunks(List<Load> loads, List<Values> replies) {
+    for (int i = 0; i < replies.size(); i++) {
+      Load load = loads.get(i);
+      Values chunks = replies.get(i);
+      if (!hasRoom(load, chunks.bytes())) {
+        skim();
+        return;
+      }
+      if (store.isCurrent(load.build)) {
+        chunks.values().forEach(chunk -> store.putChunk(load.build, Chunk.of(chunk)));
+      }
+      load.chunkBytes += chunks.bytes();
+    }
+    store.whenRoom(() -> getChunks(loads));
+  }
+
+  /** Returns false if there is no room. */
+  private boolean putEntries(Load load) {
+    if (!hasRoom(load, load.entryBytes)) {
+      return false;
+    }
+    long bytes = load.entryBytes + load.chunkBytes;
+    store.putApart(
+        load.build,
+        load.entries,
+        record -> origins.note(new Origin(load.build, record, peer.member, load.origin, bytes)));
+    return true;
   }
 
   /** Notes are few and tiny, and an operator needs them to make room. */
-  private boolean hasRoom(List<Entry> entries, Stream<byte[]> values) {
-    return entries.stream().allMatch(Note::isTiny) || store.hasRoomFor(sizeOf(values));
-  }
-
-  private static long sizeOf(Stream<byte[]> values) {
-    return values.mapToLong(value -> value.length).sum();
+  private boolean hasRoom(Load load, long bytes) {
+    return load.entries.stream().allMatch(Note::isTiny) || store.hasRoomFor(bytes);
   }
 
   /**
@@ -255,19 +311,21 @@ final class Puller {
   }
 
   /** An empty reply means that the peer retired the build or lost its disk since the page. */
-  private void get(Body request, Consumer<List<byte[]>> then) {
+  private void get(List<Body> requests, Consumer<List<Values>> then) {
     long startMs = host.nowMs();
     int before = entriesPerCall;
     // This stands if the call fails.
     entriesPerCall = Math.max(before / 4, MIN_ENTRIES_PER_CALL);
     line.call(
-        request,
+        requests.size() == 1 ? requests.get(0) : new Several(requests),
         (greeting, reply) -> {
           if (host.nowMs() - startMs < peer.roundTripMs + TRANSFER_MS) {
             entriesPerCall = Math.min(2 * before, MAX_ENTRIES_PER_CALL);
           }
-          if (reply instanceof Values found && !found.values().isEmpty()) {
-            then.accept(found.values());
+          List<Body> replies = reply instanceof Several several ? several.bodies() : List.of(reply);
+          if (replies.stream()
+              .allMatch(each -> each instanceof Values found && !found.values().isEmpty())) {
+            then.accept(replies.stream().limit(requests.size()).map(Values.class::cast).toList());
           } else {
             startOver();
           }
@@ -280,10 +338,28 @@ final class Puller {
 
   private void endRound(long minPauseMs, long maxPauseMs) {
     busy = false;
-    copying = null;
+    copying.clear();
     backlog.clear();
     notBeforeMs = host.nowMs() + minPauseMs;
     dueMs = host.nowMs() + maxPauseMs;
     rounds.onProgress();
+  }
+
+  /** The entries of one build that a batch has brought. What did not fit stays in the backlog. */
+  private static final class Load {
+    final BuildId build;
+    final List<Entry> entries;
+    final Position origin;
+    final long entryBytes;
+    long chunkBytes;
+
+    Load(List<Wanted> asked, Values found) {
+      build = asked.get(0).build();
+      entries = found.values().stream().map(Entry::decode).toList();
+      long end =
+          asked.stream().limit(entries.size()).mapToLong(Wanted::sequence).max().orElseThrow();
+      origin = new Position(asked.get(0).page().end.run(), end);
+      entryBytes = found.bytes();
+    }
   }
 }

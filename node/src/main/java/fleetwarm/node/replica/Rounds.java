@@ -96,9 +96,9 @@ final class Rounds {
         .filter(self::hasSameMembers);
   }
 
-  /** Whether no puller is copying entries of the build. */
+  /** Whether no puller has just begun to copy entries of the build. */
   boolean isLeftAlone(Hash build) {
-    return pullers.values().stream().noneMatch(puller -> build.equals(puller.copying()));
+    return pullers.values().stream().noneMatch(puller -> puller.hasJustTaken(build));
   }
 
   void tick() {

@@ -14,6 +14,9 @@ final class SimNetwork {
   long maxDelayMs = 10;
   long requests;
 
+  /** Whether nodes answer as a release does that does not know {@link PeerMessage.Several}. */
+  boolean answersAsReleased;
+
   private final World world;
   private final List<SimNode> nodes;
 
@@ -94,7 +97,7 @@ final class SimNetwork {
     }
 
     private void answer() {
-      PeerMessage reply = to.replica.answer(Mishearing.of(world.bug, overTheWire(request), to));
+      PeerMessage reply = reply();
       if (reply == null) {
         back(listener::onFailure);
         return;
@@ -102,6 +105,16 @@ final class SimNetwork {
       Runnable hear =
           () -> listener.onReply(Mishearing.ofReply(world.bug, request, overTheWire(reply), from));
       transfer(sizeOf(reply), () -> back(listener::onProgress), () -> back(hear));
+    }
+
+    private PeerMessage reply() {
+      PeerMessage reply = to.replica.answer(Mishearing.of(world.bug, overTheWire(request), to));
+      boolean isUnknown =
+          answersAsReleased && reply != null && reply.body() instanceof PeerMessage.Several;
+      Promises.check(
+          !isUnknown || request.body() instanceof PeerMessage.Nothing,
+          () -> "an earlier release cannot read " + request.body());
+      return isUnknown ? new PeerMessage(reply.greeting(), new PeerMessage.Nothing()) : reply;
     }
 
     private long bytesPerSecond() {
