@@ -105,6 +105,23 @@ class ChangingMembersTest {
   }
 
   @Test
+  void wipedFounder_withThePeersOfAChangeToCome_recoversBeforeIt() throws Exception {
+    try (TestInstance publisher = instance(cluster.key)) {
+      publisher.save("r", 1);
+    }
+    cluster.wipe(1);
+    start(names(0, 1, 2, 3, 4), 1, 3, 4);
+
+    cluster.awaitReady(1);
+    cluster.stop(2);
+    add(3, 4);
+
+    try (CacheAdmin admin = tool(1)) {
+      assertThat(admin.fetch(BUILD, "r0", "").entries()).hasSize(1);
+    }
+  }
+
+  @Test
   void lostMajority_afterAChange_isAcceptedUnderTheNewMembers() throws Exception {
     start(names(0, 1, 3), 3);
     add(3);

@@ -28,6 +28,9 @@ final class Formation {
   }
 
   void advance() {
+    if (takeFewerFounders()) {
+      return;
+    }
     List<Greeting> heard =
         peers.stream()
             .map(peer -> peer.greeting)
@@ -48,6 +51,32 @@ final class Formation {
       pledge(heard.get(PROPOSER).pledge());
     }
     needsOperator = !mayFound && heardAll && clusters.size() < self.members().majority();
+  }
+
+  /**
+   * Its {@code --peers} may name members who are yet to be added. If most of a shorter list say
+   * that they founded a cluster with this node, it goes on as if it had been given that list.
+   */
+  private boolean takeFewerFounders() {
+    if (self.members().generation() > 0
+        || peers.stream().allMatch(peer -> peer.foundersDigest == 0)) {
+      return false;
+    }
+    for (Members fewer : self.members().shorterLists()) {
+      long witnesses =
+          peers.stream()
+              .filter(
+                  peer ->
+                      peer.foundersDigest == fewer.digest()
+                          && fewer.names().contains(peer.seat.name()))
+              .count();
+      if (witnesses >= fewer.majority()) {
+        host.log().accept("the members are still " + String.join(",", fewer.names()));
+        self.change(self.identity().among(fewer.roster()));
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether its store was damaged, and all members have shown that no majority has one left. */

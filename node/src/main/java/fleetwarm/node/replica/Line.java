@@ -34,6 +34,8 @@ final class Line {
   private void receive(PeerMessage reply, BiConsumer<Greeting, PeerMessage.Body> onReply) {
     Greeting greeting = reply.greeting();
     self.adopt(greeting.cluster(), greeting.roster());
+    boolean isFounder = greeting.cluster() != Identity.NONE && greeting.generation() == 0;
+    peer.foundersDigest = isFounder ? greeting.membersDigest() : 0;
     if (isOfAnotherGeneration(greeting) || !self.members().roster().seats().contains(peer.seat)) {
       fail(); // Whichever is behind has now been told.
       return;

@@ -6,7 +6,9 @@ import fleetwarm.node.store.Lists;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Roster.Seat;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,16 @@ public record Members(Roster roster, String selfName, @Nullable Seat seat, long 
   /** How many members have each saved entry. Just after a change, half of an even number do. */
   int fewestCopies() {
     return (count() + 1) / 2;
+  }
+
+  /** Each list of founders that has this node, and only some of the others. */
+  List<Members> shorterLists() {
+    return IntStream.range(1, (1 << count()) - 1)
+        .mapToObj(
+            bits -> BitSet.valueOf(new long[] {bits}).stream().mapToObj(names()::get).toList())
+        .filter(some -> some.contains(selfName))
+        .map(some -> new Members(some, some.indexOf(selfName)))
+        .toList();
   }
 
   String nameAt(int index) {

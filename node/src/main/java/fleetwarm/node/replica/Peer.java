@@ -24,6 +24,9 @@ final class Peer {
   /** Its last word, or null if it did not answer the last call. */
   @Nullable Greeting greeting;
 
+  /** The digest of its members, if its last reply was from a founder of a cluster; else 0. */
+  long foundersDigest;
+
   /** Whether the present call has gone unanswered for longer than its link explains. */
   boolean isLate;
 

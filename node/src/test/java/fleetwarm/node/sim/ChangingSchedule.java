@@ -49,6 +49,7 @@ final class ChangingSchedule {
   private final Writers writers;
   private final Readers readers;
   private List<SimNode> hiddenFromTools = List.of();
+  private final boolean foundersGetAllNames;
   private double strikeRate;
   private long cluster;
   private long toolsEndMs;
@@ -56,6 +57,7 @@ final class ChangingSchedule {
   ChangingSchedule(long seed, Bug bug, Consumer<String> trace) {
     world = new World(seed, bug, trace);
     network = new SimNetwork(world, nodes);
+    foundersGetAllNames = seed % 3 == 2;
     List<String> founders = NAMES.subList(0, world.anyOf(List.of(3, 3, 5)));
     generations = new Generations(nodes, Roster.ofFounders(founders));
     for (int i = 0; i < NAMES.size(); i++) {
@@ -76,6 +78,9 @@ final class ChangingSchedule {
   Totals run() {
     calm();
     cluster = nodes.get(0).replica.member().cluster();
+    if (foundersGetAllNames) {
+      nodes.forEach(node -> node.members = new Members(NAMES, node.index));
+    }
     for (int left = 3; left > 0; left--) {
       switch (world.random.nextInt(4)) {
         case 0 -> leaveSomeBehind();

@@ -44,6 +44,9 @@ final class SimNode {
   /** Told of the process's members, after everything that it does. */
   Consumer<Roster> onRoster = roster -> {};
 
+  /** The {@code --peers} of its next start. */
+  Members members;
+
   /** What its link adds to each message, and how much it carries. */
   long delayMs;
 
@@ -52,7 +55,7 @@ final class SimNode {
   final Set<SimNode> cannotReach = new HashSet<>();
 
   private final World world;
-  private final Members members;
+
   private final SimNetwork network;
   private final Consumer<SimNode> onReady;
   private final List<Runnable> postponed = new ArrayList<>();
