@@ -173,9 +173,11 @@ final class Company extends Scenario {
           } else {
             Thread.sleep(thirdMs);
             notePeak(stage);
+            long killNs = System.nanoTime();
             for (int node = 0; node < kill; node++) {
               stage.nodes.kill(node);
             }
+            System.out.printf("the killed nodes took %s s to end%n", secondsSince(killNs));
             Thread.sleep(thirdMs);
             traffic.herd(herd, stage.addresses.subList(kill, nodeCount));
           }
@@ -187,7 +189,7 @@ final class Company extends Scenario {
     if (IntStream.range(kill, nodeCount).anyMatch(node -> !stage.nodes.isRunning(node))) {
       throw new LabException("a node has died by itself");
     }
-    steps.print();
+    steps.end().print();
     Delays.printHeading();
     Staff.collect(crowds, traffic, seededRoutines());
   }
@@ -201,6 +203,7 @@ final class Company extends Scenario {
   /** Real clients, which check that every entry comes. */
   private void timeUnbuiltPacks(Stage stage) throws InterruptedException, ExecutionException {
     Delays delays = new Delays();
+    NodeSteps steps = new NodeSteps(stage.addresses);
     double cpuBefore = stage.nodes.cpuSeconds();
     Parallel.run(
         packs,
@@ -211,8 +214,8 @@ final class Company extends Scenario {
         });
     delays.print("unbuilt pack");
     System.out.printf(
-        "those took %s CPU-seconds of all nodes%n",
-        format(stage.nodes.cpuSeconds() - cpuBefore, 0));
+        "meanwhile the nodes built %d, and used %s CPU-seconds%n",
+        steps.end().count("pack"), format(stage.nodes.cpuSeconds() - cpuBefore, 0));
   }
 
   private static void timeCatchUp(Stage stage) throws IOException, InterruptedException {

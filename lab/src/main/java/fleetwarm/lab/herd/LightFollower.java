@@ -12,11 +12,12 @@ import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -44,10 +45,14 @@ final class LightFollower {
       AtomicLong failures) {}
 
   private final Shared shared;
+
+  /** In an order of its own, as a real client has them. */
   private final List<Address> nodes;
+
   private final BitSet routines = new BitSet();
   private long chain;
   private int emptyAnswers;
+  private int newsInARow;
   private int node;
   private boolean hasBooted;
   private boolean hasMoved;
@@ -57,8 +62,9 @@ final class LightFollower {
 
   LightFollower(Shared shared, List<Address> nodes, int node) {
     this.shared = shared;
-    this.nodes = nodes;
-    this.node = node;
+    this.nodes = new ArrayList<>(nodes);
+    Collections.shuffle(this.nodes);
+    this.node = this.nodes.indexOf(nodes.get(node));
   }
 
   /** One that wants no pack, but only what is saved from now on. */
@@ -104,7 +110,9 @@ final class LightFollower {
                   hasMoved = false;
                   position = response.head.position();
                   emptyAnswers = response.head.nonces().isEmpty() ? emptyAnswers + 1 : 0;
-                  long pauseMs = askedAtMs + response.head.pollGapMs() - System.currentTimeMillis();
+                  newsInARow = emptyAnswers > 0 ? 0 : newsInARow + 1;
+                  long pauseMs =
+                      askedAtMs + response.head.pollGapMs(newsInARow) - System.currentTimeMillis();
                   var unusedPoll =
                       caller.loop().schedule(() -> poll(caller), pauseMs, TimeUnit.MILLISECONDS);
                 });
@@ -113,7 +121,7 @@ final class LightFollower {
   private void retry() {
     shared.failures().incrementAndGet();
     hasMoved = true;
-    node = ThreadLocalRandom.current().nextInt(nodes.size());
+    node = (node + 1) % nodes.size();
     var unused = Caller.LOOPS.schedule(this::connect, RETRY_MS, TimeUnit.MILLISECONDS);
   }
 

@@ -41,16 +41,24 @@ final class NodeSteps {
     }
   }
 
-  /** Call it once. */
-  void print() {
+  /** Call it once, before the others. */
+  NodeSteps end() {
     read(1);
+    return this;
+  }
+
+  long count(String step) {
+    return steps.getOrDefault(step, Map.of()).getOrDefault("count", 0.0).longValue();
+  }
+
+  void print() {
     System.out.printf(ROW, "in the nodes", "count", "mean (s)", "p99 <=", "max <=");
     steps.forEach(
         (step, samples) -> {
-          double count = samples.getOrDefault("count", 0.0);
+          long count = count(step);
           String mean = "%.3f".formatted(samples.getOrDefault("sum", 0.0) / Math.max(1, count));
           System.out.printf(
-              ROW, step, (long) count, mean, bound(samples, 0.99 * count), bound(samples, count));
+              ROW, step, count, mean, bound(samples, 0.99 * count), bound(samples, (double) count));
         });
   }
 

@@ -23,6 +23,9 @@ final class Channel {
 
   private static final long BULKY_MS = 2_000;
 
+  /** A reader of a growing pack asks for more within this time. */
+  private static final long DESERTED_MS = 250;
+
   /** A poll, and the end of the view that came with it. */
   private record Held(Poll poll, long needed) {}
 
@@ -53,6 +56,7 @@ final class Channel {
   private volatile long bootedAtMs;
   private volatile boolean wanted;
   private volatile boolean urgent;
+  private volatile boolean isWarming;
   private volatile boolean closed;
   private volatile int followers;
   private volatile int publishers;
@@ -86,6 +90,7 @@ final class Channel {
 
   /** Has a pack built at once, without waiting for publishes to pause. */
   void warm() {
+    isWarming = true;
     urgent = true;
     want();
   }
@@ -253,6 +258,9 @@ final class Channel {
       return false;
     }
     press.collect();
+    if (!isWarming && !isAwaited() && shop.nowMs() - DESERTED_MS > awaitedAtMs) {
+      press.makeWay();
+    }
     if (urgent && editions.current() == null) {
       press.start(now, view);
     }

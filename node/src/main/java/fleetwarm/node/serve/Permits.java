@@ -50,6 +50,10 @@ final class Permits {
     next.forEach(Press::wake);
   }
 
+  synchronized boolean areAwaited() {
+    return !refused.isEmpty();
+  }
+
   /** Packs that nobody is waiting for take one core at most. */
   synchronized boolean areSpare() {
     return unwrittenBytes.isEmpty();

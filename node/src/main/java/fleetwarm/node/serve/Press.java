@@ -29,6 +29,7 @@ final class Press {
   private static final long PAUSE_WHILE_SEEDED_MS = 60_000;
 
   private static final long MIN_COST_MS = 10;
+  private static final long HARDLY_BEGUN_BYTES = 6 << 20;
 
   /** What a pack was begun with. */
   private record Basis(long entries, long reports) {}
@@ -146,6 +147,21 @@ final class Press {
       editions.install(running.edition);
     }
     running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+  }
+
+  /**
+   * Gives up a first pack that has hardly begun, if others wait for its permit. A waiting client
+   * asks every node, so several may begin its pack at once, of which it reads one.
+   */
+  void makeWay() {
+    if (running != null
+        && running.edition.equals(editions.current())
+        && running.progress() == Progress.MORE
+        && running.edition.bytes() < HARDLY_BEGUN_BYTES
+        && !running.edition.isDownloaded()
+        && shop.room().permits.areAwaited()) {
+      close();
+    }
   }
 
   /** Any thread may call this. */

@@ -16,6 +16,7 @@ final class Printing {
   private final BuildId build;
   private final View view;
   private final Runnable afterSlice;
+  private final Runnable whenBuilt;
   private volatile Progress progress = Progress.MORE;
 
   // Read these only once the progress is no longer MORE.
@@ -28,6 +29,7 @@ final class Printing {
     this.build = build;
     this.afterSlice = afterSlice;
     edition = new Edition(shop, build, view);
+    whenBuilt = shop.begin(Steps.Step.PACK);
   }
 
   /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
@@ -61,6 +63,9 @@ final class Printing {
               }
               Progress made = edition.advance(/* isPack= */ true, /* isHurried= */ false);
               costMs += shop.nowMs() - startMs;
+              if (made == Progress.DONE) {
+                whenBuilt.run();
+              }
               if (made == Progress.MORE) {
                 resume();
               } else {

@@ -21,7 +21,9 @@ public final class Steps {
     /** The queue of the channels. */
     QUEUE,
     /** A channel's turn, in which it writes its editions. */
-    TURN
+    TURN,
+    /** A whole pack being built. */
+    PACK
   }
 
   public final Histogram seconds =
