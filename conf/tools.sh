@@ -195,6 +195,7 @@ if [ "${1-}" != java ] && is_listed tool "${1-}"; then
   case $("$java" --full-version </dev/null 2>/dev/null) in
   *\ 1[789][.+-]* | *\ 2[01][.+-]*) amends=node-before-jdk22 ;;
   esac
+  [ "$1" != relay ] || amends="$amends relay"
   # With glibc's default of eight arenas a core, a busy node holds over 100 MB that it has freed.
   export MALLOC_ARENA_MAX="${MALLOC_ARENA_MAX:-2}"
   start='exec'

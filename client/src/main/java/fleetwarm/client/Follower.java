@@ -68,6 +68,7 @@ final class Follower implements Runnable {
   private int node;
   private int failures;
   private int emptyAnswers;
+  private int newsInARow;
   private boolean connected;
   private boolean justBooted;
   private boolean hasCaughtUp;
@@ -165,6 +166,8 @@ final class Follower implements Runnable {
     position = answer.position();
     network.meters.partial = answer.isPartial();
     emptyAnswers = answer.nonces().isEmpty() ? emptyAnswers + 1 : 0;
+    // Publishers divide their work by the feed, so theirs stays prompt.
+    newsInARow = emptyAnswers > 0 || desk.outbox.wasUsed() ? 0 : newsInARow + 1;
     reports.oneIn = Math.max(1, answer.reportOneIn());
     connected = true;
     failures = 0;
@@ -181,7 +184,8 @@ final class Follower implements Runnable {
     int crowd = (int) Math.min(1 + (answer.crowd() - 1L) * links.size(), Integer.MAX_VALUE);
     desk.borrowed.crowd(crowd);
     inbox.crowd(crowd);
-    int gapMs = Math.max(answer.pollGapMs(), answer.nonces().isEmpty() ? EMPTY_POLL_MS : 0);
+    int gapMs =
+        Math.max(answer.pollGapMs(newsInARow), answer.nonces().isEmpty() ? EMPTY_POLL_MS : 0);
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
   }
 
@@ -232,7 +236,7 @@ final class Follower implements Runnable {
     try {
       List<Link> order = from.order(links.all());
       // The relay may not know yet that a node has failed this instance.
-      if (lastAnswered != null && order.remove(lastAnswered)) {
+      if (order != null && lastAnswered != null && order.remove(lastAnswered)) {
         order.add(lastAnswered);
       }
       advised = order;
@@ -296,7 +300,8 @@ final class Follower implements Runnable {
       inbox.revoked(false);
     }
     if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
-      pace.expectBusyNodes(answerNs);
+      // Without a herd, a long wait was more likely an outage.
+      pace.expectBusyNodes(answer.crowd() >= HERD ? answerNs : BUSY_ANSWER_NS / 2);
     }
     if (relay != null
         && call.link.query.equals(Relaying.QUERY)
@@ -329,7 +334,7 @@ final class Follower implements Runnable {
       for (int i = 0; i < nonces.size() && !closed; i++) {
         Segment segment;
         try {
-          segment = call.openSegment(nonces.get(i), from.fetch(call.link.address, nonces, i));
+          segment = call.openSegment(nonces.get(i), from.fetch(call.link, nonces, i));
         } catch (IOException | MalformedException | SealException e) {
           if (e instanceof RelayLink.NodeFailed && ++nodesFailedAtTheRelay < links.size()) {
             throw new Download.Outpaced(call.link, (call.link.index + 1) % links.size());
@@ -338,6 +343,9 @@ final class Follower implements Runnable {
           throw new Download.Outpaced(call.link, call.link.index);
         }
         take(segment);
+      }
+      if (from.isPaused()) {
+        leave(from, Frames.timeout());
       }
     } finally {
       from.end();

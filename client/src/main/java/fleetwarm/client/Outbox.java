@@ -104,6 +104,10 @@ final class Outbox {
     return queue.size();
   }
 
+  synchronized boolean wasUsed() {
+    return added > 0;
+  }
+
   boolean isShut() {
     return shutAs != null;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Relaying;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the segments that a node has named from a relay, for as long as that is no loss. It times
  * only the waiting for bytes. It belongs to the follower's thread, but any may close it.
+ *
+ * <p>A herd makes relays pause, and would fill the nodes' links if it left them for that. So there
+ * it takes a {@link Detour}, and returns once the relay answers again.
  */
 final class RelayLink {
   /** The relay works, but the node is dead or slow, and no other has its segments. */
@@ -46,6 +50,12 @@ final class RelayLink {
 
   private static final int SHUN_MS = 60_000;
 
+  /** A relay that has been late gets this much, and as long as the detour took. */
+  private static final long LEAST_ALLOWANCE_NS = 10_000_000;
+
+  /** In a row, with no segment between them. */
+  private static final int MOST_PAUSES = 4;
+
   private final Address address;
   private final Route route;
   private volatile @Nullable Socket socket;
@@ -53,6 +63,11 @@ final class RelayLink {
   private volatile boolean isLookingUp;
   private @Nullable Connection connection;
   private long shunnedUntilNs = System.nanoTime();
+  private volatile @Nullable Detour detour;
+  private boolean wasLateToAdvise;
+  private boolean isPaused;
+  private int pauses;
+  private long detoursLeft;
   private long leftNs;
   private long nsPerByte;
   private long nodeLeftNs;
@@ -79,11 +94,24 @@ final class RelayLink {
 
   /**
    * The same links, in the order in which the relay's other instances ask too. So they share one
-   * pack, even where the nodes' packs differ.
+   * pack, even where the nodes' packs differ. Null if the relay is late, as only a node can tell
+   * whether this is a herd.
    */
-  List<Link> order(List<Link> links) throws IOException {
+  @Nullable List<Link> order(List<Link> links) throws IOException {
+    if (wasLateToAdvise) {
+      return null;
+    }
     leftNs = ALLOWANCE_NS;
     Connection open = connection != null ? connection : connect();
+    try {
+      return order(links, open);
+    } catch (SocketTimeoutException late) {
+      wasLateToAdvise = true;
+      return null;
+    }
+  }
+
+  private List<Link> order(List<Link> links, Connection open) throws IOException {
     open.get(address, Relaying.NODES_PATH, "Accept: text/plain");
     long deadlineNs = System.nanoTime() + leftNs;
     open.readHead(deadlineNs);
@@ -109,14 +137,46 @@ final class RelayLink {
   void begin(boolean mayBeAHerd, long roundTripNs) {
     nodeAllowanceNs =
         (mayBeAHerd ? HERD_ALLOWANCE_NS : NODE_ALLOWANCE_NS) + NODE_ROUND_TRIPS * roundTripNs;
-    leftNs = ALLOWANCE_NS;
+    leftNs = wasLateToAdvise ? LEAST_ALLOWANCE_NS : ALLOWANCE_NS;
+    wasLateToAdvise = false;
+    isPaused = false;
+    // Each costs a round trip, which the node's own answer would not.
+    detoursLeft = mayBeAHerd ? ALLOWANCE_NS / Math.max(1, roundTripNs) : 0;
     nodeLeftNs = nodeAllowanceNs;
     nsPerByte = mayBeAHerd ? SHARED_NS_PER_BYTE : NS_PER_BYTE;
   }
 
   /** Returns the response that holds one of the segments, once its frame is whole. */
-  Frames fetch(Address node, List<byte[]> nonces, int index) throws IOException {
-    Connection open = connection != null ? connection : connect();
+  Frames fetch(Link node, List<byte[]> nonces, int index) throws IOException {
+    if (isPaused && connection != null && connection.socket().hasInput()) {
+      end();
+      isPaused = false;
+    }
+    if (!isPaused) {
+      Connection open = connection != null ? connection : connect();
+      try {
+        Frames frames = fetch(open, node.address, nonces, index);
+        pauses = 0;
+        return frames;
+      } catch (SocketTimeoutException late) {
+        isPaused = true;
+        pauses++;
+        leftNs = LEAST_ALLOWANCE_NS;
+      }
+    }
+    if (pauses > MOST_PAUSES || detoursLeft-- <= 0) {
+      throw Frames.timeout();
+    }
+    long startNs = System.nanoTime();
+    Detour way = detour;
+    detour = way = way != null ? way : new Detour(node);
+    Frames frames = way.fetch(nonces.get(index));
+    leftNs = Math.min(ALLOWANCE_NS, leftNs + System.nanoTime() - startNs);
+    return frames;
+  }
+
+  private Frames fetch(Connection open, Address node, List<byte[]> nonces, int index)
+      throws IOException {
     String headers =
         (Relaying.NODE_HEADER + ": " + node + "\r\n")
             + (Relaying.NEXT_HEADER + ": " + Relaying.next(nonces, index));
@@ -146,6 +206,11 @@ final class RelayLink {
     return frames;
   }
 
+  /** Whether the last segment came past the relay. */
+  boolean isPaused() {
+    return isPaused;
+  }
+
   private Connection connect() throws IOException {
     Socket fresh = Sockets.current().tcp();
     socket = fresh;
@@ -164,6 +229,7 @@ final class RelayLink {
   /** Leaves the relay alone for a while. Returns what happened, in words for the user. */
   String shun(Exception cause) {
     shunnedUntilNs = Clock.after(SHUN_MS);
+    pauses = 0;
     if (!Resolver.isLiteral(address.host())) {
       route.failed(String.valueOf(target));
       target = null;
@@ -175,12 +241,17 @@ final class RelayLink {
   void end() {
     close();
     connection = null;
+    detour = null;
   }
 
   void close() {
     Socket open = socket;
     if (open != null) {
       open.close();
+    }
+    Detour way = detour;
+    if (way != null) {
+      way.close();
     }
   }
 

@@ -122,6 +122,11 @@ public sealed interface Answer
     private static final int POLLS_PER_MS = 3;
     private static final int MAX_GAP_MS = 400;
 
+    /** So many answers in a row with news show a seeding, which goes on for minutes. */
+    private static final int STREAM_ANSWERS = 10;
+
+    private static final int STREAM_MS_PER_FOLLOWER = 25;
+
     public Segments(byte[] position, int reportOneIn, int crowd, List<byte[]> nonces) {
       this(position, reportOneIn, crowd, nonces, false);
     }
@@ -140,8 +145,12 @@ public sealed interface Answer
      * The least time from the start of this poll to the start of the next. A large crowd takes
      * fewer and larger batches, since a node's cost is in the requests and not in the bytes.
      */
-    public int pollGapMs() {
-      return Math.min(crowd / POLLS_PER_MS, MAX_GAP_MS);
+    public int pollGapMs(int newsInARow) {
+      long gapMs =
+          newsInARow < STREAM_ANSWERS
+              ? crowd / POLLS_PER_MS
+              : (long) crowd * STREAM_MS_PER_FOLLOWER;
+      return (int) Math.min(gapMs, MAX_GAP_MS);
     }
 
     static Segments read(ByteReader in) {
