@@ -161,6 +161,7 @@ final class Press {
         && !running.edition.isDownloaded()
         && shop.room().permits.areAwaited()) {
       close();
+      editions.prune();
     }
   }
 
