@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.handover;
 
+import fleetwarm.hotspot.code.CompiledMethods;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
@@ -49,21 +50,14 @@ final class OptimizedCode {
     Native.run(deoptimize, null, null, compileId, 0);
   }
 
-  /** The code's table of classes and methods has the method too. */
   private long listing() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label done = p.label();
     Word code = find(vm);
-    Word at = VmCode.metadataOf(p, code);
-    Word end = p.add(at, VmCode.metadataBytesOf(p, code));
     Word count = p.variable(Word.ZERO);
-    Label next = p.here();
-    p.jumpIf(at, Test.NOT_BELOW, end, done);
-    p.jumpIf(count, Test.EQUAL, Word.of(MOST_METHODS), done);
-    Word listed = p.load(at, 0);
-    p.set(at, p.add(at, Long.BYTES));
-    p.jumpIfZero(p.low(p.call(Libjvm.symbol(Unexported.METHOD_IS_VALID_METHOD), listed), 1), next);
+    Label next = p.label();
+    Word listed = CompiledMethods.each(p, code, next, done);
     Word id = p.call(Libjvm.symbol(Unexported.METHOD_JMETHOD_ID), listed);
     p.store(p.add(p.shift(count, 3), methods), 0, id);
     p.set(count, p.add(count, 1));

@@ -79,6 +79,11 @@ final class Reliances {
    * under the same lock, and so either fails or has its code in place by then.
    */
   static long discarder() {
+    return discarder(hasReliance());
+  }
+
+  /** The same for the code that another function picks. That takes the code and the argument. */
+  static long discarder(long picks) {
     Procedure p = new Procedure();
     Word hierarchy = p.load(Word.of(Libjvm.symbol(Unexported.COMPILE_LOCK)), 0);
     Word count = Word.of(Vm.REDEFINITIONS);
@@ -90,7 +95,7 @@ final class Reliances {
     Word scope = p.add(visitor, VISITOR_SCOPE);
     p.store(visitor, VISITOR_RELIANCE, p.argument(0));
     p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_NEW), scope);
-    visitAllCode(p, visitor, marker());
+    visitAllCode(p, visitor, marker(picks));
     p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED), scope);
     p.give(Word.ZERO);
     return p.finish();
@@ -113,28 +118,40 @@ final class Reliances {
   }
 
   /** It also meets code that takes no more calls, whose frames may still be running. */
-  private static long marker() {
+  private static long marker(long picks) {
     Procedure p = new Procedure();
     Label done = p.label();
     Word visitor = p.argument(0);
     Word code = p.argument(1);
-    p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(NAME), done);
     jumpIfUnloading(p, code, done);
-    Label found = p.label();
-    p.jumpIf(p.load(visitor, VISITOR_RELIANCE), Test.EQUAL, Word.of(ANY), found);
-    Word at = Assembly.reliancesOf(p, code);
-    Label next = p.here();
-    Word reliance = p.load(at, 0);
-    p.jumpIfZero(reliance, done);
-    p.set(at, p.add(at, Long.BYTES));
-    p.jumpIf(reliance, Test.UNEQUAL, p.load(visitor, VISITOR_RELIANCE), next);
-    p.mark(found);
+    p.jumpIfZero(p.call(picks, code, p.load(visitor, VISITOR_RELIANCE)), done);
     p.call(
         Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_MARK),
         p.add(visitor, VISITOR_SCOPE),
         code,
         Word.ZERO);
     p.mark(done);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  private static long hasReliance() {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    Label yes = p.label();
+    Word code = p.argument(0);
+    Word wanted = p.argument(1);
+    p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(NAME), no);
+    p.jumpIf(wanted, Test.EQUAL, Word.of(ANY), yes);
+    Word at = Assembly.reliancesOf(p, code);
+    Label next = p.here();
+    Word reliance = p.load(at, 0);
+    p.jumpIfZero(reliance, no);
+    p.set(at, p.add(at, Long.BYTES));
+    p.jumpIf(reliance, Test.UNEQUAL, wanted, next);
+    p.mark(yes);
+    p.give(Word.ONE);
+    p.mark(no);
     p.give(Word.ZERO);
     return p.finish();
   }

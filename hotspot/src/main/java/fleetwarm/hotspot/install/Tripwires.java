@@ -83,6 +83,7 @@ public final class Tripwires {
   private void watchStatics() {
     watchUnsafe();
     UnsafeNatives.watch(locate);
+    CompiledStores.watch(detours);
     watchNativeCode();
     watchSetters();
   }

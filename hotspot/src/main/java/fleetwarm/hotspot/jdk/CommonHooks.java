@@ -18,6 +18,13 @@ public class CommonHooks {
       Unexported.INSTANCE_KLASS_FIELD + " Unsafe_StaticFieldOffset0";
   public static final String ID_OF_STATIC =
       "_ZN13InstanceKlass10jni_id_forEi" + " jni_GetStaticFieldID" + " jni_FromReflectedField";
+  public static final String INTRINSIC_OF_C1 =
+      "_ZN12GraphBuilder21try_inline_intrinsicsEP8ciMethodb"
+          + " _ZN12GraphBuilder10try_inlineE"
+          + " <_ZN12GraphBuilder24try_method_handle_inlineE"
+          + " <_ZN12GraphBuilder6invokeE";
+  public static final String INTRINSIC_OF_C2 =
+      "_ZN14LibraryCallKit13try_to_inlineEi" + " _ZN16LibraryIntrinsic8generateE";
   public static final String FAILED_RESOLUTION =
       "_ZN12ConstantPool24save_and_throw_exceptionERK18constantPoolHandlei11constantTagP10JavaThread"
           + " _ZN12ConstantPool13klass_at_impl"
@@ -66,7 +73,7 @@ public class CommonHooks {
           + " _ZN14LibraryCallKit22inline_unsafe_newArrayE"
           + " <_ZN14LibraryCallKit13try_to_inlineE";
   public static final String TRAPS_OF_COPY_OF =
-      "_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE"
+      CommonSymbols.COMPILE_TOO_MANY_TRAPS
           + " _ZN14LibraryCallKit19inline_array_copyOfE"
           + " <_ZN14LibraryCallKit13try_to_inlineE";
   public static final String CONSTANT_LONG = "_ZN8TypeLong4makeEl" + " _ZNK8LoadNode5ValueE";

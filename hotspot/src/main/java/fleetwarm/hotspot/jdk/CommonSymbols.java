@@ -20,7 +20,9 @@ public class CommonSymbols {
   public static final String BYTECODES_JAVA_CODE = "_ZN9Bytecodes10_java_codeE";
   public static final String BYTECODES_LENGTHS = "_ZN9Bytecodes8_lengthsE";
   public static final String C2_COMPILER_VTABLE = "_ZTV10C2Compiler";
+  public static final String CI_ENV_CLASS_KLASS = "_ZN5ciEnv12_Class_klassE";
   public static final String CI_ENV_COMPILE_ID = "_ZN5ciEnv10compile_idEv";
+  public static final String CI_ENV_OBJECT_KLASS = "_ZN5ciEnv13_Object_klassE";
   public static final String CI_INSTANCE_FIELD_VALUE_BY_OFFSET =
       "_ZN10ciInstance21field_value_by_offsetEi";
   public static final String CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET =
@@ -73,6 +75,8 @@ public class CommonSymbols {
   public static final String COMPILE_LOCK = "Compile_lock";
   public static final String COMPILE_QUEUE_REMOVE_AND_MARK_STALE =
       "_ZN12CompileQueue21remove_and_mark_staleEP11CompileTask";
+  public static final String COMPILE_TOO_MANY_TRAPS =
+      "_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE";
   public static final String CONSTANT_POOL_HANDLE_END = "_ZN18constantPoolHandleD1Ev";
   public static final String CONSTANT_POOL_HANDLE_NEW = "_ZN18constantPoolHandleC1ERKS_";
   public static final String CONSTANT_POOL_KLASS_NAME_AT = "_ZNK12ConstantPool13klass_name_atEi";
@@ -112,6 +116,10 @@ public class CommonSymbols {
       "_ZN12G1OldGenPool16get_memory_usageEv";
   public static final String GC_CAUSE_TO_STRING = "_ZN7GCCause9to_stringENS_5CauseE";
   public static final String GC_CONFIG_ARGUMENTS = "_ZN8GCConfig10_argumentsE";
+  public static final String GRAPH_KIT_GEN_INSTANCEOF = "_ZN8GraphKit14gen_instanceofEP4NodeS1_b";
+  public static final String GRAPH_KIT_NULL_CHECK_COMMON =
+      "_ZN8GraphKit17null_check_commonEP4Node9BasicTypebPS1_b";
+  public static final String GRAPH_KIT_STOPPED = "_ZN8GraphKit7stoppedEv";
   public static final String HANDLE_MARK_END = "_ZN10HandleMarkD1Ev";
   public static final String HANDLE_MARK_INITIALIZE = "_ZN10HandleMark10initializeEP6Thread";
   public static final String HANDSHAKE_CLOSURE_IS_ASYNC_EXCEPTION =
@@ -222,6 +230,7 @@ public class CommonSymbols {
       "_ZN15PhaseStringOpts11copy_stringER8GraphKitP4NodeS3_S3_S3_";
   public static final String PHASE_STRING_OPTS_REPLACE_STRING_CONCAT =
       "_ZN15PhaseStringOpts21replace_string_concatEP12StringConcat";
+  public static final String PHASE_VALUES_MAKECON = "_ZN11PhaseValues7makeconEPK4Type";
   public static final String POSIX_SIGNALS_HOTSPOT_SIGMASK =
       "_ZN12PosixSignals15hotspot_sigmaskEP6Thread";
   public static final String PS_GENERATION_POOL_GET_MEMORY_USAGE =
@@ -273,14 +282,18 @@ public class CommonSymbols {
   public static final String THREADS_LOCK = "Threads_lock";
   public static final String THREAD_LOCAL_STORAGE_THREAD = "_ZN18ThreadLocalStorage6threadEv";
   public static final String THREAD_THREAD_GROUP = "_ZN16java_lang_Thread11threadGroupEP7oopDesc";
+  public static final String TYPE_ARY_PTR_VTABLE = "_ZTV10TypeAryPtr";
   public static final String TYPE_INST_PTR_JAVA_MIRROR_TYPE =
       "_ZNK11TypeInstPtr16java_mirror_typeEv";
   public static final String TYPE_INST_PTR_VTABLE = "_ZTV11TypeInstPtr";
+  public static final String TYPE_KLASS_PTR_MAKE =
+      "_ZN12TypeKlassPtr4makeEP7ciKlassN4Type17InterfaceHandlingE";
   public static final String TYPE_LONG_LONG = "_ZN8TypeLong4LONGE";
   public static final String TYPE_MAKE_CONSTANT_FROM_FIELD =
       "_ZN4Type24make_constant_from_fieldEP7ciFieldP10ciInstance9BasicTypeb";
   public static final String TYPE_NARROW_OOP_VTABLE = "_ZTV13TypeNarrowOop";
   public static final String TYPE_NODE_BOTTOM_TYPE = "_ZNK8TypeNode11bottom_typeEv";
+  public static final String TYPE_PTR_NULL_PTR = "_ZN7TypePtr8NULL_PTRE";
   public static final String UNIVERSE_COLLECTED_HEAP = "_ZN8Universe14_collectedHeapE";
   public static final String UNSAFE_GET_INT = "Unsafe_GetInt";
   public static final String UNSAFE_GET_REFERENCE = "Unsafe_GetReference";

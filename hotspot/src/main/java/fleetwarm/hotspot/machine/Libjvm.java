@@ -43,6 +43,11 @@ public final class Libjvm {
     return Symbols.find(name).address();
   }
 
+  /** What an object of a C++ class starts with. It takes the name of its table of functions. */
+  public static long kind(String table) {
+    return symbol(table) + 2 * Long.BYTES;
+  }
+
   public static boolean contains(long address) {
     return address >= BASE && address < END;
   }

@@ -10,6 +10,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Kits;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.lang.reflect.Modifier;
 
@@ -100,10 +101,10 @@ final class Corrections {
     long original = Detours.callee(Hook.UNSAFE_ALLOCATION);
     Procedure p = new Procedure();
     Label call = p.label();
-    Word node = argumentOf(p, p.argument(0), 1);
-    jumpUnlessKind(p, node, RecordReader.kind(Unexported.CON_P_NODE_VTABLE), call);
+    Word node = Kits.argumentOf(p, p.argument(0), 1);
+    jumpUnlessKind(p, node, Libjvm.kind(Unexported.CON_P_NODE_VTABLE), call);
     Word type = p.call(Libjvm.symbol(Unexported.TYPE_NODE_BOTTOM_TYPE), node);
-    jumpUnlessKind(p, type, RecordReader.kind(Unexported.TYPE_INST_PTR_VTABLE), call);
+    jumpUnlessKind(p, type, Libjvm.kind(Unexported.TYPE_INST_PTR_VTABLE), call);
     Word view = p.call(Libjvm.symbol(Unexported.TYPE_INST_PTR_JAVA_MIRROR_TYPE), type);
     p.jumpIfZero(view, call);
     jumpUnlessKind(p, view, RecordReader.CLASS_KIND, call);
@@ -143,18 +144,6 @@ final class Corrections {
     Word asked = p.call(original, p.argument(0), p.argument(1), p.argument(2), p.argument(3));
     p.give(p.or(asked, p.call(original, p.argument(0), p.argument(1), p.argument(2), checks)));
     detours.redirect(Hook.TRAPS_OF_COPY_OF, p.finish());
-  }
-
-  /** The node of an argument of the call that C2 is about to replace. The receiver is the first. */
-  private static Word argumentOf(Procedure p, Word kit, int index) {
-    Word map = p.load(kit, Unpublished.KIT_MAP);
-    Word state = p.load(map, Unpublished.MAP_STATE);
-    Word first =
-        p.add(
-            p.load(state, Unpublished.STATE_STACK_START, 4),
-            p.load(state, Unpublished.STATE_STACK_DEPTH, 4));
-    Word inputs = p.load(map, Unpublished.NODE_INPUTS);
-    return p.load(p.add(inputs, p.shift(first, 3)), (long) Long.BYTES * index);
   }
 
   private static void jumpUnlessKind(Procedure p, Word object, long kind, Label target) {

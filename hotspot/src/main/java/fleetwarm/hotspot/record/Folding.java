@@ -5,12 +5,11 @@ import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
-import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Prefixes;
 import java.lang.reflect.Modifier;
 
 /**
@@ -59,28 +58,15 @@ final class Folding {
     Word name = p.load(holder, VmTables.offset("Klass::_name"));
     Word descriptor =
         p.load(p.load(field, Unpublished.CI_FIELD_DESCRIPTOR), Unpublished.CI_SUBJECT);
-    jumpIfStarts(p, name, INTERNAL_PACKAGES, done);
-    jumpIfStarts(p, descriptor, HANDLES, done);
+    Prefixes.jumpIfStarts(p, name, done, INTERNAL_PACKAGES);
+    Prefixes.jumpIfStarts(p, descriptor, done, HANDLES);
     p.store(field, Unpublished.CI_FIELD_IS_STABLE, Word.ZERO, 1);
-    jumpIfStarts(p, descriptor, PRIVATE_KINDS, hide);
+    Prefixes.jumpIfStarts(p, descriptor, hide, PRIVATE_KINDS);
     p.jumpUnlessZero(p.and(p.load(field, Unpublished.CI_FIELD_ACCESS, 2), Modifier.FINAL), done);
     p.mark(hide);
     p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ZERO, 1);
     p.mark(done);
     p.give(Word.ZERO);
     new Detours().redirect(Hook.FIELD_VIEW, p.finish());
-  }
-
-  private static void jumpIfStarts(Procedure p, Word symbol, String[] prefixes, Label target) {
-    Word length = p.load(symbol, VmTables.offset("Symbol::_length"), 2);
-    Word text = p.add(symbol, VmTables.offset("Symbol::_body"));
-    for (String prefix : prefixes) {
-      Label next = p.label();
-      Word size = Word.of(prefix.length());
-      p.jumpIf(length, Procedure.Test.BELOW, size, next);
-      Word order = p.call(Native.function("memcmp"), text, Word.of(Raw.allocate(prefix)), size);
-      p.jumpIfZero(p.low(order, 4), target);
-      p.mark(next);
-    }
   }
 }

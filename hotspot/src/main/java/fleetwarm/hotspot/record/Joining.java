@@ -129,15 +129,12 @@ final class Joining {
     jumpUnlessString(p, mode, next);
     Word node = operandAt(p, chain, index);
     p.jumpIf(
-        p.load(node, 0),
-        Test.UNEQUAL,
-        Word.of(RecordReader.kind(Unexported.CON_P_NODE_VTABLE)),
-        next);
+        p.load(node, 0), Test.UNEQUAL, Word.of(Libjvm.kind(Unexported.CON_P_NODE_VTABLE)), next);
     Word type = p.call(Libjvm.symbol(Unexported.TYPE_NODE_BOTTOM_TYPE), node);
     p.jumpIf(
         p.load(type, 0),
         Test.UNEQUAL,
-        Word.of(RecordReader.kind(Unexported.TYPE_INST_PTR_VTABLE)),
+        Word.of(Libjvm.kind(Unexported.TYPE_INST_PTR_VTABLE)),
         leave);
     Word view = p.load(type, Unpublished.TYPE_CONSTANT);
     p.jumpIfZero(p.call(inVm(length()), view), next);
@@ -202,15 +199,12 @@ final class Joining {
     p.jumpIf(
         p.load(type, 0),
         Test.UNEQUAL,
-        Word.of(RecordReader.kind(Unexported.TYPE_NARROW_OOP_VTABLE)),
+        Word.of(Libjvm.kind(Unexported.TYPE_NARROW_OOP_VTABLE)),
         wide);
     p.set(type, p.load(type, Unpublished.NARROW_TYPE_POINTER));
     p.mark(wide);
     p.jumpIf(
-        p.load(type, 0),
-        Test.UNEQUAL,
-        Word.of(RecordReader.kind(Unexported.TYPE_INST_PTR_VTABLE)),
-        done);
+        p.load(type, 0), Test.UNEQUAL, Word.of(Libjvm.kind(Unexported.TYPE_INST_PTR_VTABLE)), done);
     long read = Libjvm.symbol(Unexported.CI_INSTANCE_FIELD_VALUE_BY_OFFSET);
     p.call(read, p.load(type, Unpublished.TYPE_CONSTANT), offsetOf(Compilation.MARK_OF_A_PIECE));
     p.mark(done);

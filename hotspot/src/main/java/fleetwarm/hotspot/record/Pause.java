@@ -76,7 +76,7 @@ final class Pause {
     p.jumpIf(
         p.load(thread, 0),
         Test.UNEQUAL,
-        Word.of(RecordReader.kind(Unexported.COMPILER_THREAD_VTABLE)),
+        Word.of(Libjvm.kind(Unexported.COMPILER_THREAD_VTABLE)),
         next);
     Word queue = p.load(thread, Unpublished.COMPILER_THREAD_QUEUE);
     p.jumpIf(queue, Test.UNEQUAL, p.load(Word.of(Steering.QUEUE), 0), next);

@@ -27,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * while its thread waits. That thread keeps all that they mention alive.
  */
 final class RecordReader {
-  static final long CLASS_KIND = kind(Unexported.CI_INSTANCE_KLASS_VTABLE);
-  private static final long METHOD_KIND = kind(Unexported.CI_METHOD_VTABLE);
+  static final long CLASS_KIND = Libjvm.kind(Unexported.CI_INSTANCE_KLASS_VTABLE);
+  private static final long METHOD_KIND = Libjvm.kind(Unexported.CI_METHOD_VTABLE);
   private static final long[] ARRAY_KINDS = {
-    kind(Unexported.CI_OBJ_ARRAY_KLASS_VTABLE), kind(Unexported.CI_TYPE_ARRAY_KLASS_VTABLE)
+    Libjvm.kind(Unexported.CI_OBJ_ARRAY_KLASS_VTABLE),
+    Libjvm.kind(Unexported.CI_TYPE_ARRAY_KLASS_VTABLE)
   };
   private static final long ELEMENTS = VmTables.offset("GrowableArray<int>::_data");
   private static final int BEING_INITIALIZED =
@@ -196,10 +197,5 @@ final class RecordReader {
       constants.add(known);
     }
     return known;
-  }
-
-  /** What an object of a C++ class starts with. */
-  static long kind(String table) {
-    return Libjvm.symbol(table) + 2 * Long.BYTES;
   }
 }

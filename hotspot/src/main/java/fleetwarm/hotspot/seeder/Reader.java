@@ -121,11 +121,10 @@ final class Reader implements Runnable {
       return;
     }
     try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null, heir);
-        Tap tap = new Tap()) {
+        Tap tap = openTap()) {
       opened = tap;
       Receivers.install();
       Descriptors.loadNothing();
-      Tripwires.layForStatics();
       read(tap, profiling);
     } catch (OutOfMemoryError e) {
       starved = true;
@@ -143,6 +142,12 @@ final class Reader implements Runnable {
     } finally {
       hasMoreToCome = false;
     }
+  }
+
+  /** No code may be shared that was compiled before the tripwires. */
+  private static Tap openTap() {
+    Tripwires.layForStatics();
+    return new Tap();
   }
 
   private void read(Tap tap, Profiling profiling) {

@@ -184,6 +184,17 @@ public final class Description {
     public static final int PARSE_BCI = 0x38;
     public static final int PARSE_METHOD = 0x108;
     public static final int KIT_MAP = 0x28;
+    public static final int KIT_VALUES = 0x20;
+    public static final int KIT_INTRINSIC = 0x58;
+    public static final int INTRINSIC_METHOD = 0x8;
+    public static final int STATE_CALLER = 0x0;
+    public static final int STATE_BCI = 0x24;
+    public static final int STATE_METHOD = 0x30;
+    public static final int VIRTUAL_BOTTOM_TYPE = 0x28;
+    public static final int TYPE_CLASS = 0x38;
+    public static final int C1_PARSED_SCOPE = 0x10;
+    public static final int C1_SCOPE_CALLER = 0x8;
+    public static final int C1_SCOPE_METHOD = 0x18;
     public static final int MAP_STATE = 0x38;
     public static final int STATE_STACK_START = 0x10;
     public static final int STATE_STACK_DEPTH = 0x20;

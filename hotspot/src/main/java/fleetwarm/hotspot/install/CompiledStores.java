@@ -1,0 +1,230 @@
+package fleetwarm.hotspot.install;
+
+import static fleetwarm.hotspot.vm.Prefixes.jumpIfStarts;
+
+import fleetwarm.hotspot.code.CompiledMethods;
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Kits;
+import fleetwarm.hotspot.vm.VmProcedure;
+import fleetwarm.hotspot.vm.VmSymbol;
+
+/**
+ * The {@link Tripwires} in both compilers, which would make one instruction of a store through
+ * {@code Unsafe}. These hooks lead each store that may hit a static to the native method, where
+ * {@link UnsafeNatives} sees it. The JDK's own stores stay as they are, since it guesses no offset.
+ */
+final class CompiledStores {
+  private static final long BODY = VmTables.offset("Method::_constMethod");
+  private static final long NAME = VmTables.offset("ConstMethod::_name_index");
+  private static final long DESCRIPTOR = VmTables.offset("ConstMethod::_signature_index");
+  private static final int POOL_ENTRIES = VmTables.sizeOf("ConstantPool");
+
+  /** How the descriptor of each access to an object starts. That of a load has no more. */
+  private static final String OBJECT_AND_OFFSET = "(Ljava/lang/Object;J";
+
+  // What a method on the way to a store does about its offset.
+  private static final Word KNOWS = Word.ZERO;
+  private static final Word MAY_GUESS = Word.ONE;
+  private static final Word PASSES_ON = Word.of(2);
+
+  private final Word unsafe = Word.of(VmSymbol.intern("jdk/internal/misc/Unsafe"));
+  private final long isStore = isStore();
+  private final long partOf = partOf();
+
+  private CompiledStores() {}
+
+  static void watch(Detours detours) {
+    CompiledStores stores = new CompiledStores();
+    detours.redirect(Hook.INTRINSIC_OF_C1, stores.calling());
+    detours.redirect(Hook.INTRINSIC_OF_C2, stores.guarding());
+    // That also fails the compiles that are under way.
+    VmProcedure discard = new VmProcedure();
+    discard.code.call(Reliances.discarder(stores.mayStoreUnseen()), Word.ZERO);
+    Native.run(discard.finish(), null, null, 0, 0);
+  }
+
+  /** C1 calls the native method. */
+  private long calling() {
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    p.jumpIfZero(p.call(isStore, p.load(p.argument(1), Unpublished.CI_SUBJECT)), usual);
+    Word scope = p.load(p.load(p.argument(0), 0), Unpublished.C1_PARSED_SCOPE);
+    jumpIfKnown(p, scope, Unpublished.C1_SCOPE_METHOD, Unpublished.C1_SCOPE_CALLER, usual);
+    p.give(Word.ZERO);
+    p.mark(usual);
+    p.passTo(Detours.callee(Hook.INTRINSIC_OF_C1));
+    return p.finish();
+  }
+
+  /**
+   * C2 tests whether the object is a class, and then leaves the store to the interpreter. Where
+   * that has happened before, it calls the native method.
+   */
+  private long guarding() {
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Label call = p.label();
+    Word kit = p.argument(0);
+    Word callee = p.load(p.load(kit, Unpublished.KIT_INTRINSIC), Unpublished.INTRINSIC_METHOD);
+    p.jumpIfZero(p.call(isStore, p.load(callee, Unpublished.CI_SUBJECT)), usual);
+    Word state = Kits.stateOf(p, kit);
+    jumpIfKnown(p, p.variable(state), Unpublished.STATE_METHOD, Unpublished.STATE_CALLER, usual);
+    Word object = Kits.argumentOf(p, kit, 1);
+    jumpIfNoClass(p, object, usual);
+    Word hasTrapped =
+        p.call(
+            Libjvm.symbol(Unexported.COMPILE_TOO_MANY_TRAPS),
+            p.load(kit, Unpublished.PARSE_COMPILE),
+            p.load(state, Unpublished.STATE_METHOD),
+            p.load(state, Unpublished.STATE_BCI, 4),
+            Word.of(VmTables.constant("Deoptimization::Reason_null_assert")));
+    p.jumpUnlessZero(p.low(hasTrapped, 1), call);
+    trapIfClass(p, kit, object);
+    p.jumpIfZero(p.low(p.call(Libjvm.symbol(Unexported.GRAPH_KIT_STOPPED), kit), 1), usual);
+    p.give(Word.ONE);
+    p.mark(call);
+    p.give(Word.ZERO);
+    p.mark(usual);
+    p.passTo(Detours.callee(Hook.INTRINSIC_OF_C2));
+    return p.finish();
+  }
+
+  private static void trapIfClass(Procedure p, Word kit, Word object) {
+    Word view = valueOf(p, Unexported.CI_ENV_CLASS_KLASS);
+    Word type = p.call(Libjvm.symbol(Unexported.TYPE_KLASS_PTR_MAKE), view, Word.ZERO);
+    Word values = p.load(kit, Unpublished.KIT_VALUES);
+    Word klass = p.call(Libjvm.symbol(Unexported.PHASE_VALUES_MAKECON), values, type);
+    Word isClass =
+        p.call(Libjvm.symbol(Unexported.GRAPH_KIT_GEN_INSTANCEOF), kit, object, klass, Word.ZERO);
+    Word kind = Word.of(VmTables.constant("T_INT"));
+    long requireZero = Libjvm.symbol(Unexported.GRAPH_KIT_NULL_CHECK_COMMON);
+    p.call(requireZero, kit, isClass, kind, Word.ONE, Word.ZERO, Word.ZERO);
+  }
+
+  /** Goes by a node's type. The class in that of an interface is {@code Object}. */
+  private static void jumpIfNoClass(Procedure p, Word node, Label target) {
+    Label maybe = p.label();
+    Word type = p.call(p.load(p.load(node, 0), Unpublished.VIRTUAL_BOTTOM_TYPE), node);
+    p.jumpIf(type, Test.EQUAL, valueOf(p, Unexported.TYPE_PTR_NULL_PTR), target);
+    Word kind = p.load(type, 0);
+    p.jumpIf(kind, Test.EQUAL, Word.of(Libjvm.kind(Unexported.TYPE_ARY_PTR_VTABLE)), target);
+    p.jumpIf(kind, Test.UNEQUAL, Word.of(Libjvm.kind(Unexported.TYPE_INST_PTR_VTABLE)), maybe);
+    Word view = p.load(type, Unpublished.TYPE_CLASS);
+    p.jumpIf(view, Test.EQUAL, valueOf(p, Unexported.CI_ENV_CLASS_KLASS), maybe);
+    p.jumpIf(view, Test.EQUAL, valueOf(p, Unexported.CI_ENV_OBJECT_KLASS), maybe);
+    p.jumpUnlessZero(p.load(view, Unpublished.CI_SUBJECT), target);
+    p.mark(maybe);
+  }
+
+  /** Follows a compiler's frames outwards, to the first that does more than pass the offset on. */
+  private void jumpIfKnown(Procedure p, Word frame, int method, int caller, Label target) {
+    Label unknown = p.label();
+    Label next = p.here();
+    Word part = p.call(partOf, p.load(p.load(frame, method), Unpublished.CI_SUBJECT));
+    p.jumpIf(part, Test.EQUAL, KNOWS, target);
+    p.jumpIf(part, Test.EQUAL, MAY_GUESS, unknown);
+    p.set(frame, p.load(frame, caller));
+    p.jumpIfZero(frame, unknown);
+    p.jumpUnlessZero(p.load(frame, method), next);
+    p.mark(unknown);
+  }
+
+  /** Takes a method. The two that fill or copy a range take nothing but arrays. */
+  private long isStore() {
+    Procedure p = new Procedure();
+    Label accesses = p.label();
+    Word method = p.argument(0);
+    Label no = p.label();
+    p.jumpIf(nameOfHolder(p, method), Test.UNEQUAL, unsafe, no);
+    Word descriptor = symbolOf(p, method, DESCRIPTOR);
+    jumpIfStarts(p, descriptor, no, OBJECT_AND_OFFSET + ")");
+    jumpIfStarts(p, symbolOf(p, method, NAME), no, "setMemory", "copy");
+    jumpIfStarts(p, descriptor, accesses, OBJECT_AND_OFFSET);
+    p.mark(no);
+    p.give(Word.ZERO);
+    p.mark(accesses);
+    p.give(Word.ONE);
+    return p.finish();
+  }
+
+  /** Takes a method. One of {@code Unsafe}'s that starts with an address stores into no object. */
+  private long partOf() {
+    Procedure p = new Procedure();
+    Label outside = p.label();
+    Label knows = p.label();
+    Label mayGuess = p.label();
+    Word method = p.argument(0);
+    Word holder = nameOfHolder(p, method);
+    p.jumpIf(holder, Test.UNEQUAL, unsafe, outside);
+    jumpIfStarts(p, symbolOf(p, method, DESCRIPTOR), knows, "(J");
+    p.give(PASSES_ON);
+    p.mark(outside);
+    jumpIfCallsForHandle(p, method, mayGuess);
+    jumpIfStarts(p, holder, knows, "java/", "jdk/internal/", "sun/nio/");
+    p.mark(mayGuess);
+    p.give(MAY_GUESS);
+    p.mark(knows);
+    p.give(KNOWS);
+    return p.finish();
+  }
+
+  /** Takes code from before the hooks. It does not list the intrinsics that it holds. */
+  private long mayStoreUnseen() {
+    Procedure p = new Procedure();
+    Label yes = p.label();
+    Label no = p.label();
+    Word code = p.argument(0);
+    p.jumpIfZero(p.load(code, Header.LEVEL, 1), no);
+    p.jumpUnlessZero(p.call(isStore, p.load(code, Header.METHOD)), yes);
+    Label next = p.label();
+    Word method = CompiledMethods.each(p, code, next, no);
+    p.jumpIf(p.call(partOf, method), Test.UNEQUAL, MAY_GUESS, next);
+    jumpIfCallsForHandle(p, method, yes);
+    Word pool = poolOf(p, method);
+    Word bytes = p.shift(p.load(pool, VmTables.offset("ConstantPool::_length"), 4), 3);
+    Word wanted = p.buffer(Long.BYTES);
+    p.store(wanted, 0, unsafe);
+    long search = Native.function("memmem");
+    p.jumpIfZero(
+        p.call(search, p.add(pool, POOL_ENTRIES), bytes, wanted, Word.of(Long.BYTES)), next);
+    p.mark(yes);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** These are the forms through which a method handle may call {@code Unsafe}. */
+  private static void jumpIfCallsForHandle(Procedure p, Word method, Label target) {
+    jumpIfStarts(p, symbolOf(p, method, NAME), target, "invokeSpecial", "invokeVirtual");
+  }
+
+  private static Word poolOf(Procedure p, Word method) {
+    return p.load(p.load(method, BODY), VmTables.offset("ConstMethod::_constants"));
+  }
+
+  private static Word nameOfHolder(Procedure p, Word method) {
+    Word holder = p.load(poolOf(p, method), VmTables.offset("ConstantPool::_pool_holder"));
+    return p.load(holder, VmTables.offset("Klass::_name"));
+  }
+
+  private static Word symbolOf(Procedure p, Word method, long indexAt) {
+    Word index = p.load(p.load(method, BODY), indexAt, 2);
+    return p.load(p.add(poolOf(p, method), p.shift(index, 3)), POOL_ENTRIES);
+  }
+
+  private static Word valueOf(Procedure p, String variable) {
+    return p.load(Word.of(Libjvm.symbol(variable)), 0);
+  }
+}
