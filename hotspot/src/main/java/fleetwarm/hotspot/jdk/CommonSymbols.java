@@ -102,6 +102,7 @@ public class CommonSymbols {
       "_ZN15DirectivesStack7releaseEP12DirectiveSet";
   public static final String DIRECTIVE_SET_IS_INTRINSIC_DISABLED =
       "_ZN12DirectiveSet21is_intrinsic_disabledE13vmIntrinsicID";
+  public static final String DIRECTIVE_SET_SET_EXCLUDE = "_ZN12DirectiveSet11set_ExcludeEPv";
   public static final String FIELD_CLAZZ_OFFSET = "_ZN23java_lang_reflect_Field13_clazz_offsetE";
   public static final String FIELD_NAME_OFFSET = "_ZN23java_lang_reflect_Field12_name_offsetE";
   public static final String FREE_HEAP = "_Z8FreeHeapPv";

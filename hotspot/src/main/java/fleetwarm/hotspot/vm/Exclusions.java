@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
@@ -9,6 +10,8 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 
 /**
@@ -19,6 +22,9 @@ public final class Exclusions {
   /** HotSpot's {@code HugeMethodLimit}, which only its debug builds let change. */
   private static final int MOST_BYTES =
       VmFlags.isOn("DontCompileHugeMethods") ? 8000 : Integer.MAX_VALUE;
+
+  /** {@code mov [rdi + OFFSET], al}. */
+  private static final int STORE_BYTE = 0x8788;
 
   private static final long RELEASE = Libjvm.symbol(Unexported.DIRECTIVES_STACK_RELEASE);
   private static final long IS_EXCLUDED = isExcluded();
@@ -48,10 +54,24 @@ public final class Exclusions {
   private static long isExcluded() {
     VmProcedure vm = new VmProcedure();
     Word directives = directivesOf(vm);
-    Word excluded = vm.code.load(directives, Unpublished.DIRECTIVE_EXCLUDE, 1);
+    Word excluded = vm.code.load(directives, offsetOfExclusion(), 1);
     vm.code.call(RELEASE, directives);
     vm.give(excluded);
     return vm.finish();
+  }
+
+  /** Where the description has none, the setter of that directive tells it. */
+  private static int offsetOfExclusion() {
+    if (Unpublished.DIRECTIVE_EXCLUDE != Description.NO_NUMBER) {
+      return Unpublished.DIRECTIVE_EXCLUDE;
+    }
+    Symbols.Symbol setter = Symbols.find(Unexported.DIRECTIVE_SET_SET_EXCLUDE);
+    for (long at = setter.address(); at < setter.address() + setter.size(); at++) {
+      if (Raw.u2(at) == STORE_BYTE) {
+        return Raw.i4(at + 2);
+      }
+    }
+    throw new UnsupportedJvm("its compiler directives are not built as expected");
   }
 
   /** The JVM's own flags are in the default directives too, and are part of the build. */

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.protocol.Hash;
@@ -15,6 +16,8 @@ import java.util.List;
 final class Shapes {
   private static final long ACCESS = VmTables.offset("Klass::_access_flags");
   private static final long VM_FLAGS = VmTables.offset("Klass::_misc_flags._flags");
+  private static final long MODIFIERS =
+      Make.FOLDS_MODIFIERS_UNSEEN ? VmTables.offset("Klass::_modifier_flags") : 0;
   private static final long SIZE = VmTables.offset("Klass::_layout_helper");
   private static final long SUPER_CHECK = VmTables.offset("Klass::_super_check_offset");
   private static final long CHECKED_BY_HASH = VmTables.offset("Klass::_secondary_super_cache");
@@ -51,6 +54,9 @@ final class Shapes {
     out.number(type.pool.classFileVersion()).number(Raw.i4(klass + SIZE)).number(superCheck);
     out.number(superCheck == CHECKED_BY_HASH ? Raw.u1(klass + HASH_SLOT) : 0);
     out.number(Raw.u2(klass + ACCESS)).number(Raw.u1(klass + VM_FLAGS));
+    if (Make.FOLDS_MODIFIERS_UNSEEN) {
+      out.number(Raw.i4(klass + MODIFIERS));
+    }
     out.number(Raw.u1(Raw.word(klass + LOADER_DATA) + UNLOADS_ALONE));
     writeNest(type, out);
     writeMethods(type, out);

@@ -146,7 +146,9 @@ public final class Description {
     public static final int COMPILER_THREAD_ENV = 0x708;
     public static final int COMPILER_THREAD_QUEUE = 0x720;
     public static final int TASK_IS_AWAITED = 0x26;
-    public static final int DIRECTIVE_EXCLUDE = 0xA3;
+
+    /** It moves between updates. */
+    public static final int DIRECTIVE_EXCLUDE = NO_NUMBER;
 
     public static final int DIRECTIVE_INLINE_MATCHERS = 0;
 
@@ -243,6 +245,7 @@ public final class Description {
     public static final boolean OPTIMIZES_BARRIERS = true;
     public static final boolean CALLS_STUBS_UNMARKED = true;
     public static final boolean REQUESTS_NAME_HOT_METHOD = true;
+    public static final boolean FOLDS_MODIFIERS_UNSEEN = true;
     public static final boolean HAS_SECURITY_MANAGER = true;
 
     private Make() {}

@@ -273,6 +273,9 @@ public final class Description {
     /** Whether a request to a compiler has the method that became hot as its fourth argument. */
     public static final boolean REQUESTS_NAME_HOT_METHOD = false;
 
+    /** Whether C2 folds a class's modifiers from the VM's own record, and so does not note it. */
+    public static final boolean FOLDS_MODIFIERS_UNSEEN = false;
+
     public static final boolean HAS_SECURITY_MANAGER = false;
 
     private Make() {}
@@ -337,6 +340,7 @@ public final class Description {
         "_ZN13CompileBroker14compile_methodERK12methodHandleiiiN11CompileTask13CompileReasonEP10JavaThread";
     public static final String DEOPTIMIZATION_SCOPE_MARK =
         "_ZN19DeoptimizationScope4markEP7nmethodb";
+
     public static final String METHOD_SET_CODE = "_ZN6Method8set_codeERK12methodHandleP7nmethod";
     public static final String NMETHOD_TRY_TRANSITION = "_ZN7nmethod14try_transitionEa";
     public static final String N_METHOD_STATE_LOCK = "NMethodState_lock";

@@ -56,7 +56,7 @@ public record Jdk(Path home) {
     return Files.readString(home.resolve("release"));
   }
 
-  private boolean is(int version) throws IOException {
+  public boolean is(int version) throws IOException {
     return Files.isRegularFile(home.resolve("release"))
         && release().contains("JAVA_VERSION=\"" + version);
   }

@@ -116,7 +116,7 @@ public final class Batch {
       }
       command.addAll(List.of("--stats", role + "/" + STATISTICS, "--"));
     }
-    command.addAll(setup.arguments(role));
+    command.addAll(setup.arguments(role, jdk.is(21)));
     Files.createDirectory(file(role, ""));
     Files.write(file(role, "command.txt"), command);
     ProcessBuilder builder =

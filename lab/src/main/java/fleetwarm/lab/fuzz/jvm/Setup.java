@@ -38,13 +38,18 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
     return options;
   }
 
-  /** The arguments of {@code java}, in the batch's folder. */
-  List<String> arguments(Role role) {
+  /**
+   * The arguments of {@code java}, in the batch's folder. JDK 21 has no compact headers, and varies
+   * the size of references instead.
+   */
+  List<String> arguments(Role role, boolean isJdk21) {
     List<String> arguments =
         new ArrayList<>(
             List.of(
                 "-XX:+Use" + collector + "GC",
-                "-XX:" + (compactHeaders ? "+" : "-") + "UseCompactObjectHeaders",
+                "-XX:"
+                    + (compactHeaders ? "+" : "-")
+                    + (isJdk21 ? "UseCompressedOops" : "UseCompactObjectHeaders"),
                 "-XX:ActiveProcessorCount=2",
                 "-Djava.util.concurrent.ForkJoinPool.common.parallelism=4",
                 "-Djdk.virtualThreadScheduler.parallelism=6",
@@ -58,6 +63,9 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
                 "-XX:CompileCommand=dontinline," + Pace.class.getName() + "::" + Pace.HERALD,
                 "-XX:CompileCommand=dontinline," + Jolts.class.getName() + "::" + Jolts.JOLT));
     arguments.addAll(role.flags());
+    if (isJdk21) {
+      arguments.add("-Dfleetwarm.jdk21=true");
+    }
     if (collector.equals("Z")) {
       arguments.add("-Dfleetwarm.zgc=true");
       if (arguments.contains("-XX:+VerifyAfterGC")) {
