@@ -18,7 +18,9 @@ import java.util.Objects;
  * of the VM. It refuses code in which one of the program's own numbers could pass for these.
  */
 final class UnmarkedValues {
-  private static final boolean HAS_REGIONS = VmFlags.isOn("UseG1GC");
+  /** Where barriers have no fixed form, the size of a region is part of the build instead. */
+  private static final boolean CUTS_REGION_SHIFT =
+      !Make.OPTIMIZES_BARRIERS && VmFlags.isOn("UseG1GC");
 
   /** G1's barrier tests for another region at most so many bytes before it loads the card table. */
   private static final int BARRIER_BYTES = 40;
@@ -50,7 +52,7 @@ final class UnmarkedValues {
       long value = blob.word(at + 2);
       if (!Zgc.IS_ON && value == cards) {
         cut(at + 2, naming.present(new VmValue(VmValue.Kind.CARD_TABLE)));
-        if (HAS_REGIONS) {
+        if (CUTS_REGION_SHIFT) {
           cutRegionShift(at);
         }
       } else if (Libjvm.contains(value)) {
