@@ -17,6 +17,7 @@ record Assembly(InstallProcedure install, Procedure p, Word plan, Word draft) {
 
   /** The draft's classes and methods lie behind it already, but at another distance. */
   void prepareDraft() {
+    p.store(draft, 0, Word.of(VmCode.KIND_OF_METHOD));
     p.store(draft, Block.METADATA, p.subtract(metadata(), draft), 4);
   }
 
@@ -83,7 +84,7 @@ record Assembly(InstallProcedure install, Procedure p, Word plan, Word draft) {
   }
 
   private void addAddresses(Word code) {
-    p.store(code, 0, Word.of(VmCode.KIND_OF_METHOD));
+
     p.store(code, Block.CONSTANTS, p.add(code, field(Header.CONSTANTS_OFFSET)));
     p.store(code, Block.CODE, p.add(code, field(Header.CODE_OFFSET)));
     p.store(code, Block.CODE_END, p.add(code, field(Header.OBJECTS_OFFSET)));
