@@ -52,6 +52,10 @@ public class Till {
     return cents % 4 == 0 ? /*or 12*/ 11 : 1;
   }
 
+  static int discount(int cents) {
+    return cents % 3 == 0 ? 2 : cents > 40 ? 5 : 0;
+  }
+
   static int tax(int i) {
     switch (i % 6) {
       case 0:
@@ -75,6 +79,6 @@ public class Till {
       Object item = i % 9 == 0 ? null : ITEMS[(i + k) % 4];
       sum += item instanceof Pen pen ? pen.price(k) : item == null ? 0 : ((Item) item).price(i);
     }
-    return "total " + ROUND.applyAsInt(sum + fee(sum) + tax(i));
+    return "total " + ROUND.applyAsInt(sum + fee(sum) - discount(sum) + tax(i));
   }
 }

@@ -46,17 +46,13 @@ class InheritanceIT {
               Files.readString(stage.box.path("loaded-" + heir.running().process().pid() + ".log")))
           .contains("Till$Lamp")
           .doesNotContain("Heirloom", "ConcurrentSkipListSet");
-      assertGetsCodeAndIsRight(second);
+      assertGetsCodeAndIsRight(second, TOTAL);
 
       stage.forge("Misleader", List.of(stage.cache, heir.fingerprint(), "Driver", "1", "till-2"));
       Guest third = stage.compile("third", till, BULK, "class Third {}");
       inherit(third, "till-3");
-      // False receivers may be classes that no instance loads, so no one method is sure of code.
-      Jvm misled = third.instance();
-      misled.call(TOTAL, Jvm.SETTLED);
-      misled.awaitCachedCode("Bulk.ping");
-      misled.call(TOTAL, Guest.HOT);
-      third.assertSameAsPlain(misled);
+      // False receivers may be classes that no instance loads. This method has only branches.
+      assertGetsCodeAndIsRight(third, "Till.discount");
     }
   }
 
@@ -79,10 +75,11 @@ class InheritanceIT {
     return heir;
   }
 
-  private static void assertGetsCodeAndIsRight(Guest release) throws Exception {
+  private static void assertGetsCodeAndIsRight(Guest release, String method) throws Exception {
     Jvm instance = release.instance();
-    instance.call(TOTAL, Jvm.SETTLED);
-    Sandbox.await(() -> instance.hasHadCachedCode(TOTAL));
+    instance.call(method, Jvm.SETTLED);
+    Sandbox.await(() -> instance.hasHadCachedCode(method));
+    instance.call(method, Guest.HOT);
     instance.call(TOTAL, Guest.HOT);
     release.assertSameAsPlain(instance);
   }
