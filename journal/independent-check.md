@@ -470,3 +470,8 @@ In the second run the proxies lagged by one to two seconds throughout, and the r
 In the examples of the other two failures the proxies, which are one thread, lagged for nearly all of each late wait. The sixth run repeats those faults on more cores, so it does not clear the product of being late on four.
 
 No run had all 25 faults. `rotation` was only in the first.
+
+# The check with all 25 faults
+
+By a model that wrote none of the product or the record. `new_members` is again as it was first written: a founder that loses its disk restarts with the longer list of peers.
+No limit, load or seed changed. The promises, their rules and what is not checked are as in the section above.
