@@ -302,9 +302,13 @@ public class CommonSymbols {
   public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
   public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
   public static final String VM_VERSION_FEATURES_NAMES = "_ZN10VM_Version15_features_namesE";
+  public static final String Z_ARGUMENTS_CREATE_HEAP = "_ZN10ZArguments11create_heapEv";
+  public static final String Z_COLLECTED_HEAP_MEMORY_USAGE = "_ZN14ZCollectedHeap12memory_usageEv";
   public static final String Z_COLLECTED_HEAP_REGISTER_NMETHOD =
       "_ZN14ZCollectedHeap16register_nmethodEP7nmethod";
   public static final String Z_GENERATION_OLD = "_ZN11ZGeneration4_oldE";
+  public static final String Z_POOL_GET_MEMORY_USAGE =
+      "_ZN25ZServiceabilityMemoryPool16get_memory_usageEv";
 
   CommonSymbols() {}
 }

@@ -52,6 +52,8 @@ public final class HeapLibrary {
     Word added =
         p.add(p.or(Word.of(ADDED_BYTES - 1), p.add(symbols.valueOf(p, Needed.UNIT), -1)), 1);
     Word limit = symbols.valueOf(p, Needed.LIMIT);
+    Label grow = p.label();
+    p.jumpIfZero(p.load(symbols.addressOf(p, Needed.COMPRESSES), 0, 1), grow);
     // The heap's size and its end decide how references are encoded, and that must not change.
     Word end = p.add(symbols.valueOf(p, Needed.LOWEST_ADDRESS), limit);
     jumpIfCrossing(
@@ -59,6 +61,7 @@ public final class HeapLibrary {
     jumpIfCrossing(p, end, added, Word.of(1L << 32), unchanged);
     jumpIfCrossing(p, end, added, symbols.valueOf(p, Needed.HIGHEST_WITHOUT_BASE), unchanged);
 
+    p.mark(grow);
     p.store(symbols.addressOf(p, Needed.LIMIT), 0, p.add(limit, added));
     p.store(
         symbols.addressOf(p, Needed.OLD_LIMIT),
@@ -93,7 +96,13 @@ public final class HeapLibrary {
     Word functions = p.load(arguments, 0);
     Word original = p.load(functions, CREATE_HEAP);
     symbols.jumpUnlessOneOf(
-        p, original, done, Needed.CREATE_G1, Needed.CREATE_SERIAL, Needed.CREATE_PARALLEL);
+        p,
+        original,
+        done,
+        Needed.CREATE_G1,
+        Needed.CREATE_SERIAL,
+        Needed.CREATE_PARALLEL,
+        Needed.CREATE_Z);
     Word copy = library.address(p, library.variable(VIRTUAL_FUNCTIONS));
     library.call(p, "memmove", copy, functions, Word.of((long) VIRTUAL_FUNCTIONS * Long.BYTES));
     library.store(p, createHeap, original);

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.machine.SymbolFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Set;
 
 /** The parts of libjvm.so that {@code heap.so} needs, and its code that finds them. */
 final class JvmSymbols {
@@ -19,6 +20,7 @@ final class JvmSymbols {
     ARGUMENTS(Unexported.GC_CONFIG_ARGUMENTS),
     LIMIT("MaxHeapSize"),
     OLD_LIMIT("MaxOldSize"),
+    COMPRESSES("UseCompressedOops"),
     UNIT("HeapAlignment"),
     LOWEST_ADDRESS("HeapBaseMinAddress"),
     HIGHEST_WITHOUT_BASE("OopEncodingHeapMax"),
@@ -51,7 +53,10 @@ final class JvmSymbols {
     MEMBERS_FLAGS(Unexported.MEMBER_NAME_FLAGS_OFFSET),
     MAX_MEMORY(Unexported.JVM_MAX_MEMORY),
     TOTAL_MEMORY(Unexported.JVM_TOTAL_MEMORY),
-    FREE_MEMORY(Unexported.JVM_FREE_MEMORY);
+    FREE_MEMORY(Unexported.JVM_FREE_MEMORY),
+    CREATE_Z(Unexported.Z_ARGUMENTS_CREATE_HEAP),
+    Z_USAGE(Unexported.Z_COLLECTED_HEAP_MEMORY_USAGE),
+    Z_POOL(Unexported.Z_POOL_GET_MEMORY_USAGE);
 
     final String symbol;
 
@@ -59,6 +64,10 @@ final class JvmSymbols {
       this.symbol = symbol;
     }
   }
+
+  /** A JVM may be built without ZGC. Their addresses are then 0. */
+  private static final Set<Needed> OPTIONAL =
+      Set.of(Needed.CREATE_Z, Needed.Z_USAGE, Needed.Z_POOL);
 
   private final SharedObject library;
   private final int addresses;
@@ -81,7 +90,9 @@ final class JvmSymbols {
   void find(Procedure p, Label failed) {
     readTable(p, failed);
     for (Needed needed : Needed.values()) {
-      p.jumpIfZero(addressOf(p, needed), failed);
+      if (!OPTIONAL.contains(needed)) {
+        p.jumpIfZero(addressOf(p, needed), failed);
+      }
     }
     // The file may have been replaced since it was loaded.
     p.jumpIf(addressOf(p, Needed.JAVA_VM), Test.UNEQUAL, p.argument(0), failed);

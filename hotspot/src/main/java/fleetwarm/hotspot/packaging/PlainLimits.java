@@ -86,17 +86,20 @@ final class PlainLimits {
     Word grown = library.load(p, heap);
     p.jumpIfZero(grown, none);
     Word heapSlot = p.add(p.load(grown, 0), HEAP_USAGE);
-    symbols.jumpUnlessOneOf(p, p.load(heapSlot, 0), none, Needed.HEAP_USAGE, Needed.G1_USAGE);
+    symbols.jumpUnlessOneOf(
+        p, p.load(heapSlot, 0), none, Needed.HEAP_USAGE, Needed.G1_USAGE, Needed.Z_USAGE);
 
     Word pools = symbols.valueOf(p, Needed.POOLS);
     Word index = p.load(pools, 0, 4);
+    Label seenAll = p.label();
     Label next = p.here();
-    p.jumpIfZero(index, none);
+    p.jumpIfZero(index, seenAll);
     p.set(index, p.add(index, -1));
     Word old = p.load(p.add(p.load(pools, Long.BYTES), p.shift(index, 3)), 0);
-    Word poolSlot = p.add(p.load(old, 0), POOL_USAGE);
+    Word measure = p.load(p.load(old, 0), POOL_USAGE);
+    // Both of ZGC's pools have the whole heap's limit, and they are of one class.
     symbols.jumpUnlessOneOf(
-        p, p.load(poolSlot, 0), next, Needed.G1_OLD, Needed.SERIAL_OLD, Needed.PARALLEL_OLD);
+        p, measure, next, Needed.G1_OLD, Needed.SERIAL_OLD, Needed.PARALLEL_OLD, Needed.Z_POOL);
 
     Word real = p.load(old, POOL_LIMITS[0]);
     Word plain = p.subtract(real, library.load(p, added));
@@ -108,7 +111,12 @@ final class PlainLimits {
       p.store(old, at, plain);
       p.mark(other);
     }
-    replace(p, poolSlot, poolUsage, ofPool, none);
+    p.jump(next);
+
+    p.mark(seenAll);
+    Word hidden = library.load(p, pool);
+    p.jumpIfZero(hidden, none);
+    replace(p, p.add(p.load(hidden, 0), POOL_USAGE), poolUsage, ofPool, none);
     replace(p, heapSlot, heapUsage, ofHeap, none);
     p.give(library.load(p, added));
     p.mark(none);
