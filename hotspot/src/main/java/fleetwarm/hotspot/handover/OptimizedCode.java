@@ -78,7 +78,7 @@ final class OptimizedCode {
     return vm.finish();
   }
 
-  /** Gives 0 from the procedure if there is none. Code is freed only at a safepoint. */
+  /** Gives 0 from the procedure if there is none. No code is freed until it blocks. */
   private Word find(VmProcedure vm) {
     Procedure p = vm.code;
     Word visitor = p.buffer(FOUND + Long.BYTES);

@@ -63,16 +63,25 @@ public final class Roots {
     return handle;
   }
 
-  /** A thread brings its handles up to date when it wakes, unless another has done so for it. */
+  /**
+   * In the VM: makes a waiting thread's handles and locks readable until the next safepoint. Under
+   * ZGC it would bring them up to date only when it wakes.
+   */
+  static void refresh(Procedure p, Word thread) {
+    if (Zgc.IS_ON) {
+      p.call(
+          Libjvm.symbol(Unexported.STACK_WATERMARK_SET_START_PROCESSING),
+          thread,
+          Word.of(Unpublished.WATERMARK_OF_COLLECTOR));
+    }
+  }
+
   private static long read() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label fresh = p.label();
     p.jumpIfZero(vm.b, fresh);
-    p.call(
-        Libjvm.symbol(Unexported.STACK_WATERMARK_SET_START_PROCESSING),
-        vm.b,
-        Word.of(Unpublished.WATERMARK_OF_COLLECTOR));
+    refresh(p, vm.b);
     p.mark(fresh);
     vm.give(p.call(VmProcedure.MAKE_HANDLE, resolve(p, vm.a)));
     return vm.finish();

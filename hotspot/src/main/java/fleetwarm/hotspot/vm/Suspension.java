@@ -77,6 +77,7 @@ public final class Suspension {
         p.or(
             ran,
             p.low(p.call(Libjvm.symbol(Unexported.JAVA_THREAD_SUSPEND), target, Word.ZERO), 1)));
+    Roots.refresh(p, target);
     Word holds =
         p.low(
             p.call(

@@ -49,7 +49,8 @@ public final class VmSettings {
           + " OnStackReplacePercentage PLAB PreTouch PretenureSize PromotedPadding ResizePLAB"
           + " ResizeTLAB ShrinkHeap SymbolTable TargetPLAB TenuredGeneration UseAdaptiveGeneration"
           + " UsePSAdaptive YoungGeneration YoungPLAB"
-          + " ZAllocationSpike ZCollectionInterval ZProactive ZUncommit ZVerifyObjects ZVerifyRoots";
+          + " ZAllocationSpike ZCollectionInterval ZFragmentation ZOldGCThreads ZProactive"
+          + " ZStatistics ZTenuring ZUncommit ZVerify ZYoung";
 
   /**
    * Without these, C2 would rely on what has no claim: the order of a class's methods, a method
