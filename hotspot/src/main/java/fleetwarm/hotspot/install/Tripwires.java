@@ -96,16 +96,14 @@ public final class Tripwires {
     Procedure p = new Procedure();
     Label other = p.label();
     Word member = p.argument(0);
-    p.jumpIfZero(member, other);
+    Word offset = p.call(original, member);
     Word flags = p.call(Libjvm.symbol(Unexported.MEMBER_NAME_FLAGS), member);
     p.jumpIf(p.and(flags, KIND_AND_FINAL), Test.UNEQUAL, Word.of(SETS_STATIC_FINAL), other);
     Word holder =
         p.load(p.call(Libjvm.symbol(Unexported.MEMBER_NAME_CLAZZ), member), VmClass.KLASS);
-    Word offset = p.call(original, member, p.argument(1), p.argument(2));
     p.call(locate, holder, ANY_FIELD);
-    p.give(offset);
     p.mark(other);
-    p.give(p.call(original, member, p.argument(1), p.argument(2)));
+    p.give(offset);
     detours.redirect(Hook.OFFSET_OF_MEMBER, p.finish());
   }
 

@@ -9,11 +9,16 @@ import fleetwarm.hotspot.jdk.Description.Unexported;
  * <p>A name behind {@code <} is a <em>host</em>: a function in the same source file that calls the
  * names before it, back to the caller. Where a C++ compiler has inlined those, the host has their
  * calls, and we redirect them there. The last host must exist.
+ *
+ * <p>Choose a callee in another source file than its callers, or else a large one that is not
+ * static. No compiler then inlines it.
  */
 public class CommonHooks {
   // For the package install.
   public static final String OFFSET_OF_MEMBER =
-      "_ZL24find_member_field_offsetP7oopDescbP10JavaThread" + " MHN_staticFieldOffset";
+      "_ZN27java_lang_invoke_MemberName7vmindexEP7oopDesc"
+          + " _ZL24find_member_field_offset"
+          + " <MHN_staticFieldOffset";
   public static final String OFFSET_OF_STATIC =
       Unexported.INSTANCE_KLASS_FIELD + " Unsafe_StaticFieldOffset0";
   public static final String ID_OF_STATIC =
@@ -85,10 +90,10 @@ public class CommonHooks {
           + " _ZN8GraphKit13builtin_throw"
           + " <_ZN8GraphKit13gen_checkcastE"
           + " <_ZN8GraphKit17null_check_commonE";
-  public static final String FIELD_VIEW =
-      "_ZN7ciField15initialize_fromEP15fieldDescriptor"
-          + " _ZN7ciFieldC1EP15ciInstanceKlass"
-          + " _ZN7ciFieldC1EP15fieldDescriptor";
+  public static final String FIELD_OF_INSTRUCTION =
+      "_ZN7ciFieldC1EP15ciInstanceKlassiN9Bytecodes4CodeE" + " _ZN5ciEnv";
+  public static final String FIELD_OF_CLASS =
+      "_ZN7ciFieldC1EP15fieldDescriptor" + " _ZN15ciInstanceKlass";
   public static final String MEMORY_OF_MAPS =
       Unexported.ALLOCATE_HEAP
           + " _ZN22ImmutableOopMapBuilder5build"

@@ -178,6 +178,9 @@ public class CommonSymbols {
   public static final String JVM_FREE_MEMORY = "JVM_FreeMemory";
   public static final String JVM_MAX_MEMORY = "JVM_MaxMemory";
   public static final String JVM_TOTAL_MEMORY = "JVM_TotalMemory";
+  public static final String LIBRARY_INTRINSIC_GENERATE =
+      "_ZN16LibraryIntrinsic8generateEP8JVMState";
+  public static final String LIBRARY_INTRINSIC_VTABLE = "_ZTV16LibraryIntrinsic";
   public static final String LOG_TAG_FROM_STRING = "_ZN6LogTag11from_stringEPKc";
   public static final String LOG_TAG_SET_LIST = "_ZN9LogTagSet5_listE";
   public static final String LOG_TAG_SET_LOG = "_ZN9LogTagSet3logEN8LogLevel4typeEPKc";
@@ -238,6 +241,8 @@ public class CommonSymbols {
       "_ZN16PSGenerationPool16get_memory_usageEv";
   public static final String REFLECTION_VERIFY_CLASS_ACCESS =
       "_ZN10Reflection19verify_class_accessEPK5KlassPK13InstanceKlassb";
+  public static final String RESOLVED_METHOD_NAME_VMHOLDER_OFFSET =
+      "_ZN35java_lang_invoke_ResolvedMethodName16_vmholder_offsetE";
   public static final String RESOLVED_METHOD_NAME_VMTARGET_OFFSET =
       "_ZN35java_lang_invoke_ResolvedMethodName16_vmtarget_offsetE";
   public static final String RESOURCE_ALLOCATE_BYTES =

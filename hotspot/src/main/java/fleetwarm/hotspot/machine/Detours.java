@@ -43,6 +43,23 @@ public final class Detours {
     }
   }
 
+  /**
+   * Puts a replacement in the place of a virtual function, which no compiler can have inlined
+   * unchecked. The table's page stays writable, as it may hold variables too.
+   */
+  public static void override(String table, String function, long replacement) {
+    Symbols.Symbol slots = Symbols.find(table);
+    long original = Libjvm.symbol(function);
+    for (long at = slots.address(); at < slots.address() + slots.size(); at += Long.BYTES) {
+      if (Raw.word(at) == original) {
+        protect(at, Long.BYTES, Native.READ | Native.WRITE);
+        Raw.UNSAFE.putLongVolatile(null, at, replacement);
+        return;
+      }
+    }
+    throw new UnsupportedJvm("its " + table + " is not built as expected");
+  }
+
   /** Sets the access to the pages around some bytes. */
   public static void protect(long at, int bytes, int access) {
     long start = at & -Native.PAGE;

@@ -9,10 +9,16 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Kits;
+import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.lang.reflect.Modifier;
+import java.util.Objects;
 
 /**
  * The hooks that keep C2 from shortcuts which would not do for shared code. That runs from a
@@ -98,10 +104,14 @@ final class Corrections {
    * its class is a constant that needs no check: one that is initialized and can have instances.
    */
   private void checkAllocations() {
-    long original = Detours.callee(Hook.UNSAFE_ALLOCATION);
     Procedure p = new Procedure();
     Label call = p.label();
-    Word node = Kits.argumentOf(p, p.argument(0), 1);
+    Label replace = p.label();
+    Word method =
+        p.load(p.load(p.argument(0), Unpublished.INTRINSIC_METHOD), Unpublished.CI_SUBJECT);
+    Word intrinsic = p.load(method, VmTables.offset("Method::_intrinsic_id"), 2);
+    p.jumpIf(intrinsic, Test.UNEQUAL, Word.of(idOfAllocation()), replace);
+    Word node = Kits.argumentIn(p, p.argument(1), 1);
     jumpUnlessKind(p, node, Libjvm.kind(Unexported.CON_P_NODE_VTABLE), call);
     Word type = p.call(Libjvm.symbol(Unexported.TYPE_NODE_BOTTOM_TYPE), node);
     jumpUnlessKind(p, type, Libjvm.kind(Unexported.TYPE_INST_PTR_VTABLE), call);
@@ -113,10 +123,26 @@ final class Corrections {
     Word klass = p.load(view, Unpublished.CI_SUBJECT);
     Word layout = p.load(klass, VmTables.offset("Klass::_layout_helper"), 4);
     p.jumpUnlessZero(p.and(layout, VmTables.constant("Klass::_lh_instance_slow_path_bit")), call);
-    p.give(p.call(original, p.argument(0)));
+    p.mark(replace);
+    p.passTo(Libjvm.symbol(Unexported.LIBRARY_INTRINSIC_GENERATE));
     p.mark(call);
     p.give(Word.ZERO);
-    detours.redirect(Hook.UNSAFE_ALLOCATION, p.finish());
+    Detours.override(
+        Unexported.LIBRARY_INTRINSIC_VTABLE, Unexported.LIBRARY_INTRINSIC_GENERATE, p.finish());
+  }
+
+  private static int idOfAllocation() {
+    Vm vm = new Vm(new Loaders());
+    try {
+      VmClass unsafe = vm.classOf(Raw.UNSAFE.getClass());
+      return Objects.requireNonNull(
+              unsafe.method("allocateInstance", "(Ljava/lang/Class;)Ljava/lang/Object;"))
+          .intrinsic();
+    } catch (Redefined e) {
+      return idOfAllocation();
+    } finally {
+      vm.release();
+    }
   }
 
   /**

@@ -40,13 +40,19 @@ final class Folding {
 
   /** It changes each view of a field that a compiler makes from now on. */
   static void restrict() {
-    long original = Detours.callee(Hook.FIELD_VIEW);
+    restrict(Hook.FIELD_OF_INSTRUCTION);
+    restrict(Hook.FIELD_OF_CLASS);
+  }
+
+  private static void restrict(String constructor) {
+    long original = Detours.callee(constructor);
     Procedure p = new Procedure();
     Label done = p.label();
     Label ofTheJdk = p.label();
     Label hide = p.label();
     Word field = p.argument(0);
-    p.call(original, field, p.argument(1));
+    p.call(original, field, p.argument(1), p.argument(2), p.argument(3));
+    p.jumpIfZero(p.load(field, Unpublished.CI_FIELD_IS_CONSTANT, 1), done);
     p.jumpIfZero(p.and(p.load(field, Unpublished.CI_FIELD_ACCESS, 2), Modifier.STATIC), done);
     Word holder = p.load(p.load(field, Unpublished.CI_FIELD_HOLDER), Unpublished.CI_SUBJECT);
     Word loader = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
@@ -67,6 +73,6 @@ final class Folding {
     p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ZERO, 1);
     p.mark(done);
     p.give(Word.ZERO);
-    new Detours().redirect(Hook.FIELD_VIEW, p.finish());
+    new Detours().redirect(constructor, p.finish());
   }
 }

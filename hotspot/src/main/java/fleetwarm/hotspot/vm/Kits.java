@@ -1,11 +1,19 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 
 /** Lets a hook read a {@code GraphKit}, with which C2 builds the graph of an intrinsic. */
 public final class Kits {
+  /** More than a frame or a node takes. */
+  private static final int MOST_BYTES = 256;
+
   private Kits() {}
 
   /** The frame of the method that has the call. */
@@ -15,12 +23,33 @@ public final class Kits {
 
   /** The node of an argument of the call that C2 is about to replace. The receiver is the first. */
   public static Word argumentOf(Procedure p, Word kit, int index) {
-    Word state = stateOf(p, kit);
+    return argument(p, stateOf(p, kit), p.load(kit, Unpublished.KIT_MAP), index);
+  }
+
+  /** The same before there is a kit, from the frame that has the call. */
+  public static Word argumentIn(Procedure p, Word state, int index) {
+    return argument(p, state, p.load(state, offsetOfMap()), index);
+  }
+
+  private static Word argument(Procedure p, Word state, Word map, int index) {
     Word first =
         p.add(
             p.load(state, Unpublished.STATE_STACK_START, 4),
             p.load(state, Unpublished.STATE_STACK_DEPTH, 4));
-    Word inputs = p.load(p.load(kit, Unpublished.KIT_MAP), Unpublished.NODE_INPUTS);
+    Word inputs = p.load(map, Unpublished.NODE_INPUTS);
     return p.load(p.add(inputs, p.shift(first, 3)), (long) Long.BYTES * index);
+  }
+
+  /** Where a frame has its nodes. That moves between updates, so the VM shows it. */
+  private static int offsetOfMap() {
+    long state = Raw.allocate(2L * MOST_BYTES);
+    long map = state + MOST_BYTES;
+    Native.call(Libjvm.symbol(Unexported.JVM_STATE_BIND_MAP), state, map, 0);
+    for (int at = 0; at < MOST_BYTES; at += Long.BYTES) {
+      if (Raw.word(state + at) == map) {
+        return at;
+      }
+    }
+    throw new UnsupportedJvm("its compiler's structures have another layout");
   }
 }

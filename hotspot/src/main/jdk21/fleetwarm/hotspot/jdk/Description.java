@@ -248,6 +248,11 @@ public final class Description {
     public static final boolean FOLDS_MODIFIERS_UNSEEN = true;
     public static final boolean HAS_SECURITY_MANAGER = true;
 
+    public static final String CONSTANT_HANDLE = "BoundMethodHandle$Species_LL";
+    public static final String CONSTANT_OF_HANDLE = "argL1";
+    public static final boolean SITES_BIND_NUMBERS = true;
+    public static final int QUESTIONS_OF_UNSAFE = 0;
+
     private Make() {}
   }
 
@@ -373,10 +378,6 @@ public final class Description {
             + " JVM_LookupLambdaProxyClassFromArchive";
     public static final String CLASS_BASE_UNSIGNED = NONE;
     public static final String CLASS_BASE_SIGNED = NONE;
-    public static final String UNSAFE_ALLOCATION =
-        "_ZN14LibraryCallKit22inline_unsafe_allocateEv.part.0"
-            + " _ZN14LibraryCallKit13try_to_inlineE"
-            + " <_ZN16LibraryIntrinsic8generateE";
     public static final String PROTOTYPE_HEADER = NONE;
     public static final String JUDGED_TRACE = NONE;
     public static final String JUDGED_INSTRUCTION =

@@ -278,6 +278,19 @@ public final class Description {
 
     public static final boolean HAS_SECURITY_MANAGER = false;
 
+    /** The kind of handle that {@code MethodHandles.constant} makes of an object, and its field. */
+    public static final String CONSTANT_HANDLE = "BoundMethodHandle$Species_L";
+
+    public static final String CONSTANT_OF_HANDLE = "argL0";
+
+    /**
+     * Whether a concatenation binds its length to a handle, and a switch the numbers of its cases.
+     */
+    public static final boolean SITES_BIND_NUMBERS = false;
+
+    /** How often {@code sun.misc.Unsafe} asks where a static of its own lies. */
+    public static final int QUESTIONS_OF_UNSAFE = 1;
+
     private Make() {}
   }
 
@@ -399,10 +412,6 @@ public final class Description {
             + " <_ZN14MacroAssembler11store_klassE"
             + " _ZN14MacroAssembler30decode_and_move_klass_not_null"
             + " _ZN14MacroAssembler30encode_and_move_klass_not_null";
-    public static final String UNSAFE_ALLOCATION =
-        "_ZN14LibraryCallKit22inline_unsafe_allocateEv"
-            + " _ZN14LibraryCallKit13try_to_inlineE"
-            + " <_ZN16LibraryIntrinsic8generateE";
     public static final String PROTOTYPE_HEADER =
         "_ZN7ciKlass16prototype_headerEv" + " _ZNK8LoadNode5ValueE";
     // The caller of these three decides whether a fault's trap leaves the code in place for good.
