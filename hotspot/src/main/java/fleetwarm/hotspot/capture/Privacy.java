@@ -163,12 +163,12 @@ final class Privacy {
         : statics.ofNumber(field, read.bits());
   }
 
-  /** A concatenation keeps the length of its texts. A record's methods are bound to 0 or 1. */
+  /** A concatenation keeps the length of its texts. */
   private boolean isOfItsSite(VmField field, Object holder, long number, Recipes recipes) {
     if (field.toString().equals(JOINER + ".length")) {
       return recipes.spell(piecesOf(holder, field.holder.mirror()), number);
     }
-    return holdsArguments(field.holder.mirror()) && (number == 0 || number == 1);
+    return holdsArguments(field.holder.mirror()) && recipes.bind(number);
   }
 
   private static boolean isAmong(String cleanValues, Read read) {

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.capture;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,26 @@ final class Recipes {
 
   private final List<String> texts = new ArrayList<>();
 
+  /** No site's own text is longer, and none has more cases. */
+  private long longest;
+
   void addAll(List<String> ofASite) {
     texts.addAll(ofASite);
+    long length = 0;
+    for (String text : ofASite) {
+      length += 2L * text.length();
+    }
+    longest = Math.max(longest, length);
+  }
+
+  /**
+   * Tells whether a site may have bound a number to a handle. A record's methods bind 0 or 1. A
+   * switch may bind a case or -1, and a concatenation a length with its encoding above it.
+   */
+  boolean bind(long number) {
+    return number == 0
+        || number == 1
+        || (Make.SITES_BIND_NUMBERS && number >= -1 && (number & ~(1L << Integer.SIZE)) <= longest);
   }
 
   /** Tells whether a string consists of nothing but pieces of them. */

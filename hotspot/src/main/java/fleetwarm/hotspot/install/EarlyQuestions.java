@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
@@ -80,10 +81,10 @@ public final class EarlyQuestions {
     return p.finish();
   }
 
-  /** {@code sun.misc.Unsafe} asks once for a flag of its own, which no code folds. */
+  /** {@code sun.misc.Unsafe} may ask for a flag of its own, which no code folds. */
   private static boolean wasUnsafeAsked(Vm vm) {
     Class<?> outer = vm.loaders.of(Object.class).asked("sun/misc/Unsafe");
-    int own = outer != null && VmClass.isInitialized(outer) ? 1 : 0;
+    int own = outer != null && VmClass.isInitialized(outer) ? Make.QUESTIONS_OF_UNSAFE : 0;
     VmMethod asker =
         vm.classOf(Raw.UNSAFE.getClass())
             .method("staticFieldOffset", "(Ljava/lang/reflect/Field;)J");

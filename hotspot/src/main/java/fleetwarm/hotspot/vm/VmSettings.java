@@ -9,6 +9,7 @@ import fleetwarm.hotspot.machine.VmTables;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import jdk.internal.misc.VM;
 import org.jspecify.annotations.Nullable;
 
 /** What a seeder's JVM and an instance's must have in common. */
@@ -96,6 +97,12 @@ public final class VmSettings {
             "collector",
             "only G1 and the serial and parallel collectors are supported",
             "Give -XX:+UseG1GC in place of your collector");
+      }
+      String manager = VM.getSavedProperty("java.security.manager");
+      if (Make.HAS_SECURITY_MANAGER && manager != null && !manager.equals("disallow")) {
+        return new UnsupportedJvm(
+            "shared code would not ask a security manager before it uses a class",
+            "Leave out -Djava.security.manager");
       }
       if (VmFlags.get("ReservedCodeCacheSize") < LEAST_CODE_CACHE_BYTES) {
         return new UnsupportedJvm(
