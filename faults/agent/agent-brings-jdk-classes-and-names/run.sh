@@ -26,8 +26,12 @@ look empty || broken "no words in the JVM with an empty agent"
 exec 8>&-
 wait "$pid"
 
+# With no archived objects, as under ZGC, a JVM without an agent boots its modules in another way.
+"$bin/java" $jvm --dry-run Idle || broken "plain java does not start"
+sed -n 's/^\([^ /]*\) source: .*/\1/p' classes.log >plain.classes
+
 # The JDK's makers list there what nearly every program loads.
-tr / . <"$JAVA_HOME/lib/classlist" | sort -u - empty.classes "$here/unusual.txt" >allowed
+tr / . <"$JAVA_HOME/lib/classlist" | sort -u - empty.classes plain.classes "$here/unusual.txt" >allowed
 
 is_looked_at() { "$launcher" explain --pid "$pid" "$method" >explained 2>&1 && { has_code || grep -q 'is published' explained; } && look ours; }
 

@@ -3,8 +3,6 @@ import sun.misc.Unsafe;
 
 /** Writes into the texts that it joins, and never asks the VM where a string's fields lie. */
 public class Joins {
-  private static final long BYTES_OF_A_STRING = 20;
-
   static String chain(int number, String name) {
     return new StringBuilder().append("no.").append(number).append(" is ").append(name).toString();
   }
@@ -26,11 +24,12 @@ public class Joins {
     Field theUnsafe = Unsafe.class.getDeclaredField("theUnsafe");
     theUnsafe.setAccessible(true);
     Unsafe unsafe = (Unsafe) theUnsafe.get(null);
-    ((byte[]) unsafe.getObject("no.", BYTES_OF_A_STRING))[0] = 'N';
-    unsafe.putObject(" is ", BYTES_OF_A_STRING, " was once ".getBytes());
-    unsafe.putObject("dear ", BYTES_OF_A_STRING, "hi ".getBytes());
-    unsafe.putObject("line ", BYTES_OF_A_STRING, "paragraph ".getBytes());
-    ((byte[]) unsafe.getObject(shares(""), BYTES_OF_A_STRING))[0] = 'n';
+    long bytesAt = Unsafe.ARRAY_OBJECT_INDEX_SCALE == 4 ? 20 : 24;
+    ((byte[]) unsafe.getObject("no.", bytesAt))[0] = 'N';
+    unsafe.putObject(" is ", bytesAt, " was once ".getBytes());
+    unsafe.putObject("dear ", bytesAt, "hi ".getBytes());
+    unsafe.putObject("line ", bytesAt, "paragraph ".getBytes());
+    ((byte[]) unsafe.getObject(shares(""), bytesAt))[0] = 'n';
   }
 
   public static void main(String[] args) throws Exception {
