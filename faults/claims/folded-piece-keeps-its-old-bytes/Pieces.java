@@ -3,7 +3,7 @@ import sun.misc.Unsafe;
 
 /** Writes into each result of a concatenation, which may share its bytes with a piece. */
 public class Pieces {
-  private static final long BYTES_OF_A_STRING = 20;
+  private static final long BYTES_OF_A_STRING = Unsafe.ARRAY_OBJECT_INDEX_SCALE == 4 ? 20 : 24;
 
   static String[] few(String text, Object object) {
     return new String[] {"ab" + text, text + "cd", "ef" + object, "gh" + text + "ij"};

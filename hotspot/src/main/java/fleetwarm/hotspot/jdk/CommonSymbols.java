@@ -177,6 +177,7 @@ public class CommonSymbols {
       "_ZN21JvmtiGetLoadedClasses16getLoadedClassesEP8JvmtiEnvPiPPP7_jclass";
   public static final String JVM_FREE_MEMORY = "JVM_FreeMemory";
   public static final String JVM_MAX_MEMORY = "JVM_MaxMemory";
+  public static final String JVM_STATE_BIND_MAP = "_ZN8JVMState8bind_mapEP13SafePointNode";
   public static final String JVM_TOTAL_MEMORY = "JVM_TotalMemory";
   public static final String LIBRARY_INTRINSIC_GENERATE =
       "_ZN16LibraryIntrinsic8generateEP8JVMState";

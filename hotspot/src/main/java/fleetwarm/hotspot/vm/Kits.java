@@ -1,13 +1,13 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
-import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.UnsupportedJvm;
-import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 
 /** Lets a hook read a {@code GraphKit}, with which C2 builds the graph of an intrinsic. */
 public final class Kits {
