@@ -9,6 +9,7 @@ import fleetwarm.lab.measure.Trace;
 import fleetwarm.lab.services.Workspace;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,17 +57,25 @@ public final class Lane {
    * Lets two instances share one core, so that whatever slows one slows the other. Returns the
    * other's answers per CPU-second, as a share of the twin's. Requests differ in cost along their
    * cycle, so both go on for the same number of whole cycles.
+   *
+   * <p>A twin that has only just been called steady may still gain speed. So it works alone for as
+   * long before its first pair, and its compilers' time does not count. The other's does.
    */
   public double pair(Instance twin, Instance other, double seconds)
       throws IOException, InterruptedException {
     Cores one = cores.split(cores.count()).get(0);
+    if (!twin.hasResumed()) {
+      twin.moveTo(one);
+      twin.resume();
+      Thread.sleep(Math.round(1e3 * seconds));
+    }
     for (Instance instance : List.of(twin, other)) {
       instance.moveTo(one);
       instance.resume();
     }
     Thread.sleep(SETTLE_MS);
-    var ofTwin = new Stint(twin);
-    var ofOther = new Stint(other);
+    var ofTwin = new Stint(twin, () -> twin.cpuSeconds() - twin.compilerSeconds());
+    var ofOther = new Stint(other, other::cpuSeconds);
     Thread.sleep(Math.round(1e3 * seconds));
     long cycle = twin.cycleLength();
     long goal = (Math.max(ofTwin.answers(), ofOther.answers()) / cycle + 1) * cycle;
@@ -85,14 +94,16 @@ public final class Lane {
   /** An instance's work from now on. The scheduler shares a core between threads, not processes. */
   private static final class Stint {
     private final Instance instance;
+    private final DoubleSupplier cpuSeconds;
     private final long answersBefore;
     private final double cpuSecondsBefore;
     private double answersPerCpuSecond = Double.NaN;
 
-    Stint(Instance instance) {
+    Stint(Instance instance, DoubleSupplier cpuSeconds) {
+      this.cpuSeconds = cpuSeconds;
       this.instance = instance;
       answersBefore = instance.answers();
-      cpuSecondsBefore = instance.cpuSeconds();
+      cpuSecondsBefore = cpuSeconds.getAsDouble();
     }
 
     long answers() {
@@ -102,7 +113,7 @@ public final class Lane {
     /** Takes its figure at the first call after so many answers. One that fails gets none. */
     boolean endsAt(long goal) {
       if (Double.isNaN(answersPerCpuSecond) && answers() >= goal) {
-        answersPerCpuSecond = answers() / (instance.cpuSeconds() - cpuSecondsBefore);
+        answersPerCpuSecond = answers() / (cpuSeconds.getAsDouble() - cpuSecondsBefore);
       }
       return answers() >= goal || instance.hasFailed();
     }

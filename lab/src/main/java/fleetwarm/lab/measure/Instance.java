@@ -31,6 +31,7 @@ public final class Instance {
   private final Process process;
   private final ThreadTimes threadTimes;
   private volatile @Nullable Curve whileBusy;
+  private volatile boolean hasResumed;
   private double peakResidentMb = Double.NaN;
 
   /** The statistics file stays empty if the process writes none. */
@@ -113,7 +114,12 @@ public final class Instance {
 
   /** Keeps it busy again. Its curve has ended, but {@link #answers} goes on counting. */
   public void resume() {
+    hasResumed = true;
     load.setPaused(false);
+  }
+
+  public boolean hasResumed() {
+    return hasResumed;
   }
 
   /**

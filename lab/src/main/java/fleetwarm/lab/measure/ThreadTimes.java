@@ -36,16 +36,24 @@ final class ThreadTimes {
   synchronized void sample() {
     try (var all = Files.newDirectoryStream(threads)) {
       for (Path thread : all) {
-        String name = Usage.read(thread.resolve("comm")).strip();
         String[] ns = Usage.read(thread.resolve("schedstat")).split(" ", -1);
-        if (!name.isEmpty() && ns.length > 1) {
-          seen.put(
-              thread,
-              new Seen(name, Double.parseDouble(ns[0]) / 1e9, Double.parseDouble(ns[1]) / 1e9));
+        if (ns.length > 1) {
+          note(thread, Long.parseLong(ns[0]) / 1e9, Long.parseLong(ns[1]) / 1e9);
         }
       }
     } catch (IOException | DirectoryIteratorException e) {
       // The process has ended, so the last sample stands.
+    }
+  }
+
+  /** Most threads have not run since the last sample, and so have their names still. */
+  private void note(Path thread, double seconds, double waitedSeconds) {
+    Seen before = seen.get(thread);
+    if (before == null || before.seconds != seconds) {
+      String name = Usage.read(thread.resolve("comm")).strip();
+      if (!name.isEmpty()) {
+        seen.put(thread, new Seen(name, seconds, waitedSeconds));
+      }
     }
   }
 

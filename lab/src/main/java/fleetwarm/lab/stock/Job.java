@@ -36,6 +36,7 @@ public record Job(
   static final String FOLDER = "{folder}";
 
   static final String TEMPLATE = "template";
+  static final String PLUGIN_PATH = "--plugin-path";
 
   public Job(
       List<String> environment, List<String> arguments, List<Script> requests, @Nullable Path jar) {
@@ -76,6 +77,12 @@ public record Job(
         requests,
         jar,
         roots);
+  }
+
+  /** For a version of fleetwarm that knows no plugins. They are the last of its roots. */
+  Job withoutPlugins() {
+    int at = roots.indexOf(PLUGIN_PATH);
+    return at < 0 ? this : new Job(environment, arguments, requests, jar, roots.subList(0, at));
   }
 
   /** The same service from another jar. */

@@ -57,7 +57,7 @@ public record Jvm(
     List<String> program = new ArrayList<>(List.of(launcher, "java"));
     program.addAll(cache.arguments());
     program.addAll(fleetwarmOptions);
-    program.addAll(work.job().roots());
+    program.addAll((knowsPlugins() ? work.job() : work.job().withoutPlugins()).roots());
     program.addAll(List.of("--stats", statistics.toString(), "--"));
     return start(program, work, statistics);
   }
@@ -95,6 +95,12 @@ public record Jvm(
       command.replaceAll(word -> word.replace(Job.FOLDER, folder));
     }
     return command;
+  }
+
+  private boolean knowsPlugins() throws IOException {
+    Path options = Path.of(launcher).resolveSibling("conf/commands");
+    return launcher.equals(Launcher.script())
+        || (Files.exists(options) && Files.readString(options).contains(Job.PLUGIN_PATH));
   }
 
   private String ownFolder(Job job) throws IOException {

@@ -25,6 +25,11 @@ public final class Seeder {
   /** The traffic is enough once this share of the compilers' time lies in the last fifth of it. */
   private static final double RECENT_SHARE = 0.02;
 
+  /** Or once they work only this share of the time, as they do for a busy seeder's slow sweep. */
+  private static final double SWEEP_SHARE = 0.05;
+
+  private static final int LEAST_SWEEP_S = 10;
+
   /** Between these two of its messages a seeder holds C2 back, so idle compilers say nothing. */
   private static final String HOLDS_BACK = "is profiling";
 
@@ -96,14 +101,20 @@ public final class Seeder {
         continue;
       }
       double compiled = seeder.compilerSeconds();
-      int before = compiledBySecond.size() - Math.max(LEAST_RECENT_S, compiledBySecond.size() / 5);
-      if (before >= 0 && compiled - compiledBySecond.get(before) <= RECENT_SHARE * compiled) {
+      int recentS = Math.max(LEAST_RECENT_S, compiledBySecond.size() / 5);
+      int before = compiledBySecond.size() - recentS;
+      if (before >= 0 && isDone(compiled, compiled - compiledBySecond.get(before), recentS)) {
         return "";
       } else if (seeder.answers() > 0) {
         compiledBySecond.add(compiled);
       }
     }
     return "its seeder was still compiling after " + limit.toSeconds() + " s\n";
+  }
+
+  private static boolean isDone(double compiled, double recently, int recentS) {
+    return recently <= RECENT_SHARE * compiled
+        || (recentS >= LEAST_SWEEP_S && recently <= SWEEP_SHARE * recentS);
   }
 
   /** Returns what it printed if it fails, or else "". */

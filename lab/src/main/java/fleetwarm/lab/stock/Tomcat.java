@@ -54,7 +54,7 @@ final class Tomcat {
         "" + war.resolveSibling("lib/tomcat/lib"),
         "--code",
         "" + war,
-        "--plugin-path",
+        Job.PLUGIN_PATH,
         Job.FOLDER + "/webapps/" + CONTEXT + "##2");
   }
 
