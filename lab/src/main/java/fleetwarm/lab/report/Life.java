@@ -31,6 +31,8 @@ public record Life(
     /** Was running when the rollout began. */
     RUNNING,
     NEW,
+    /** Starts among the new ones, without the cache. */
+    CONTROL,
     /** A twin of a new instance, run afterwards without the cache. */
     CACHE_FREE
   }
@@ -64,7 +66,13 @@ public record Life(
 
     /** The time for which it was timed, less the time that its answers take at full speed. */
     double shortfallSeconds() {
-      return Arrays.stream(percentOfFullSpeed).map(p -> 100 - p).sum() * STEP_SECONDS / 100;
+      return shortfallSeconds(1);
+    }
+
+    /** The same at so much of full speed. */
+    double shortfallSeconds(double share) {
+      return (percentOfFullSpeed.length - Arrays.stream(percentOfFullSpeed).sum() / share / 100)
+          * STEP_SECONDS;
     }
 
     /** Its speed in each of so many steps. After its timing ends, that of its last seconds. */

@@ -79,6 +79,7 @@ public final class Report {
             plots.spread(),
             html(summary.starts())
                 + html(summary.byOwnSpeed())
+                + html(summary.besideControls())
                 + html(summary.coresSaved())
                 + html(summary.groups())
                 + html(summary.refusals())));
@@ -87,6 +88,7 @@ public final class Report {
         List.of(
             summary.starts(),
             summary.byOwnSpeed(),
+            summary.besideControls(),
             summary.coresSaved(),
             summary.groups(),
             summary.refusals(),

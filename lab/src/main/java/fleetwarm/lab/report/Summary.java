@@ -26,12 +26,14 @@ final class Summary {
   private final List<Life> fresh;
   private final List<Life> freshAndCanaries;
   private final List<Life> cacheFree;
+  private final List<Life> controls;
 
   Summary(Results results) {
     this.results = results;
     fresh = results.of(Role.NEW);
     freshAndCanaries = results.of(Role.NEW, Role.CANARY);
     cacheFree = results.of(Role.CACHE_FREE);
+    controls = results.of(Role.CONTROL);
   }
 
   String verdict() {
@@ -60,10 +62,7 @@ final class Summary {
         compare("time to full speed, median (s)", 2, lives -> toFullSpeed(lives, 0.5)),
         compare("time to full speed, p99 (s)", 2, lives -> toFullSpeed(lives, 0.99)),
         compare("time to full speed, worst (s)", 2, lives -> toFullSpeed(lives, 1)),
-        compare(
-            "never at full speed",
-            0,
-            lives -> sum(lives, life -> Double.isInfinite(lost(life)) ? 1 : 0)),
+        compare("never at full speed", 0, lives -> sum(lives, Summary::never)),
         compare("routines compiled, mean", 0, lives -> mean(lives, "compiled_locally")),
         compare(
             "compiler threads' CPU, mean (s)", 2, lives -> mean(lives, Life::compilerCpuSeconds)),
@@ -89,11 +88,46 @@ final class Summary {
         List.of("times less than cache-free", format(losses.ratio(), 1), ""));
   }
 
+  /**
+   * Controls are judged as new instances are, so they show what the measure alone does: the twins
+   * that give full speed run later, and have no idle neighbours.
+   */
+  List<List<String>> besideControls() {
+    if (controls.isEmpty()) {
+      return List.of();
+    }
+    double share = plainShare();
+    ToDoubleFunction<Life> unserved = life -> life.timing().shortfallSeconds(share) / sharers(life);
+    Losses losses =
+        new Losses(
+            (sum(freshAndCanaries, unserved) + nodeCpuSeconds()) / freshAndCanaries.size(),
+            mean(controls, unserved));
+    return List.of(
+        List.of("Beside plain starts in the same rollout", "with the cache", "controls"),
+        row("instances timed", 0, fresh.size(), controls.size()),
+        row(
+            "steady speed, mean (% of full speed)",
+            1, 100 * mean(fresh, Summary::steadyShare), 100 * share),
+        row(
+            "never at full speed (%)",
+            1, 100 * mean(fresh, Summary::never), 100 * mean(controls, Summary::never)),
+        row("not served at the controls' speed, with nodes (s)", 2, losses.with, losses.without),
+        List.of("times less than the controls", format(losses.ratio(), 1), ""));
+  }
+
+  private double plainShare() {
+    return controls.isEmpty() ? 1 : mean(controls, Summary::steadyShare);
+  }
+
+  private static double never(Life life) {
+    return Double.isInfinite(lost(life)) ? 1 : 0;
+  }
+
   /** What these starts and this steady speed would mean for a large fleet at full load. */
   List<List<String>> coresSaved() {
     Losses losses = losses(life -> life.timing().byOwnSpeed().lostSeconds(), nodeCpuSeconds());
     double byStarts = STARTS_A_SECOND * (losses.without - losses.with) / fresh.size();
-    double bySpeed = FLEET - FLEET / mean(fresh, Summary::steadyShare);
+    double bySpeed = FLEET - FLEET * plainShare() / mean(fresh, Summary::steadyShare);
     return List.of(
         List.of("Cores saved of 4,000, extrapolated", "800 in 10 min", "no starts"),
         row("by the starts", 0, byStarts, 0),

@@ -1,5 +1,6 @@
 package fleetwarm.lab.rollout;
 
+import fleetwarm.lab.report.Life.Role;
 import fleetwarm.lab.services.Oddity;
 import fleetwarm.lab.services.Traffic;
 
@@ -9,7 +10,7 @@ import fleetwarm.lab.services.Traffic;
  * @param launchSeconds after the rollout's start; negative for one that is already running then
  * @param seeding for the stock JVM
  */
-record Member(Variant variant, int shard, double launchSeconds, Seeding seeding) {
+record Member(Role role, Variant variant, int shard, double launchSeconds, Seeding seeding) {
   enum Seeding {
     NEVER,
     ALWAYS,
@@ -17,7 +18,7 @@ record Member(Variant variant, int shard, double launchSeconds, Seeding seeding)
   }
 
   boolean maySeed() {
-    return seeding != Seeding.NEVER;
+    return seeding != Seeding.NEVER && role != Role.CONTROL;
   }
 
   /** What decides an instance's responses, its shard number aside. */

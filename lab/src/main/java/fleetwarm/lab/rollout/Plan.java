@@ -1,5 +1,6 @@
 package fleetwarm.lab.rollout;
 
+import fleetwarm.lab.report.Life.Role;
 import fleetwarm.lab.rollout.Member.Seeding;
 import fleetwarm.lab.services.Guest;
 import fleetwarm.lab.services.Mix;
@@ -83,6 +84,11 @@ final class Plan {
   @Option(names = "--head-start", description = "Seconds for which they are busy beforehand.")
   double headStartSeconds = 30;
 
+  @Option(
+      names = "--controls",
+      description = "Further starts without the cache, at random places among the new ones.")
+  int controls;
+
   @Option(names = "--shares", description = "The number of machines that run instances.")
   int shares = 1;
 
@@ -93,8 +99,8 @@ final class Plan {
     require(share >= 0 && share < shares, "--share must be from 0 to one less than --shares");
     require(instances >= shares, "every share needs at least one of the --instances");
     require(
-        running >= 0 && Math.max(instances, running) <= MOST_INSTANCES,
-        "--instances and --running may each be " + MOST_INSTANCES + " at most");
+        IntStream.of(instances, running, controls).allMatch(n -> n >= 0 && n <= MOST_INSTANCES),
+        "--instances, --controls and --running may each be " + MOST_INSTANCES + " at most");
     require(
         Stream.of(builds, runningBuilds, canaryBuilds())
             .flatMap(List::stream)
@@ -105,6 +111,7 @@ final class Plan {
             && oddPercent + latePercent <= 100,
         "percentages lie between 0 and 100, also --odd-percent and --late-percent together");
     require(seeded || seededBuilds == null, "--seeded-builds needs --seeded");
+    require(seeders == 0 || controls == 0, "a control could take the place of one of --seeders");
     require(seeders >= 0, "--seeders cannot be negative");
     require(streams >= 1, "--streams must be 1 or more");
     require(busySeconds >= 2, "--seconds must be 2 or more");
@@ -116,7 +123,7 @@ final class Plan {
     for (int build : share == 0 ? canaryBuilds() : List.<Integer>of()) {
       for (Mix mix : mixes) {
         var variant = new Member.Variant(build, Oddity.NONE, new Traffic(mix, CANARY_SEED, false));
-        canaries.add(new Member(variant, shard(canaries.size()), 0, Seeding.ALWAYS));
+        canaries.add(new Member(Role.CANARY, variant, shard(canaries.size()), 0, Seeding.ALWAYS));
       }
     }
     return canaries;
@@ -128,22 +135,28 @@ final class Plan {
         .mapToObj(
             i ->
                 new Member(
-                    variants.get(i), shard(100 + instances + i), -headStartSeconds, Seeding.NEVER))
+                    Role.RUNNING,
+                    variants.get(i),
+                    shard(100 + starts() + i),
+                    -headStartSeconds,
+                    Seeding.NEVER))
         .toList();
   }
 
-  /** This share's new instances, in the order of their launch. */
+  /** This share's new instances and controls, in the order of their launch. */
   List<Member> fresh() {
-    List<Member.Variant> variants = variants(instances, builds, oddPercent, latePercent);
+    List<Member.Variant> variants = variants(starts(), builds, oddPercent, latePercent);
+    List<Integer> lots = lots(starts(), controls);
     int seeding = seeders * builds.size() * mixes.size();
     Seeding rest = autoSeed ? Seeding.IF_CHOSEN : Seeding.NEVER;
-    return mine(instances)
+    return mine(starts())
         .mapToObj(
             i ->
                 new Member(
+                    lots.get(i) < controls ? Role.CONTROL : Role.NEW,
                     variants.get(i),
                     shard(100 + i),
-                    overSeconds * i / instances,
+                    overSeconds * i / starts(),
                     i < seeding ? Seeding.ALWAYS : rest))
         .toList();
   }
@@ -189,8 +202,7 @@ final class Plan {
    * one stream, because each variant costs a run of the stock JVM.
    */
   private List<Member.Variant> variants(int count, List<Integer> ofBuilds, int odd, int late) {
-    List<Integer> lots = new ArrayList<>(IntStream.range(0, count).boxed().toList());
-    Collections.shuffle(lots, new Random(count));
+    List<Integer> lots = lots(count, count);
     List<Member.Variant> variants = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       int lot = lots.get(i);
@@ -205,6 +217,17 @@ final class Plan {
               new Traffic(mixes.get(turn % mixes.size()), CANARY_SEED + 1 + stream, isLate)));
     }
     return variants;
+  }
+
+  /** The numbers below {@code count}, in an order that is the same on every share. */
+  private static List<Integer> lots(int count, int seed) {
+    List<Integer> lots = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    Collections.shuffle(lots, new Random(seed));
+    return lots;
+  }
+
+  private int starts() {
+    return instances + controls;
   }
 
   private List<Integer> canaryBuilds() {

@@ -27,12 +27,7 @@ final class Share {
   private static final double HANDOVER_S = 1;
 
   private record Started(
-      Role role,
-      Member member,
-      double launchSeconds,
-      int sharers,
-      Instance it,
-      Seats.Recording recording) {}
+      Member member, double launchSeconds, int sharers, Instance it, Seats.Recording recording) {}
 
   private final Plan plan;
   private final Fleet fleet;
@@ -66,12 +61,12 @@ final class Share {
   void roll(Cache cache, Clock clock) throws IOException, InterruptedException {
     List<Member> running = plan.alreadyRunning();
     for (int slot = 0; slot < running.size(); slot++) {
-      launch(Role.RUNNING, running.get(slot), slot, running.size(), cache, clock);
+      launch(running.get(slot), slot, running.size(), cache, clock);
     }
     List<Member> fresh = plan.fresh();
     int atOnce = plan.busyAtOnce();
     for (int slot = 0; slot < fresh.size(); slot++) {
-      launch(Role.NEW, fresh.get(slot), slot, atOnce, cache, clock);
+      launch(fresh.get(slot), slot, atOnce, cache, clock);
     }
     tendUntil(clock.now() + plan.busySeconds, clock);
     tendUntil(plan.overSeconds + plan.busySeconds, clock);
@@ -84,7 +79,7 @@ final class Share {
       Outcome outcome = one.member.maySeed() ? one.it.terminate() : one.it.finish();
       runs.add(
           new Run(
-              one.role,
+              one.member.role(),
               one.member,
               one.launchSeconds,
               one.sharers,
@@ -107,14 +102,18 @@ final class Share {
     return runs(Role.CACHE_FREE, members, patience.untilSteady("cache-free", twins), recordings);
   }
 
-  private void launch(Role role, Member member, int slot, int atOnce, Cache cache, Clock clock)
+  private void launch(Member member, int slot, int atOnce, Cache cache, Clock clock)
       throws IOException, InterruptedException {
     tendUntil(member.launchSeconds(), clock);
     double now = clock.now();
-    Instance instance = fleet.cached(member, seats.core(slot), cache);
+    Cores core = seats.core(slot);
+    Instance instance =
+        member.role() == Role.CONTROL
+            ? fleet.cacheFree(member, core)
+            : fleet.cached(member, core, cache);
     Started one =
         new Started(
-            role, member, now, seats.sharers(slot, atOnce), instance, seats.follow(slot, instance));
+            member, now, seats.sharers(slot, atOnce), instance, seats.follow(slot, instance));
     started.add(one);
     busy.add(one);
   }
@@ -140,7 +139,7 @@ final class Share {
   }
 
   private double endOfTurn(Started one) {
-    return one.role == Role.RUNNING ? -HANDOVER_S : one.launchSeconds + plan.busySeconds;
+    return one.member.role() == Role.RUNNING ? -HANDOVER_S : one.launchSeconds + plan.busySeconds;
   }
 
   private List<Run> runs(

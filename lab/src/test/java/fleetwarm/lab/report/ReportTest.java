@@ -80,6 +80,23 @@ final class ReportTest {
   }
 
   @Test
+  void coresSaved_whereControlsAreAsSlow_losesNothingBySpeed() {
+    Summary summary =
+        new Summary(
+            share(
+                0,
+                with(Role.NEW, new Life.ByOwnSpeed(800, 4, 3)),
+                with(Role.CONTROL, new Life.ByOwnSpeed(800, 40, 33)),
+                with(Role.CACHE_FREE, new Life.ByOwnSpeed(1000, 40, 33))));
+
+    assertThat(summary.coresSaved()).contains(List.of("in all", "40", "0"));
+    assertThat(summary.besideControls())
+        .contains(
+            List.of("steady speed, mean (% of full speed)", "80.0", "80.0"),
+            List.of("not served at the controls' speed, with nodes (s)", "0.22", "0.22"));
+  }
+
+  @Test
   void merge_withAShareMissingOrTwice_isRefused() {
     assertThatThrownBy(() -> Results.merge(List.of(share(1)), List.of(), 0))
         .hasMessageContaining("each of 2 shares once");

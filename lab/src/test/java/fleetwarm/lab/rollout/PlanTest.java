@@ -3,6 +3,7 @@ package fleetwarm.lab.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import fleetwarm.lab.report.Life.Role;
 import fleetwarm.lab.services.Oddity;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +48,17 @@ final class PlanTest {
 
     assertThat(plan.fresh()).extracting(Member::seeding).containsOnly(Member.Seeding.IF_CHOSEN);
     assertThat(plan.alreadyRunning()).noneMatch(Member::maySeed);
+  }
+
+  @Test
+  void controls_inAFleet_comeOnTopAndNeverSeed() {
+    List<Member> fresh = plan(FLEET + " --auto-seed --controls 100").fresh();
+
+    assertThat(fresh).filteredOn(one -> one.role() == Role.NEW).hasSize(800);
+    assertThat(fresh)
+        .filteredOn(one -> one.role() == Role.CONTROL)
+        .hasSize(100)
+        .noneMatch(Member::maySeed);
   }
 
   @Test
