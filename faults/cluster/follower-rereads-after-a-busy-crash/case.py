@@ -1,8 +1,7 @@
-import re
-import signal
 import time
 
 from rig import Clients, Rig, case, could_not_run
+from scenes import follow_node_0, move_to_node_1
 
 
 def trial(busy):
@@ -19,17 +18,8 @@ def trial(busy):
     if busy:
         seeder.close()
     assert c("fill", "pay", 5000, 20_000) == ["5000"]
-    c("watch", "f", "pay", at=[0, 1])
-    assert c("booted", "f", 60_000) == ["true"]
-    assert c("delays", "f", 10_000, *c("publish", "pay", "fed", 1, 100)) != ["never"]
-    c.process.send_signal(signal.SIGSTOP)  # As in a long poll, the follower gets no newer position.
-    r.restart(1)
-    r.kill(0)
-    c.process.send_signal(signal.SIGCONT)
-    (digest,) = c("publish", "pay", "new", 1, 100)
-    (delay,) = c("delays", "f", 30_000, digest)
-    time.sleep(4)
-    megabytes = int(re.search(r"feedBytes=(\d+)", " ".join(c("counters", "f")))[1]) // 10**6
+    follow_node_0(c)
+    delay, megabytes = move_to_node_1(r, c)
     print(
         "its next node crashed while busy:" if busy else "control, its next node crashed while idle:",
         f"expected little read again; got {megabytes} of 100 MB, and a new entry after {delay} ms",

@@ -1,17 +1,10 @@
 from rig import Clients, Rig, case, fingerprint
+from scenes import leave_only_a_replacement
 
 
 def trial(r, c, alone):
     """Replaces node 2, and retires while the other two are down. Returns whether a retired entry is served."""
-    build, members = f"build{alone}", r.names
-    (digest,) = c("publish", build, "bad", 1, 100)
-    r.wipe(2)
-    r.names = [members[2]] if alone else members
-    r.start(2, member=0 if alone else 2)
-    r.names = members
-    r.ready(2)
-    r.kill(0, 1)
-    assert not c("publish", build, "*", 5, 100, 3000)  # A seeder is still at work.
+    build, digest = leave_only_a_replacement(r, c, alone)
     retire = r.admin("retire", fingerprint(build))
     r.wipe(2)
     r.restart(0, 1, 2)

@@ -1,30 +1,11 @@
-import shutil
-import subprocess
 import time
 
-from rig import Clients, Rig, case, could_not_run, fingerprint
+from rig import case, could_not_run
+from scenes import retire_on_a_full_disk
 
 
 def trial(restarts):
-    r = Rig(1, start=False)
-    r.small_disk(0, 2000)
-    r.restart(0)
-    c = Clients(r, "256m")
-    assert c("fill", "old", 200, 200_000) == ["200"] and c("fill", "kept", 200, 200_000) == ["200"]
-    r.kill(0)
-    r.restart(0)  # All is in tables now.
-    r.kill(0)
-    (r.data(0) / "ballast").unlink()  # As in a folder of e0f0cbc.
-    size = shutil.disk_usage(r.data(0)).used + (500 << 20)
-    subprocess.run(["mount", "-o", f"remount,size={size}", r.data(0)], check=True)
-    r.restart(0)
-    assert ", but full: " in r.admin("status").stdout
-
-    assert r.admin("retire", fingerprint("old")).returncode == 0
-    deadline = time.time() + 60
-    while r.free_mb(0) < 512 or r.metric(0, "pack_file_bytes") > 1e6:
-        assert time.time() < deadline, "the retire freed nothing"
-        time.sleep(0.2)
+    r, c = retire_on_a_full_disk(has_ballast=False)
     if restarts:
         r.kill(0)
         r.restart(0)

@@ -1,6 +1,7 @@
 import time
 
 from rig import Clients, Rig, case, could_not_run
+from scenes import restart_loses_a_save
 
 
 def loses(title, bits):
@@ -14,14 +15,7 @@ def loses(title, bits):
     with open(current, "r+b") as file:
         file.write(line)
     time.sleep(3)
-    saved = c("publish", "pay", "r", 1, 100, 5_000)
-    r.kill(0)
-    r.start(0, flags=["--accept-loss"])
-    r.ready(0)
-    lost = [digest for digest in saved if digest not in c("fetch", "pay", digest, 30_000)]
-    print(f"{title}: expected no save that a restart loses; got {len(saved)} saved, {len(lost)} lost")
-    c.close(), r.close()
-    return bool(lost)
+    return restart_loses_a_save(r, c, title, 5_000)
 
 
 def main():

@@ -2,6 +2,7 @@ import os
 import time
 
 from rig import Clients, Rig, case, could_not_run
+from scenes import restart_loses_a_save
 
 
 def loses(title, pattern, fault):
@@ -15,14 +16,7 @@ def loses(title, pattern, fault):
     for file in list((r.data(0) / "store").glob(pattern)):
         fault(file)
     time.sleep(2)
-    saved = c("publish", "pay", "r", 1, 100, 10_000)
-    r.kill(0)
-    r.start(0, flags=["--accept-loss"])
-    r.ready(0)
-    lost = [digest for digest in saved if digest not in c("fetch", "pay", digest, 30_000)]
-    print(f"{title}: expected no save that a restart loses; got {len(saved)} saved, {len(lost)} lost")
-    c.close(), r.close()
-    return bool(lost)
+    return restart_loses_a_save(r, c, title, 10_000)
 
 
 def main():

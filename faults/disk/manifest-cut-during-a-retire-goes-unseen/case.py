@@ -3,6 +3,7 @@ import os
 import time
 
 from rig import Clients, Rig, case, could_not_run
+from scenes import restart_loses_a_save
 
 
 def manifest(store):
@@ -37,14 +38,7 @@ def loses(title, retires):
     assert has_changed or not retires, "the cut came after the compaction"
     r.disk(0)
     r.settle(0)
-    saved = c("publish", "pay", "r", 1, 100, 5_000)
-    r.kill(0)
-    r.start(0, flags=["--accept-loss"])
-    r.ready(0)
-    lost = [digest for digest in saved if digest not in c("fetch", "pay", digest, 30_000)]
-    print(f"{title}: expected 0 lost; got {len(saved)} saved, {len(lost)} lost")
-    c.close(), r.close()
-    return bool(lost)
+    return restart_loses_a_save(r, c, title, 5_000)
 
 
 def main():

@@ -2,7 +2,7 @@
 # An instance of the small runtime that exits with an error wipes out the share of a seeder that succeeded, so await fails.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/small/small.sh"
-guest classes "$here/Till.java"
+guest classes "$here/../cut-off-seeder-loses-its-kept-share/Till.java"
 
 # traffic FILE: sends requests until that file exists, and then what it holds.
 traffic() {

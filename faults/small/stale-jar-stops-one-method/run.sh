@@ -21,15 +21,5 @@ class Shop {
 class Part {}
 class Wheel extends Part {}
 END
-both() {
-  "$bin/java" -cp classes Main >expected
-  "$launcher" run -cp classes Main >got 2>got.err
-  compare "$1"
-}
 guest classes Main.java
-both control
-[ $wrong = 0 ] || broken "the control differs: $(cat got got.err)"
-echo 'class Wheel {}' >Wheel.java
-guest classes Wheel.java
-both "a Wheel is no longer a Part"
-finish
+made_stale 'class Wheel {}' "a Wheel is no longer a Part"
