@@ -24,12 +24,6 @@ final class Descriptor {
   private static final int SHUT_RDWR = 2;
   private static final int POLL_FD_BYTES = 8;
 
-  /** Ours bear a signal for asynchronous input, which is never sent, since they ask for none. */
-  private static final int MARK = 61;
-
-  private static final int F_SETSIG = 10;
-  private static final int F_GETSIG = 11;
-
   final int number;
 
   /** To be used only between {@link #enter} and {@link #leave}. */
@@ -49,7 +43,6 @@ final class Descriptor {
 
   /** Takes over a descriptor that has the {@link #FLAGS}. */
   static Descriptor of(long number) {
-    Linux.call(Linux.FCNTL, number, F_SETSIG, MARK);
     long buffer = 0;
     try {
       buffer = UNSAFE.allocateMemory(BUFFER_BYTES + POLL_FD_BYTES);

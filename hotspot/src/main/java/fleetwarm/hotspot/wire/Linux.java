@@ -19,7 +19,6 @@ public final class Linux {
   static final int LISTEN = 50;
   static final int SETSOCKOPT = 54;
   static final int GETSOCKOPT = 55;
-  static final int FCNTL = 72;
   static final int ACCEPT4 = 288;
   static final int GETRANDOM = 318;
 
