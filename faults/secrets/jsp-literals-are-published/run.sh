@@ -1,16 +1,7 @@
 #!/bin/sh
 # A class that Tomcat compiles from a JSP at run time passes for one of the build, and its literals are published.
-# It needs Tomcat 10.1: TOMCAT_TGZ names the archive, or else Maven fetches it.
 . "$(dirname "$0")/../../lib/common.sh"
-if [ -z "${TOMCAT_TGZ-}" ]; then
-  mvn -q -B org.apache.maven.plugins:maven-dependency-plugin:3.6.1:copy -DoutputDirectory=. \
-    -Dartifact=org.apache.tomcat:tomcat:10.1.48:tar.gz >mvn.log 2>&1 || broken "no Tomcat: $(tail -3 mvn.log)"
-  TOMCAT_TGZ=tomcat-10.1.48.tar.gz
-fi
-mkdir t && tar xzf "$TOMCAT_TGZ" -C t --strip-components=1 || broken "no Tomcat"
-http=$((${FIRST_PORT:-18700} + 195))
-sed -i "s/port=\"8005\"/port=\"-1\"/; s/port=\"8080\"/port=\"$http\" address=\"127.0.0.1\"/" t/conf/server.xml
-rm -rf t/webapps/*
+. "$here/../../lib/launcher/tomcat.sh"
 mkdir t/webapps/ROOT
 
 # As an image's entry point does, which fills a page's template from the environment.
