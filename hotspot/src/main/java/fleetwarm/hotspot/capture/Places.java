@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.jdk.Description;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
@@ -28,6 +29,8 @@ public final class Places {
   /** What saves wide vectors at a safepoint. A VM that uses none itself has no such code. */
   static final Name WIDE_SAFEPOINT = findWideSafepoint();
 
+  private static final String STUBS = "_ZN12StubRoutines";
+
   private final List<EntryPoint> entryPoints = new ArrayList<>();
   private final LongMap<Place> known = new LongMap<>();
 
@@ -47,6 +50,20 @@ public final class Places {
                   offsetOf(symbol.address()),
                   toBlob));
         }
+      }
+    }
+    if (Make.NAMES_COPIERS_BY_PROCESSOR) {
+      addCopiers();
+    }
+  }
+
+  /** Such a stub goes by the VM's pointer to it. */
+  private void addCopiers() {
+    for (Symbol symbol : Symbols.startingWith(STUBS)) {
+      String name = symbol.name();
+      if (name.endsWith("_arraycopyE") || name.endsWith("_arraycopy_uninitE")) {
+        String label = name.substring(name.indexOf('_', STUBS.length()) + 1, name.length() - 1);
+        entryPoints.add(new EntryPoint(label, offsetOf(symbol.address()), false));
       }
     }
   }

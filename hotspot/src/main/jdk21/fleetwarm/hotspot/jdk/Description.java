@@ -252,6 +252,7 @@ public final class Description {
     public static final String CONSTANT_OF_HANDLE = "argL1";
     public static final boolean SITES_BIND_NUMBERS = true;
     public static final int QUESTIONS_OF_UNSAFE = 0;
+    public static final boolean NAMES_COPIERS_BY_PROCESSOR = true;
 
     private Make() {}
   }

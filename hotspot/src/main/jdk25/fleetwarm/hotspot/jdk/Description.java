@@ -291,6 +291,9 @@ public final class Description {
     /** How often {@code sun.misc.Unsafe} asks where a static of its own lies. */
     public static final int QUESTIONS_OF_UNSAFE = 1;
 
+    /** Whether a stub that copies arrays has another name where there is AVX-512. */
+    public static final boolean NAMES_COPIERS_BY_PROCESSOR = false;
+
     private Make() {}
   }
 
