@@ -17,6 +17,18 @@ final class Throwables extends PrintStream {
   /** C1 does not always say which module an array's class is in. */
   private static final Pattern ARRAY_MODULE = Pattern.compile("(?<=cast to class \\[I) .*");
 
+  /**
+   * JDK 21's interpreter reports so that a receiver lacks an interface's method. Plain java's
+   * compiled code mostly calls the method that the VM has put in its place, and that throws.
+   */
+  private static final Pattern NOT_DEFINED =
+      Pattern.compile("Receiver class (\\S+) does not define or inherit .* (\\w+)\\(.*");
+
+  private static final Pattern IS_ABSTRACT =
+      Pattern.compile("Method (\\S+)\\.(\\w+)\\(\\S+ is abstract");
+
+  private static final boolean IS_JDK_21 = Runtime.version().feature() == 21;
+
   Throwables() {
     super(OutputStream.nullOutputStream(), false, UTF_8);
   }
@@ -24,14 +36,24 @@ final class Throwables extends PrintStream {
   @Override
   public void println(Object value) {
     if (value instanceof Throwable thrown) {
-      StringBuilder line = new StringBuilder(describe(thrown));
+      boolean lacksMethod = IS_JDK_21 && thrown instanceof AbstractMethodError;
+      StringBuilder line = new StringBuilder(lacksMethod ? describeLack(thrown) : describe(thrown));
       for (StackTraceElement frame : thrown.getStackTrace()) {
-        if (frame.getClassName().startsWith(Jolts.GUESTS)) {
+        if (frame.getClassName().startsWith(Jolts.GUESTS)
+            && !(lacksMethod && frame.getLineNumber() == -1)) {
           line.append(' ').append(frame.getMethodName()).append(':').append(frame.getLineNumber());
         }
       }
       StockSystem.out.println(line);
     }
+  }
+
+  private static String describeLack(Throwable thrown) {
+    String text = NOT_DEFINED.matcher(thrown.toString()).replaceAll("$1 lacks $2");
+    return ADDRESS
+        .matcher(IS_ABSTRACT.matcher(text).replaceAll("$1 lacks $2"))
+        .replaceAll("@")
+        .replaceAll("[/+]", ".");
   }
 
   /** Whether a bad call of an interface has a message depends on the tier, in plain java too. */
