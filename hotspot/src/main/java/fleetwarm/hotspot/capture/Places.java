@@ -35,8 +35,10 @@ public final class Places {
   private final LongMap<Place> known = new LongMap<>();
 
   public Places() {
-    addSorter("array_sort", Unexported.STUB_ROUTINES_ARRAY_SORT);
-    addSorter("array_partition", Unexported.STUB_ROUTINES_ARRAY_PARTITION);
+    // These lie in a library of their own. The VM picks one for its processor, or has none.
+    add("array_sort", Unexported.STUB_ROUTINES_ARRAY_SORT);
+    add("array_partition", Unexported.STUB_ROUTINES_ARRAY_PARTITION);
+    add("throw_delayed_overflow", Unexported.STUB_ROUTINES_THROW_DELAYED_OVERFLOW);
     for (String holder : List.of(Description.RUNTIME_OF_C2, Description.SHARED_RUNTIME)) {
       for (Symbol symbol : Symbols.startingWith(holder)) {
         String name = symbol.name();
@@ -68,8 +70,8 @@ public final class Places {
     }
   }
 
-  /** It lies in a library of its own. The VM picks the one for its processor, or has none. */
-  private void addSorter(String label, String holder) {
+  /** Takes a static that not every JDK has. */
+  private void add(String label, String holder) {
     if (!holder.isEmpty()) {
       entryPoints.add(new EntryPoint(label, offsetOf(Libjvm.symbol(holder)), false));
     }

@@ -346,6 +346,8 @@ public final class Description {
         "_ZN16GenCollectedHeap16register_nmethodEP7nmethod";
     public static final String STUB_ROUTINES_ARRAY_PARTITION = NONE;
     public static final String STUB_ROUTINES_ARRAY_SORT = NONE;
+    public static final String STUB_ROUTINES_THROW_DELAYED_OVERFLOW =
+        "_ZN12StubRoutines39_throw_delayed_StackOverflowError_entryE";
     public static final String SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS =
         "_ZN16SystemDictionary19find_instance_klassEP6ThreadP6Symbol6HandleS4_";
     public static final String SYSTEM_DICTIONARY_FIND_INSTANCE_OR_ARRAY_KLASS =

@@ -11,6 +11,9 @@ public final class Description {
   /** In place of a number that this JDK has no use for. */
   public static final int NO_NUMBER = -1;
 
+  /** In place of a symbol or hook that this JDK lacks. */
+  private static final String NONE = "";
+
   private Description() {}
 
   /**
@@ -365,6 +368,7 @@ public final class Description {
     public static final String STUB_ROUTINES_ARRAY_PARTITION =
         "_ZN12StubRoutines16_array_partitionE";
     public static final String STUB_ROUTINES_ARRAY_SORT = "_ZN12StubRoutines11_array_sortE";
+    public static final String STUB_ROUTINES_THROW_DELAYED_OVERFLOW = NONE;
     public static final String SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS =
         "_ZN16SystemDictionary19find_instance_klassEP6ThreadP6Symbol6Handle";
     public static final String SYSTEM_DICTIONARY_FIND_INSTANCE_OR_ARRAY_KLASS =
