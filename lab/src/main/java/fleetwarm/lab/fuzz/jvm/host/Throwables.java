@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import fleetwarm.lab.fuzz.program.StockSystem;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -18,14 +19,15 @@ final class Throwables extends PrintStream {
   private static final Pattern ARRAY_MODULE = Pattern.compile("(?<=cast to class \\[I) .*");
 
   /**
-   * JDK 21's interpreter reports so that a receiver lacks an interface's method. Plain java's
-   * compiled code mostly calls the method that the VM has put in its place, and that throws.
+   * If a receiver has no one method for a call of an interface, JDK 21's interpreter throws the
+   * first of these. Plain java's compiled code mostly calls a method that the VM has put in its
+   * place, which throws one of the others.
    */
-  private static final Pattern NOT_DEFINED =
-      Pattern.compile("Receiver class (\\S+) does not define or inherit .* (\\w+)\\(.*");
-
-  private static final Pattern IS_ABSTRACT =
-      Pattern.compile("Method (\\S+)\\.(\\w+)\\(\\S+ is abstract");
+  private static final Pattern NO_METHOD =
+      Pattern.compile(
+          "java.lang.(?:AbstractMethodError: Receiver class \\S+ does not define .* (\\w+)\\(.*"
+              + "|AbstractMethodError: Method \\S+\\.(\\w+)\\(\\S+ is abstract"
+              + "|IncompatibleClassChangeError: Conflicting default methods: .*\\.(\\w+))");
 
   private static final boolean IS_JDK_21 = Runtime.version().feature() == 21;
 
@@ -36,8 +38,11 @@ final class Throwables extends PrintStream {
   @Override
   public void println(Object value) {
     if (value instanceof Throwable thrown) {
-      boolean lacksMethod = IS_JDK_21 && thrown instanceof AbstractMethodError;
-      StringBuilder line = new StringBuilder(lacksMethod ? describeLack(thrown) : describe(thrown));
+      Matcher lack = NO_METHOD.matcher(thrown.toString());
+      boolean lacksMethod = IS_JDK_21 && lack.matches();
+      StringBuilder line =
+          new StringBuilder(
+              lacksMethod ? lack.replaceAll("no method for $1$2$3") : describe(thrown));
       for (StackTraceElement frame : thrown.getStackTrace()) {
         if (frame.getClassName().startsWith(Jolts.GUESTS)
             && !(lacksMethod && frame.getLineNumber() == -1)) {
@@ -46,14 +51,6 @@ final class Throwables extends PrintStream {
       }
       StockSystem.out.println(line);
     }
-  }
-
-  private static String describeLack(Throwable thrown) {
-    String text = NOT_DEFINED.matcher(thrown.toString()).replaceAll("$1 lacks $2");
-    return ADDRESS
-        .matcher(IS_ABSTRACT.matcher(text).replaceAll("$1 lacks $2"))
-        .replaceAll("@")
-        .replaceAll("[/+]", ".");
   }
 
   /** Whether a bad call of an interface has a message depends on the tier, in plain java too. */
