@@ -475,3 +475,26 @@ No run had all 25 faults. `rotation` was only in the first.
 
 By a model that wrote none of the product or the record. `new_members` is again as it was first written: a founder that loses its disk restarts with the longer list of peers.
 No limit, load or seed changed. The promises, their rules and what is not checked are as in the section above.
+
+All runs had nine cores of a busy machine. Builds and tests shared one or two of those during the first four.
+
+| Product | Nodes, seed, faults | Saved | Fetches | Slowest fetch, feed, revocation and start, ms | Result |
+| --- | --- | --- | --- | --- | --- |
+| bb0f111d | 3, 301, all | 84,255 | 653,162 | 870; 1,363; 291; 76 | Passed |
+| bb0f111d | 5, 302, all | 104,363 | 1,140,748 | 1,349; 2,388; 864; 96 | **Failed:** a founder was not ready in 90 s, which cut `new_members` short; 6 late deliveries |
+| bb0f111d | 5, 302, `calm new_members`, under a profiler and beside a whole build | 28,634 | 316,535 | 1,632; 4,942; 317; 83 | **Failed:** 587 late deliveries |
+| Nearly 0df137aa | 5, 302, all | 91,046 | 951,570 | 2,381; 3,406; 1,398; 106 | **Failed:** a late fetch, and 8,791 late deliveries |
+| The same | 3, 301, all | | | | Stopped in its first minute, to make room for the next |
+| The same, with a patched rig | 5, 302, all | 95,981 | 1,059,900 | 1,788; 2,529; 800; 119 | **Failed:** 21,803 late deliveries |
+
+No run lost or changed an entry, gave a wrong output, or served a wrong key, a retired build or revoked code. Every breach was in `new_members`. The other 24 faults, `rotation` among them, held in all four whole runs.
+The counts of fetches include the audits.
+
+**The wiped founder** ignored its peers until the first newcomer had been added: for 16 s with three nodes, and 63 s with five. It then recovered in 26 s, one second too late. Since the fix it begins within a second, and both newcomers were added after 17 s in place of 67.
+
+**The late answers are open.** The 8,791 belong to three followers, all in the five seconds after the members became seven, when boots took up to 3.4 s. Each entry that a late boot owes counts once.
+The proxies lagged for at least 78% of each of those waits, and for 54% of the whole fault.
+
+A wrong guess: that this lag is the proxies' search for the caller of each new connection between peers. That was 43% of their thread in the third run, where the ignored founder probably caused many.
+[Searching in another process](patches/callers-found-outside-the-proxies.patch) left the lag at 53%, so it was not kept. Three nodes copy the whole store through that one thread during this fault.
+Proxies in several processes would tell the rig's delay from the product's. Until then the product is not cleared.
