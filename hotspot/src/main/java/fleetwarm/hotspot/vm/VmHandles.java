@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.vm;
 
-import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
@@ -22,8 +21,8 @@ public final class VmHandles {
       Raw.i4(Libjvm.symbol(Unexported.RESOLVED_METHOD_NAME_VMTARGET_OFFSET));
   private static final Class<?> CONSTRUCTOR = Jdk.type(PACKAGE + "DirectMethodHandle$Constructor");
   private static final long CONSTRUCTED = offset("DirectMethodHandle$Constructor", "instanceClass");
-  private static final Class<?> CONSTANT = Jdk.type(PACKAGE + Make.CONSTANT_HANDLE);
-  private static final long RETURNED = offset(Make.CONSTANT_HANDLE, Make.CONSTANT_OF_HANDLE);
+  private static final Class<?> CONSTANT = Jdk.type(PACKAGE + "BoundMethodHandle$Species_L");
+  private static final long RETURNED = offset("BoundMethodHandle$Species_L", "argL0");
   private static final long HOLDER =
       Raw.i4(Libjvm.symbol(Unexported.RESOLVED_METHOD_NAME_VMHOLDER_OFFSET));
 

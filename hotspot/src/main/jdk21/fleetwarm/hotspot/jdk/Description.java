@@ -248,8 +248,6 @@ public final class Description {
     public static final boolean FOLDS_MODIFIERS_UNSEEN = true;
     public static final boolean HAS_SECURITY_MANAGER = true;
 
-    public static final String CONSTANT_HANDLE = "BoundMethodHandle$Species_LL";
-    public static final String CONSTANT_OF_HANDLE = "argL1";
     public static final boolean SITES_BIND_NUMBERS = true;
     public static final int QUESTIONS_OF_UNSAFE = 0;
     public static final boolean NAMES_COPIERS_BY_PROCESSOR = true;

@@ -281,11 +281,6 @@ public final class Description {
 
     public static final boolean HAS_SECURITY_MANAGER = false;
 
-    /** The kind of handle that {@code MethodHandles.constant} makes of an object, and its field. */
-    public static final String CONSTANT_HANDLE = "BoundMethodHandle$Species_L";
-
-    public static final String CONSTANT_OF_HANDLE = "argL0";
-
     /**
      * Whether a concatenation binds its length to a handle, and a switch the numbers of its cases.
      */
