@@ -2,6 +2,7 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Raw;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Member;
@@ -91,7 +92,8 @@ public final class Accessors {
   }
 
   private Member[] tableOf(Class<?> holder, String way) {
-    Object tables = follow(follow(holder, "reflectionData"), "referent");
+    Object tables =
+        follow(holder, "reflectionData") instanceof Reference<?> soft ? Referents.of(soft) : null;
     return follow(tables, way.substring(0, way.indexOf('.'))) instanceof Member[] table
         ? table
         : new Member[0];

@@ -24,7 +24,6 @@ public final class VmStatics {
 
   private static final long NATIVE_IDS = VmTables.offset("InstanceKlass::_jni_ids");
   private static final long REFLECTED = Raw.UNSAFE.objectFieldOffset(Class.class, "reflectionData");
-  private static final long REFERENT = Raw.UNSAFE.objectFieldOffset(Reference.class, "referent");
   private static final Class<?> LISTS = Jdk.type("java.lang.Class$ReflectionData");
   private static final long ALL_FIELDS = Raw.UNSAFE.objectFieldOffset(LISTS, "declaredFields");
   private static final long PUBLIC_FIELDS =
@@ -60,7 +59,7 @@ public final class VmStatics {
     if (held == null) {
       return false;
     }
-    Object lists = Raw.UNSAFE.getReferenceVolatile(held, REFERENT);
+    Object lists = Referents.of((Reference<?>) held);
     return lists == null
         || Raw.UNSAFE.getReferenceVolatile(lists, ALL_FIELDS) != null
         || Raw.UNSAFE.getReferenceVolatile(lists, PUBLIC_FIELDS) != null;
