@@ -19,12 +19,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Tells a build's notes from its code, for the node's status. It reads a build again only when that
  * has changed. Any thread may call it.
  */
 final class NoteReader {
+  private static final List<String> ROUTINES =
+      Stream.of(Note.Kind.values()).map(Note.Kind::routine).toList();
+
   private record Reading(Holding build, long noteEntries, BuildNotes notes, Traits traits) {}
 
   private final Shelf shelf;
@@ -61,7 +65,11 @@ final class NoteReader {
   private Reading read(Holding build) {
     List<Note> notes = new ArrayList<>();
     long count = 0;
+    Set<String> listed = shelf.listed(build.id(), ROUTINES);
     for (Note.Kind kind : Note.Kind.values()) {
+      if (!listed.contains(kind.routine())) {
+        continue;
+      }
       List<Listing> listings = shelf.listings(build.id(), kind.routine());
       count += listings.size();
       Set<Long> variants = new HashSet<>();

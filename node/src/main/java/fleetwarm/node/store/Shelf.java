@@ -8,8 +8,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -134,14 +138,40 @@ public final class Shelf {
     return listings;
   }
 
+  /**
+   * Those of the routines that have entries. One look at the disk rules out a whole run of them.
+   */
+  public Set<String> listed(BuildId build, List<String> routines) {
+    NavigableMap<byte[], String> left = new TreeMap<>(Arrays::compareUnsigned);
+    routines.forEach(routine -> left.put(Keys.listings(build, routine), routine));
+    Set<String> found = new HashSet<>();
+    while (!left.isEmpty()) {
+      byte[] key = firstListing(build, left.firstKey());
+      if (key == null) {
+        break;
+      }
+      byte[] prefix = Arrays.copyOf(key, key.length - Hash.BYTES);
+      String routine = left.get(prefix);
+      if (routine != null) {
+        found.add(routine);
+      }
+      left.headMap(prefix, true).clear();
+    }
+    return found;
+  }
+
   /** Whether the disk has an entry of it. A retire empties the disk before {@link #build} tells. */
   public boolean hasEntries(BuildId build) {
-    boolean[] found = {false};
+    return firstListing(build, Keys.listings(build)) != null;
+  }
+
+  private byte @Nullable [] firstListing(BuildId build, byte[] from) {
+    byte[][] found = new byte[1][];
     disk.scan(
         Keys.listings(build),
-        Keys.listings(build),
+        from,
         (key, value) -> {
-          found[0] = true;
+          found[0] = key;
           return false;
         });
     return found[0];
