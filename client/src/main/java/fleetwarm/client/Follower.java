@@ -313,6 +313,12 @@ final class Follower implements Runnable {
       nodesFailedAtTheRelay = 0;
       return answer;
     }
+    if (relay != null
+        && position.length == 0
+        && answer.crowd() >= HERD
+        && relay.returnsForAHerd()) {
+      throw new Download.Outpaced(call.link, call.link.index);
+    }
     for (byte[] nonce : answer.nonces()) {
       if (closed) {
         throw new IOException("the client is closed");

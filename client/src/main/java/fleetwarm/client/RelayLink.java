@@ -64,8 +64,10 @@ final class RelayLink {
   private @Nullable Connection connection;
   private long shunnedUntilNs = System.nanoTime();
   private volatile @Nullable Detour detour;
-  private boolean wasLateToAdvise;
+  private boolean hasSpentItsAllowance;
   private boolean isPaused;
+  private boolean hasMetAHerd;
+  private boolean wasLeftAsLate;
   private int pauses;
   private long detoursLeft;
   private long leftNs;
@@ -98,7 +100,7 @@ final class RelayLink {
    * whether this is a herd.
    */
   @Nullable List<Link> order(List<Link> links) throws IOException {
-    if (wasLateToAdvise) {
+    if (hasSpentItsAllowance) {
       return null;
     }
     leftNs = ALLOWANCE_NS;
@@ -106,7 +108,7 @@ final class RelayLink {
     try {
       return order(links, open);
     } catch (SocketTimeoutException late) {
-      wasLateToAdvise = true;
+      hasSpentItsAllowance = true;
       return null;
     }
   }
@@ -137,8 +139,9 @@ final class RelayLink {
   void begin(boolean mayBeAHerd, long roundTripNs) {
     nodeAllowanceNs =
         (mayBeAHerd ? HERD_ALLOWANCE_NS : NODE_ALLOWANCE_NS) + NODE_ROUND_TRIPS * roundTripNs;
-    leftNs = wasLateToAdvise ? LEAST_ALLOWANCE_NS : ALLOWANCE_NS;
-    wasLateToAdvise = false;
+    leftNs = hasSpentItsAllowance ? LEAST_ALLOWANCE_NS : ALLOWANCE_NS;
+    hasSpentItsAllowance = false;
+    hasMetAHerd |= mayBeAHerd;
     isPaused = false;
     // Each costs a round trip, which the node's own answer would not.
     detoursLeft = mayBeAHerd ? ALLOWANCE_NS / Math.max(1, roundTripNs) : 0;
@@ -159,6 +162,9 @@ final class RelayLink {
         pauses = 0;
         return frames;
       } catch (SocketTimeoutException late) {
+        if (detoursLeft <= 0 || nodeLeftNs <= 0) {
+          throw late;
+        }
         isPaused = true;
         pauses++;
         leftNs = LEAST_ALLOWANCE_NS;
@@ -188,7 +194,7 @@ final class RelayLink {
       startNs = System.nanoTime();
       nsPerByte = SHARED_NS_PER_BYTE;
       if (nodeLeftNs <= 0) {
-        throw new IOException("its download from the node is too slow");
+        throw new SocketTimeoutException("its download from the node is too slow");
       }
     }
     if (status == HTTP_BAD_GATEWAY) {
@@ -230,11 +236,26 @@ final class RelayLink {
   String shun(Exception cause) {
     shunnedUntilNs = Clock.after(SHUN_MS);
     pauses = 0;
+    wasLeftAsLate = cause instanceof SocketTimeoutException;
     if (!Resolver.isLiteral(address.host())) {
       route.failed(String.valueOf(target));
       target = null;
     }
     return "reading from the nodes, as the relay " + address + " failed: " + Route.describe(cause);
+  }
+
+  /**
+   * The first of a herd learn of it only from a later answer. Returns whether that brings this one
+   * back to the relay.
+   */
+  synchronized boolean returnsForAHerd() {
+    boolean returns = wasLeftAsLate && !hasMetAHerd;
+    hasMetAHerd = true;
+    if (returns) {
+      shunnedUntilNs = System.nanoTime();
+      hasSpentItsAllowance = true;
+    }
+    return returns;
   }
 
   /** Call after the last segment of each answer. */
