@@ -50,6 +50,11 @@ final class Permits {
     next.forEach(Press::wake);
   }
 
+  /** Whether packs are waiting for cores, and not just for room. */
+  synchronized boolean areShort() {
+    return areAwaited() && unwrittenBytes.size() == MOST;
+  }
+
   synchronized boolean areAwaited() {
     return !refused.isEmpty();
   }

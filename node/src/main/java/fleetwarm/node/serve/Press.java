@@ -28,6 +28,9 @@ final class Press {
   /** A large pack is soon stale again while its build grows, and new entries reach it anyway. */
   private static final long PAUSE_WHILE_SEEDED_MS = 60_000;
 
+  /** To send so many packs uncompressed takes less time than to compress one. */
+  private static final int FEW_BOOTS = 4;
+
   private static final long MIN_COST_MS = 10;
   private static final long HARDLY_BEGUN_BYTES = 6 << 20;
 
@@ -43,6 +46,7 @@ final class Press {
   private Basis begun = new Basis(0, 0);
   private Basis last = begun;
   private long servedDigest;
+  private boolean wasHurried;
   private long lastCostMs;
   private long lastAtMs;
   private long entriesSeen;
@@ -76,6 +80,7 @@ final class Press {
     boolean isServed = printing.edition.equals(editions.current());
     if (progress == Progress.DONE) {
       servedDigest = printing.digest();
+      wasHurried = printing.wasHurried();
       if (!isServed) {
         editions.install(printing.edition);
         doublings = hasChangedMuch(begun.entries()) ? 0 : Math.min(doublings + 1, MOST_DOUBLINGS);
@@ -126,7 +131,7 @@ final class Press {
     long gained = entriesSeen - last.entries();
     int pause =
         hasChangedMuch(entriesSeen) ? PAUSE_IF_MUCH_CHANGED : PAUSE_IF_LITTLE_CHANGED << doublings;
-    return (gained > 0 || reports.version() != last.reports())
+    return (gained > 0 || wasHurried || reports.version() != last.reports())
         && shop.nowMs() - lastAtMs >= pause * lastCostMs;
   }
 
@@ -135,18 +140,24 @@ final class Press {
     if (running != null) {
       return;
     }
-    Printing next = new Printing(shop, build.id(), view, afterSlice);
+    boolean isFirst = editions.current() == null;
+    Printing next = new Printing(shop, build.id(), view, () -> isFirst && mustHurry(), afterSlice);
     LongSupplier unwritten = () -> Math.max(0, build.bytes() - next.edition.bytes());
     if (shop.room().isLarge(build) && !shop.room().permits.take(this, unwritten)) {
       return;
     }
     begun = new Basis(build.entries(), reports.version());
     running = next;
-    boolean mayBeSame = editions.current() != null && build.entries() == last.entries();
-    if (editions.current() == null) {
+    boolean mayBeSame = !isFirst && !wasHurried && build.entries() == last.entries();
+    if (isFirst) {
       editions.install(running.edition);
     }
     running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+  }
+
+  /** Half of a pack's time is compression, which can be made up for once no other pack waits. */
+  private boolean mustHurry() {
+    return reports.recentBoots() <= FEW_BOOTS && shop.room().permits.areShort();
   }
 
   /**

@@ -4,6 +4,7 @@ import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.BuildId;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Plans and writes one pack on the press threads. Each slice is a task of its own, so a large pack
@@ -15,6 +16,7 @@ final class Printing {
   private final Workshop shop;
   private final BuildId build;
   private final View view;
+  private final BooleanSupplier isHurried;
   private final Runnable afterSlice;
   private final Runnable whenBuilt;
   private volatile Progress progress = Progress.MORE;
@@ -22,8 +24,11 @@ final class Printing {
   // Read these only once the progress is no longer MORE.
   private long digest;
   private long costMs;
+  private boolean wasHurried;
 
-  Printing(Workshop shop, BuildId build, View view, Runnable afterSlice) {
+  Printing(
+      Workshop shop, BuildId build, View view, BooleanSupplier isHurried, Runnable afterSlice) {
+    this.isHurried = isHurried;
     this.view = view;
     this.shop = shop;
     this.build = build;
@@ -61,7 +66,9 @@ final class Printing {
               if (!edition.isClosed()) {
                 first.run();
               }
-              Progress made = edition.advance(/* isPack= */ true, /* isHurried= */ false);
+              boolean hurries = isHurried.getAsBoolean();
+              wasHurried |= hurries;
+              Progress made = edition.advance(/* isPack= */ true, hurries);
               costMs += shop.nowMs() - startMs;
               if (made == Progress.DONE) {
                 whenBuilt.run();
@@ -81,6 +88,11 @@ final class Printing {
 
   long digest() {
     return digest;
+  }
+
+  /** Whether some of it is uncompressed. */
+  boolean wasHurried() {
+    return wasHurried;
   }
 
   long costMs() {
