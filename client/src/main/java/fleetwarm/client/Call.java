@@ -40,13 +40,14 @@ final class Call implements Runnable {
   private static final int CONNECT_MS = 3_000;
 
   final Link link;
+  final long madeNs = System.nanoTime();
 
   private final Request request;
   private final int silenceMs;
   private final Queue<Event> events;
   private final List<String> tried = new ArrayList<>();
   private volatile long deadlineNs;
-  private volatile long readyNs = System.nanoTime();
+  private volatile long readyNs = madeNs;
   private volatile boolean queued;
   private volatile boolean lookingUp;
   private volatile boolean sealing;

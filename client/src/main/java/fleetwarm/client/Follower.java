@@ -271,6 +271,9 @@ final class Follower implements Runnable {
     List<Link> order = advised != null ? advised : links.all();
     Race race =
         new Race(order, advised != null ? 0 : node, widthAfter(failures, links), patience.begin());
+    if (advised != null) {
+      race.favourTheFirst();
+    }
     try {
       if (connected) {
         // A pack may be partial, or have taken long, so the poll after one is not a long poll.
@@ -317,6 +320,7 @@ final class Follower implements Runnable {
         && position.length == 0
         && answer.crowd() >= HERD
         && relay.returnsForAHerd()) {
+      inbox.warn("trying the relay again, as many instances are starting");
       throw new Download.Outpaced(call.link, call.link.index);
     }
     for (byte[] nonce : answer.nonces()) {

@@ -16,10 +16,13 @@ import java.util.concurrent.TimeUnit;
  * thread.
  */
 final class Race {
+  private static final int LONGEST_FAVOUR_MS = 1_000;
+
   private final List<Link> links;
   private final int first;
   private final int width;
   private long deadlineNs;
+  private boolean favoursTheFirst;
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
 
@@ -70,6 +73,11 @@ final class Race {
     }
   }
 
+  /** For when the first node's answer is worth more. If another is quick, that costs no time. */
+  void favourTheFirst() {
+    favoursTheFirst = true;
+  }
+
   /** How many nodes were asked. */
   int asked() {
     return calls.size();
@@ -94,7 +102,7 @@ final class Race {
         }
         askNext = latest.stalled();
       } else if (event.kind() == Call.Kind.ANSWERED && mayBe(wanted, event.call())) {
-        return event.call();
+        return favoursTheFirst ? firstOr(event.call(), wanted) : event.call();
       } else {
         ended += event.kind() == Call.Kind.SILENT ? 0 : 1;
         askNext = event.call().equals(latest);
@@ -105,6 +113,23 @@ final class Race {
       problems.add(call.problem());
     }
     throw new IOException(String.join("; ", problems));
+  }
+
+  /** The time that the winner took shows how busy all nodes are. */
+  private Call firstOr(Call winner, Class<? extends Answer> wanted) throws InterruptedException {
+    Call favourite = calls.get(0);
+    long endNs = Clock.after(Math.min(2 * Clock.msSince(winner.madeNs), LONGEST_FAVOUR_MS));
+    while (!winner.equals(favourite)) {
+      Call.Event event =
+          events.poll(favourite.ended() ? 0 : Clock.msUntil(endNs), TimeUnit.MILLISECONDS);
+      if (event == null) {
+        break;
+      }
+      if (event.call().equals(favourite) && event.kind() != Call.Kind.SILENT) {
+        return event.kind() == Call.Kind.ANSWERED && mayBe(wanted, favourite) ? favourite : winner;
+      }
+    }
+    return winner;
   }
 
   /** A refusal is never large. */

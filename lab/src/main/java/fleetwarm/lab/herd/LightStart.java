@@ -29,9 +29,10 @@ import java.util.function.Consumer;
  */
 final class LightStart {
   private static final int SILENCE_MS = 100;
+  private static final int LONGEST_FAVOUR_MS = 1_000;
   private static final int MOST_TRIES = 50;
 
-  private record Named(Address node, Outgoing outgoing, Answer.Segments head) {}
+  private record Named(Address node, Outgoing outgoing, Answer.Segments head, long tookMs) {}
 
   private final Sealer sealer;
   private final Hash build;
@@ -68,19 +69,26 @@ final class LightStart {
 
   private Named race(List<Address> order) {
     CompletableFuture<Named> winner = new CompletableFuture<>();
+    CompletableFuture<Named> first = ask(order.get(0));
     for (int i = 0; i < order.size() && !winner.isDone(); i++) {
-      CompletableFuture.anyOf(winner, ask(order.get(i)).thenAccept(winner::complete))
+      CompletableFuture.anyOf(
+              winner, (i == 0 ? first : ask(order.get(i))).thenAccept(winner::complete))
           .orTimeout(i == 0 ? SILENCE_MS : 2 * SILENCE_MS, MILLISECONDS)
           .exceptionally(failure -> failure)
           .join();
     }
-    return winner.orTimeout(Stage.PATIENCE_MS, MILLISECONDS).join();
+    Named won = winner.orTimeout(Stage.PATIENCE_MS, MILLISECONDS).join();
+    return first
+        .orTimeout(Math.min(2 * won.tookMs, LONGEST_FAVOUR_MS), MILLISECONDS)
+        .exceptionally(failure -> won)
+        .join();
   }
 
   private CompletableFuture<Named> ask(Address node) {
     Cursor cursor = new Cursor(chain, Cursor.START.position());
     Outgoing outgoing = new Outgoing(sealer, 0, new Request.Follow(build, "", cursor, 0));
     ByteWriter frame = new ByteWriter();
+    long startMs = System.currentTimeMillis();
     return HttpCaller.connect(node)
         .thenCompose(
             caller ->
@@ -88,7 +96,7 @@ final class LightStart {
                     .post(Relaying.QUERY, outgoing.body(), into(frame))
                     .whenComplete((bytes, failure) -> caller.close()))
         .thenApply(bytes -> (Answer.Segments) outgoing.openAnswer(frame.toByteArray()))
-        .thenApply(head -> new Named(node, outgoing, head));
+        .thenApply(head -> new Named(node, outgoing, head, System.currentTimeMillis() - startMs));
   }
 
   /** Returns whether all came. To go on later, it opens the last one that did. */
