@@ -56,6 +56,9 @@ final class RelayLink {
   /** In a row, with no segment between them. */
   private static final int MOST_PAUSES = 4;
 
+  /** So many in a row are taken even if the node seems far, as a full link looks the same. */
+  private static final int FEW_DETOURS = 8;
+
   private final Address address;
   private final Route route;
   private volatile @Nullable Socket socket;
@@ -69,7 +72,8 @@ final class RelayLink {
   private boolean hasMetAHerd;
   private boolean wasLeftAsLate;
   private int pauses;
-  private long detoursLeft;
+  private int detours;
+  private long mostDetours;
   private long leftNs;
   private long nsPerByte;
   private long nodeLeftNs;
@@ -137,16 +141,17 @@ final class RelayLink {
 
   /** Call before the first segment of each answer. */
   void begin(boolean mayBeAHerd, long roundTripNs) {
+    hasMetAHerd |= mayBeAHerd; // The next node may not have seen it yet.
     nodeAllowanceNs =
-        (mayBeAHerd ? HERD_ALLOWANCE_NS : NODE_ALLOWANCE_NS) + NODE_ROUND_TRIPS * roundTripNs;
+        (hasMetAHerd ? HERD_ALLOWANCE_NS : NODE_ALLOWANCE_NS) + NODE_ROUND_TRIPS * roundTripNs;
     leftNs = hasSpentItsAllowance ? LEAST_ALLOWANCE_NS : ALLOWANCE_NS;
     hasSpentItsAllowance = false;
-    hasMetAHerd |= mayBeAHerd;
+
     isPaused = false;
     // Each costs a round trip, which the node's own answer would not.
-    detoursLeft = mayBeAHerd ? ALLOWANCE_NS / Math.max(1, roundTripNs) : 0;
+    mostDetours = Math.max(FEW_DETOURS, ALLOWANCE_NS / Math.max(1, roundTripNs));
     nodeLeftNs = nodeAllowanceNs;
-    nsPerByte = mayBeAHerd ? SHARED_NS_PER_BYTE : NS_PER_BYTE;
+    nsPerByte = hasMetAHerd ? SHARED_NS_PER_BYTE : NS_PER_BYTE;
   }
 
   /** Returns the response that holds one of the segments, once its frame is whole. */
@@ -160,9 +165,10 @@ final class RelayLink {
       try {
         Frames frames = fetch(open, node.address, nonces, index);
         pauses = 0;
+        detours = 0;
         return frames;
       } catch (SocketTimeoutException late) {
-        if (detoursLeft <= 0 || nodeLeftNs <= 0) {
+        if (!hasMetAHerd || nodeLeftNs <= 0) {
           throw late;
         }
         isPaused = true;
@@ -170,7 +176,7 @@ final class RelayLink {
         leftNs = LEAST_ALLOWANCE_NS;
       }
     }
-    if (pauses > MOST_PAUSES || detoursLeft-- <= 0) {
+    if (pauses > MOST_PAUSES || ++detours > mostDetours) {
       throw Frames.timeout();
     }
     long startNs = System.nanoTime();
@@ -236,6 +242,7 @@ final class RelayLink {
   String shun(Exception cause) {
     shunnedUntilNs = Clock.after(SHUN_MS);
     pauses = 0;
+    detours = 0;
     wasLeftAsLate = cause instanceof SocketTimeoutException;
     if (!Resolver.isLiteral(address.host())) {
       route.failed(String.valueOf(target));

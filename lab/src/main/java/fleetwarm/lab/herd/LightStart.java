@@ -38,6 +38,10 @@ final class LightStart {
   private final Hash build;
   private final List<Address> nodes;
   private final HttpCaller relay;
+
+  /** Its connections stay open until then, since a node counts its crowd by those. */
+  private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+
   private long chain;
 
   LightStart(Sealer sealer, Hash build, List<Address> nodes, Address relay) {
@@ -61,6 +65,7 @@ final class LightStart {
       failed = read(named) ? null : named.node;
       if (failed == null && named.head.position().length > 0) {
         relay.close();
+        done.complete(true);
         return;
       }
     }
@@ -91,10 +96,10 @@ final class LightStart {
     long startMs = System.currentTimeMillis();
     return HttpCaller.connect(node)
         .thenCompose(
-            caller ->
-                caller
-                    .post(Relaying.QUERY, outgoing.body(), into(frame))
-                    .whenComplete((bytes, failure) -> caller.close()))
+            caller -> {
+              var unused = done.thenRun(caller::close);
+              return caller.post(Relaying.QUERY, outgoing.body(), into(frame));
+            })
         .thenApply(bytes -> (Answer.Segments) outgoing.openAnswer(frame.toByteArray()))
         .thenApply(head -> new Named(node, outgoing, head, System.currentTimeMillis() - startMs));
   }
