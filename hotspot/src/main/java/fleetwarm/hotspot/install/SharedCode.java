@@ -12,8 +12,10 @@ public final class SharedCode {
 
   /**
    * Returns once none of it takes a call, and each frame that ran it goes on in the interpreter.
+   * The JVM may then compile its methods as if they had never had any.
    */
   public static void dropAll() {
+    InliningBans.liftAll();
     Native.run(DROP, null, null, 0, 0);
   }
 

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.receiver;
 
 import fleetwarm.hotspot.install.Discards;
+import fleetwarm.hotspot.install.InliningBans;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.VmEvents;
@@ -95,7 +96,7 @@ final class Losses {
     // Shared code collects no profile, so the local C2 would inline its method badly and slowly.
     if (method.codeSize() > SMALL_BYTES
         && !method.hasFlags(VmMethod.FORCE_INLINE)
-        && method.addFlags(VmMethod.DONT_INLINE)) {
+        && InliningBans.add(method, id)) {
       states[number] |= (byte) OPAQUE;
     }
     running.awaitLoss(id, number, compileId);

@@ -1,0 +1,16 @@
+#!/bin/sh
+# Once an instance has dropped all shared code, as when it is revoked or chosen to seed, its C2 inlines none of those methods.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
+compile classes "$here/Till.java"
+seed -cp classes Till 3000000
+
+is_revoked() { has_code && "$launcher" revoke case 2>&1 | grep -q '^1 of 1 instances'; }
+
+method=Till.price
+instance_until is_revoked -Xbatch -XX:CompileCommand=PrintInlining,Till::main -cp classes Till 5 3000000
+sed -n 's/.*Till::price ([0-9]* bytes) *//p' got | tail -n 1 >last
+mv last got
+echo 'inline (hot)' >expected
+compare "what C2 did with the price"
+finish
