@@ -8,7 +8,7 @@ seed -cp classes Till 3000000
 is_revoked() { has_code && "$launcher" revoke case 2>&1 | grep -q '^1 of 1 instances'; }
 
 method=Till.price
-instance_until is_revoked -Xbatch -XX:CompileCommand=PrintInlining,Till::main -cp classes Till 5 3000000
+instance_until is_revoked -Xbatch -XX:+UnlockDiagnosticVMOptions -XX:CompileCommand=PrintInlining,Till::main -cp classes Till 5 3000000
 sed -n 's/.*Till::price ([0-9]* bytes) *//p' got | tail -n 1 >last
 mv last got
 echo 'inline (hot)' >expected
