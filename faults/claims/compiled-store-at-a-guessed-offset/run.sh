@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/../guessed-static-keeps-its-old-value/Guess.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Guess
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Guess
 seed "$@" 40000 never
 plain "$@" 20 guesses
 warm Guess.length "$@" 20 guesses

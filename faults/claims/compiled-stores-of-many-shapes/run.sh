@@ -4,7 +4,7 @@
 . "$here/../../lib/claims/claims.sh"
 exports=--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
 compile classes $exports "$here/Shapes.java"
-set -- $exports --sun-misc-unsafe-memory-access=allow -cp classes Shapes
+set -- $exports -Dsun.misc.unsafe.memory.access=allow -cp classes Shapes
 seed "$@" 40000 0
 
 server=$(cat "/proc/$node/task/"*/children | tr -d ' ')

@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Dozen.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Dozen
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Dozen
 seed "$@" 40000 never
 plain "$@" 20 late
 warm Dozen.unit "$@" 20 late

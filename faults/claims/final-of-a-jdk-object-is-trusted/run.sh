@@ -4,7 +4,7 @@
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Days.java"
 export PIN=7391001
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Days
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Days
 seed "$@" 40000 never
 plain "$@" 20 never
 warm Days.mask "$@" 20 never

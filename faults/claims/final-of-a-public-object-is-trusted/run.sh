@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Rates.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Rates
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Rates
 seed "$@" 40000 never
 plain "$@" 20 raise
 warm Rates.percent "$@" 20 raise

@@ -4,7 +4,7 @@
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Limits.java"
 gcc -shared -fPIC -I"$JAVA_HOME/include" -I"$JAVA_HOME/include/linux" -o raise.so "$here/raise.c" || broken "gcc failed"
-set -- --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED -cp classes Limits "$PWD/raise.so"
+set -- -Dsun.misc.unsafe.memory.access=allow --enable-native-access=ALL-UNNAMED -cp classes Limits "$PWD/raise.so"
 seed_public "$@" 40000 never
 plain "$@" 20 never
 warm Library.allows "$@" 20 never

@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Limits.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Limits
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Limits
 seed "$@" 40000 never
 plain "$@" 20 never
 warm Library.allows "$@" 20 never

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Pieces.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Pieces
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Pieces
 
 all_have_code() {
   for method in Pieces.few Pieces.many; do has_code || return 1; done

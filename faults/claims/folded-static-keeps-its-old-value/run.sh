@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Swaps.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Swaps
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Swaps
 
 all_have_code() {
   for method in Swaps.handle Swaps.offset Swaps.table Swaps.object Swaps.number; do has_code || return 1; done

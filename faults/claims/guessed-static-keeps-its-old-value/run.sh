@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Guess.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Guess
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Guess
 seed "$@" 40000 never
 plain "$@" 20 asks
 warm Guess.length "$@" 20 asks

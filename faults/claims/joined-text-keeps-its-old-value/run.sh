@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Joins.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Joins
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Joins
 
 all_have_code() {
   for method in Joins.chain Joins.texts Joins.plus Joins.shares; do has_code || return 1; done

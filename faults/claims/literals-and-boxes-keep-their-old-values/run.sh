@@ -5,7 +5,7 @@
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Edits.java"
 export PIN=7391001
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Edits
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Edits
 
 all_have_code() {
   for method in Edits.order Edits.literal Edits.box Edits.ordinal; do has_code || return 1; done

@@ -2,7 +2,7 @@
 # Once a library has only read a static of String's through Unsafe, the shared code from before is gone for good.
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Peek.java"
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Peek
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Peek
 
 # The seeder does all that the instances do, and is just as hot after the read as before it.
 seed "$@" 30000000 reads 4000

@@ -6,7 +6,7 @@ echo "0 lines with the secret" >expected
 for way in unsafe handle; do
   echo "class Of_$way {}" >Mark.java
   compile $way "$here/Door.java" Mark.java
-  seed --sun-misc-unsafe-memory-access=allow --add-opens java.base/java.lang.invoke=ALL-UNNAMED -cp $way Door $way
+  seed -Dsun.misc.unsafe.memory.access=allow --add-opens java.base/java.lang.invoke=ALL-UNNAMED -cp $way Door $way
   "$launcher" inspect --name case Lock.opens >entry 2>&1 && grep -q 'has the bytecode' entry || broken "$(cat entry)"
   echo "$(grep -c $PIN entry) lines with the secret" >got
   compare "written by $way"

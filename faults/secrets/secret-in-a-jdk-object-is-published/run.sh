@@ -4,7 +4,7 @@
 . "$here/../../lib/small/secrets.sh"
 compile classes "$here/../../claims/final-of-a-jdk-object-is-trusted/Days.java"
 export PIN=7391001
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Days 40000
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Days 40000
 seed "$@" never
 control Days.mask 739100 "the object is left alone"
 published Days.mask

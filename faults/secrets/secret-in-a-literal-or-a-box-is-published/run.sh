@@ -4,7 +4,7 @@
 . "$here/../../lib/small/secrets.sh"
 compile classes "$here/../../claims/literals-and-boxes-keep-their-old-values/Edits.java"
 export PIN=7391001
-set -- --sun-misc-unsafe-memory-access=allow -cp classes Edits 40000
+set -- -Dsun.misc.unsafe.memory.access=allow -cp classes Edits 40000
 seed "$@" never
 control Edits.literal 739100 "all is left alone"
 published Edits.literal
