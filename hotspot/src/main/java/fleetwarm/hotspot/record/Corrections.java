@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.record;
 
 import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
@@ -15,8 +16,9 @@ import fleetwarm.hotspot.vm.Kits;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
-import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.util.Objects;
 
@@ -110,7 +112,11 @@ final class Corrections {
     Word method =
         p.load(p.load(p.argument(0), Unpublished.INTRINSIC_METHOD), Unpublished.CI_SUBJECT);
     Word intrinsic = p.load(method, VmTables.offset("Method::_intrinsic_id"), 2);
-    p.jumpIf(intrinsic, Test.UNEQUAL, Word.of(idOfAllocation()), replace);
+    if (Make.LEAVES_CODE_IF_ALLOCATION_FAILS) {
+      p.jumpIf(intrinsic, Test.EQUAL, idOf(Array.class, "newArray", "Ljava/lang/Class;I"), call);
+    }
+    Word allocation = idOf(Raw.UNSAFE.getClass(), "allocateInstance", "Ljava/lang/Class;");
+    p.jumpIf(intrinsic, Test.UNEQUAL, allocation, replace);
     Word node = Kits.argumentIn(p, p.argument(1), 1);
     jumpUnlessKind(p, node, Libjvm.kind(Unexported.CON_P_NODE_VTABLE), call);
     Word type = p.call(Libjvm.symbol(Unexported.TYPE_NODE_BOTTOM_TYPE), node);
@@ -131,15 +137,14 @@ final class Corrections {
         Unexported.LIBRARY_INTRINSIC_VTABLE, Unexported.LIBRARY_INTRINSIC_GENERATE, p.finish());
   }
 
-  private static int idOfAllocation() {
+  /** Of an intrinsic that returns an object. */
+  private static Word idOf(Class<?> holder, String name, String parameters) {
     Vm vm = new Vm(new Loaders());
     try {
-      VmClass unsafe = vm.classOf(Raw.UNSAFE.getClass());
-      return Objects.requireNonNull(
-              unsafe.method("allocateInstance", "(Ljava/lang/Class;)Ljava/lang/Object;"))
-          .intrinsic();
+      VmMethod method = vm.classOf(holder).method(name, "(" + parameters + ")Ljava/lang/Object;");
+      return Word.of(Objects.requireNonNull(method).intrinsic());
     } catch (Redefined e) {
-      return idOfAllocation();
+      return idOf(holder, name, parameters);
     } finally {
       vm.release();
     }
@@ -148,6 +153,7 @@ final class Corrections {
   /**
    * C2 makes an allocation of {@code Array.newInstance}, which would throw without that method's
    * frame. With this the interpreter makes a call that has failed once more, as for {@code clone}.
+   * A VM that leaves the code first would not come to that, so there the call stays a call.
    */
   private void redoFailedArrays() {
     long original = Detours.callee(Hook.NEW_ARRAY);

@@ -292,6 +292,9 @@ public final class Description {
     /** Whether a stub that copies arrays has another name where there is AVX-512. */
     public static final boolean NAMES_COPIERS_BY_PROCESSOR = false;
 
+    /** Whether the VM deoptimizes a frame before it can handle the failure of an allocation. */
+    public static final boolean LEAVES_CODE_IF_ALLOCATION_FAILS = false;
+
     private Make() {}
   }
 
