@@ -24,9 +24,10 @@ final class JvmListing {
   @SuppressWarnings("unchecked")
   static String of(byte[] payload, List<byte[]> claims) {
     int version = Runtime.version().feature();
-String name = version < JDK ? "hotspot-" + version + ".jar" : "hotspot.jar";
-Path jar = Path.of(System.getProperty("fleetwarm.launcher")).resolveSibling("lib/hotspot/" + name);
-if (version < JDK && !Files.exists(jar)) {
+    String name = version < JDK ? "hotspot-" + version + ".jar" : "hotspot.jar";
+    Path jar =
+        Path.of(System.getProperty("fleetwarm.launcher")).resolveSibling("lib/hotspot/" + name);
+    if (version < JDK && !Files.exists(jar)) {
       return "This is code for the stock JVM. To read it, set JAVA_HOME to a JDK 25.\n";
     } else if (!Files.exists(jar)) {
       return "This is code for the stock JVM, and fleetwarm was built without a JDK 25.\n";
