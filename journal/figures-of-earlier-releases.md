@@ -171,7 +171,7 @@ Documents did not get its turn within the time, and parcels was not run. A few c
 
 ### With an AOT cache
 
-Each seeder trained [its own cache](../docs/service.md#an-aot-cache), in the same runs. The fetch is not counted: it took 0.8 to 1.5 s, which is more than it saves payments.
+Each seeder trained [its own cache](../docs/aot.md), in the same runs. The fetch is not counted: it took 0.8 to 1.5 s, which is more than it saves payments.
 
 | Service | Shape | Lost | Of old without one | First answer (s) | Speed |
 | --- | --- | --- | --- | --- | --- |

@@ -8,7 +8,7 @@ r.seed(1, "v42", "--batch")
 
 
 def after_instance(*flags):
-    """An instance, and no seeder, with the name as in docs/service.md, Ways in."""
+    """An instance, and no seeder, with the name as in docs/launcher.md, Ways in."""
     code, said = r.run("java", "--name", "v42", "--", *flags, *r.build(1), "4000", "idle")
     code == 0 or broken(said)
     codes = []
