@@ -29,11 +29,15 @@ public final class OwnCode {
     return type.getClassLoader() == OwnCode.class.getClassLoader();
   }
 
+  static boolean hasC1() {
+    return VmCompilers.hasCompilerFor(WITHOUT_PROFILE);
+  }
+
   /** For a hook on requests to the compilers: changes the level of one for our own method. */
   static void keepFromC2(Procedure p, Word handle, Word level) {
     Label other = p.label();
     jumpUnlessOwn(p, p.load(handle, 0), other);
-    if (VmCompilers.hasCompilerFor(WITHOUT_PROFILE)) {
+    if (hasC1()) {
       p.set(level, Word.of(WITHOUT_PROFILE));
     } else {
       p.give(Word.ZERO);
@@ -46,7 +50,7 @@ public final class OwnCode {
    * are raised while code is coming in, which is when our methods are busy.
    */
   static void compileEarly() {
-    if (!VmCompilers.hasCompilerFor(WITHOUT_PROFILE)) {
+    if (!hasC1()) {
       return;
     }
     long original = Detours.callee(Hook.COUNTER_OVERFLOW);

@@ -10,6 +10,7 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.VmCompilers;
@@ -20,8 +21,18 @@ import fleetwarm.hotspot.vm.VmCompilers;
  * one. A thread of the service's that uses the method asks again.
  */
 public final class OwnRequests {
+  /** A word that is not 0 while all of our threads' requests to C2 are dropped. */
+  private static final long SPARES_C2 = Raw.allocate(Long.BYTES);
 
   private OwnRequests() {}
+
+  /**
+   * For an instance that takes code. Its threads make methods of the JDK's hot for a moment, just
+   * before their entries come. See journal/a-small-services-start.md.
+   */
+  public static void spareC2(boolean spares) {
+    Raw.UNSAFE.putLongVolatile(null, SPARES_C2, spares && OwnCode.hasC1() ? 1 : 0);
+  }
 
   /** For the threads in this group, and for good. It also puts {@link OwnCode}'s rules in force. */
   public static void filter(ThreadGroup own) {
@@ -38,7 +49,10 @@ public final class OwnRequests {
     p.jumpIfZero(asker, ask);
     Word group = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), asker);
     p.jumpIf(group, Test.UNEQUAL, Roots.resolve(p, Word.of(handleOf(own))), ask);
+    Label drop = p.label();
+    p.jumpUnlessZero(p.load(Word.of(SPARES_C2), 0), drop);
     jumpIfAllAreLoaded(p, p.load(method, 0), thread, ask);
+    p.mark(drop);
     p.give(Word.ZERO);
     p.mark(ask);
     p.passTo(original);

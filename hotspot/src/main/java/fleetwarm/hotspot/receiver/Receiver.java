@@ -7,6 +7,7 @@ import fleetwarm.hotspot.handover.Handover;
 import fleetwarm.hotspot.install.Installation;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.OwnRequests;
 import fleetwarm.hotspot.install.Stopgaps;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.install.VmEvents;
@@ -20,6 +21,7 @@ import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.sharing.Explanation;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
@@ -93,6 +95,7 @@ public final class Receiver implements Role, Observer<World> {
   private boolean redeployed;
 
   public Receiver(Sharing.Wiring wiring) {
+    OwnRequests.spareC2(Wire.hasStubs());
     Tripwires.lay();
     sharing = Sharing.start(newLedger(), this, wiring, System.nanoTime());
     handover = new Handover(new Releases(sharing, losses));
@@ -359,6 +362,7 @@ public final class Receiver implements Role, Observer<World> {
   public void close() {
     pauses.close();
     brake.set(false);
+    OwnRequests.spareC2(false);
     Stopgaps.clear();
     world.vm.release();
   }

@@ -32,12 +32,17 @@ public final class Wire {
 
   /** Before main. Where the VM will make no stubs, it starts the JDK's classes that stand in. */
   public static void startEngines(Instrumentation instrumentation) {
-    if (!VmFlags.isOn("UseAESCTRIntrinsics")
-        || !VmFlags.isOn("UseGHASHIntrinsics")
-        || !VmFlags.isOn("UseSHA256Intrinsics")) {
+    if (!hasStubs()) {
       openCrypto(instrumentation);
       Engines.rehearse();
     }
+  }
+
+  /** Without them, the JDK's engines do the cryptography, and are slow until C2 has them. */
+  public static boolean hasStubs() {
+    return VmFlags.isOn("UseAESCTRIntrinsics")
+        && VmFlags.isOn("UseGHASHIntrinsics")
+        && VmFlags.isOn("UseSHA256Intrinsics");
   }
 
   private static void openCrypto(Instrumentation instrumentation) {
