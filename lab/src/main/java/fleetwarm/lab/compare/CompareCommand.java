@@ -156,7 +156,15 @@ public final class CompareCommand implements Callable<Integer> {
                   .toList();
           if (!chosen.isEmpty()) {
             var jvm = jvms.withHugePages(workspace, shape.collector);
-            var heat = new Heat(tally, venue, shape, jvm, works.get(2 * i), works.get(2 * i + 1));
+            var heat =
+                new Heat(
+                    entries.size(),
+                    tally,
+                    venue,
+                    shape,
+                    jvm,
+                    works.get(2 * i),
+                    works.get(2 * i + 1));
             entries.add(new Entry(tally, chosen, begin(heat, tally, chosen)));
           }
         }

@@ -41,15 +41,18 @@ final class Heat {
   /** What is nearest to a figure goes first, so that a deadline finds whole rows. */
   private static final int PAIRING = 0;
 
-  private static final int STARTING = 1;
-  private static final int PREPARING = 2;
-  private static final int EXTRA = 3;
+  private static final int WARMING = 1;
+  private static final int STARTING = 2;
+  private static final int PREPARING = 3;
+  private static final int EXTRA = 4;
+  private static final int MOST_HEATS = 1_000;
 
   private static final int PRIMING_MS = 1_000;
 
   /** What all heats share. */
   record Venue(CorePool pool, Function<Cores, Lane> lanes, Notebook notebook, Effort effort) {}
 
+  private final int place;
   private final String name;
   private final Venue venue;
   private final Effort effort;
@@ -61,7 +64,9 @@ final class Heat {
   private final List<Background<Lane.Settled>> twins = new CopyOnWriteArrayList<>();
   private final BlockingQueue<Background<Lane.Settled>> freeTwins = new LinkedBlockingQueue<>();
 
-  Heat(Tally tally, Venue venue, Shape shape, Jvm jvm, Checked training, Checked timed) {
+  /** Of two heats with the same kind of work, the one with the lower {@code place} goes first. */
+  Heat(int place, Tally tally, Venue venue, Shape shape, Jvm jvm, Checked training, Checked timed) {
+    this.place = place;
     this.tally = tally;
     name = tally.heat();
     this.venue = venue;
@@ -90,9 +95,7 @@ final class Heat {
       return;
     }
     Nodes node =
-        venue
-            .pool()
-            .run(STARTING, 1, core -> Nodes.resume(jvm.scratch(), store, variant.launcher()));
+        onCores(STARTING, 1, core -> Nodes.resume(jvm.scratch(), store, variant.launcher()));
     try {
       List<String> aot =
           variant.aot() == Variant.Aot.SEEDED
@@ -103,7 +106,7 @@ final class Heat {
               name + " " + variant.name(),
               Entrant.Kind.WARM,
               cores -> variant.start(jvm.on(cores.pinToAll()), work, node.cache(), aot));
-      venue.pool().run(STARTING, 1, core -> prime(entrant.launch().on(core)));
+      onCores(STARTING, 1, core -> prime(entrant.launch().on(core)));
       time(entrant, STARTING, starts, variant.name(), seeder);
       if (floor) {
         tally.add(variant.name(), seeder, Step.FLOOR, findFloor(entrant));
@@ -132,7 +135,7 @@ final class Heat {
     CorePool.Task<List<String>> train =
         cores ->
             AotCache.train(jvm.on(cores.pinToAll()), seen, venue.notebook(), effort.patience());
-    Jvm trained = jvm.withOptions(venue.pool().run(PREPARING, effort.coresPerSeeder, train));
+    Jvm trained = jvm.withOptions(onCores(PREPARING, effort.coresPerSeeder, train));
     var entrant =
         new Entrant(
             name + " " + Tally.PLAIN_WITH_AOT,
@@ -153,6 +156,11 @@ final class Heat {
     for (Lane.Settled twin : Background.awaitAll(twins)) {
       end(twin, 1);
     }
+  }
+
+  private <T> T onCores(int rank, int count, CorePool.Task<T> task)
+      throws IOException, InterruptedException {
+    return venue.pool().run(rank * MOST_HEATS + place, count, task);
   }
 
   private boolean lacksLatency(String variant, int seeder) {
@@ -187,7 +195,7 @@ final class Heat {
             node.killAll();
           }
         };
-    Outcome seeder = venue.pool().run(PREPARING, effort.coresPerSeeder, seeding);
+    Outcome seeder = onCores(PREPARING, effort.coresPerSeeder, seeding);
     double seconds = seeder.curve().lengthSeconds();
     System.err.printf(
         "%s %s seeded in %.0f s: %s%n", name, variant.name(), seconds, seeder.statistics());
@@ -208,7 +216,7 @@ final class Heat {
     Jvm own = jvm.withLauncher(variant.launcher()).withOptions(variant.warm().java());
     CorePool.Task<List<String>> fetching =
         cores -> AotCache.fetch(own.on(cores.pinToAll()), work.job(), node.cache());
-    return venue.pool().run(PAIRING, shape.cores, fetching);
+    return onCores(PAIRING, shape.cores, fetching);
   }
 
   /** A node that has just started is slow with its first pack, so an untimed start gets that. */
@@ -224,7 +232,7 @@ final class Heat {
     CorePool.Task<Floor> sampling =
         cores ->
             Floor.measure(entrant, jvm.scratch(), venue.lanes().apply(cores), effort.patience());
-    Floor floor = venue.pool().run(EXTRA, shape.cores, sampling);
+    Floor floor = onCores(EXTRA, shape.cores, sampling);
     System.err.printf("%s: %s%n", entrant.name(), floor);
     return floor.seconds();
   }
@@ -252,7 +260,7 @@ final class Heat {
           instance.finish().orThrow();
           return latenciesMs;
         };
-    double[] latenciesMs = venue.pool().run(EXTRA, shape.cores, timing);
+    double[] latenciesMs = onCores(EXTRA + seeder, shape.cores, timing);
     double p99 = Figures.percentile(Arrays.stream(latenciesMs), 0.99);
     System.err.printf(
         "%s %s: the p99 of %d requests was %s ms%n",
@@ -263,30 +271,26 @@ final class Heat {
   private synchronized List<String> prepare(Variant variant, Checked seen)
       throws IOException, InterruptedException {
     Jvm own = jvm.withLauncher(variant.launcher());
-    return venue
-        .pool()
-        .run(
-            PAIRING,
-            effort.coresPerSeeder,
-            cores -> AotCache.prepare(own.on(cores.pinToAll()), seen, venue.notebook()));
+    return onCores(
+        PAIRING,
+        effort.coresPerSeeder,
+        cores -> AotCache.prepare(own.on(cores.pinToAll()), seen, venue.notebook()));
   }
 
   private Lane.Settled warmUpTwin() throws IOException, InterruptedException {
     var plain =
         new Entrant(name + " plain", Entrant.Kind.COLD, own -> jvm.on(own.pinToAll()).plain(timed));
     Lane.Settled twin =
-        venue
-            .pool()
-            .run(
-                PREPARING,
-                effort.timesPlain(name) ? shape.cores : shape.cores + 1,
-                cores -> {
-                  Cores rest = cores.without(shape.cores);
-                  return venue
-                      .lanes()
-                      .apply(cores.first(shape.cores))
-                      .start(plain, effort.patience(), rest.numbers().isEmpty() ? null : rest);
-                });
+        onCores(
+            WARMING,
+            effort.timesPlain(name) ? shape.cores : shape.cores + 1,
+            cores -> {
+              Cores rest = cores.without(shape.cores);
+              return venue
+                  .lanes()
+                  .apply(cores.first(shape.cores))
+                  .start(plain, effort.patience(), rest.numbers().isEmpty() ? null : rest);
+            });
     tally.add(
         Tally.PLAIN,
         1,
@@ -313,24 +317,18 @@ final class Heat {
 
   private Timed time(Entrant entrant, int rank) throws IOException, InterruptedException {
     Lane.Settled run =
-        venue
-            .pool()
-            .run(
-                rank,
-                shape.cores,
-                cores -> venue.lanes().apply(cores).start(entrant, effort.patience(), null));
+        onCores(
+            rank,
+            shape.cores,
+            cores -> venue.lanes().apply(cores).start(entrant, effort.patience(), null));
     Background<Lane.Settled> twin = freeTwins.take();
     try {
       Instance plain = twin.await().instance();
-      return venue
-          .pool()
-          .run(
-              PAIRING,
-              1,
-              core ->
-                  end(
-                      run,
-                      venue.lanes().apply(core).pair(plain, run.instance(), effort.pairSeconds)));
+      return onCores(
+          PAIRING,
+          1,
+          core ->
+              end(run, venue.lanes().apply(core).pair(plain, run.instance(), effort.pairSeconds)));
     } finally {
       freeTwins.add(twin);
     }
