@@ -49,3 +49,8 @@ The herd was timed for 8 s longer, which gives drift more room to look like a la
 - Each start lost 330 of its 4,300 installs again.
 
 The rehearsal on one machine showed something else: five fresh nodes used 157 CPU-seconds for one seeder's 4,304 publishes and 20 starts. Over 800 starts that is more than the herd's own cost.
+
+## The second question
+
+Since then the pack has nearly doubled, a boot has begun to wait for a majority, and instances choose their node in another way. Does a start in the herd still lose less than twice what a lone one does?
+The same 800 cores are needed, for a few minutes after a rollout that has seeded the build.

@@ -67,7 +67,7 @@ They changed together, so this run cannot say what each gained. The plan and the
 
 Starts from 120 s on lost a median of 4.4 to 5.2 s, but for those in the outage, and settled at 98 to 101%. A seeder lost 173% of what plain `java` does.
 
-## Still open
+## What that left open
 
 - By the strict definition the mean loss is infinite, because of those 38 starts.
 - Ten of the 22 seeders were replacements that were not needed, as those that had been cut off came back.
@@ -85,3 +85,23 @@ By their medians the two seeders lost 35 s, the two others 5.8 s, and plain `jav
 
 Do the nodes keep the promise of 2 s during such a rollout, and how much less than plain `java` does a start lose when two further builds follow as the next release? The gate for that is a fifth as much.
 The runs above had no check of the 2 s. Heirs publish more than twice as fast as first seeders, and the rehearsal had four followers, not 1,000. The same cluster is the smallest that can say, with two more cores for the recorder.
+
+## The third answer, at b667c736
+
+The first release ran as before, with `--inherit`. Builds 3 and 4 then followed in the same cache, with the same faults. `lab faults record --rate 2 --instances 0` ran beside both, on the larger side of the partition.
+**The promises held:** in 135,000 fetches the longest took 0.37 s, and a saved entry reached its followers within 0.38 s. Those are the recorder's own builds; the feeds of the builds being seeded were not timed. Every answer was right, and every saved publish was fetched by name.
+
+| | First release | Next release |
+| --- | --- | --- |
+| Seeders; publishes | 22; 37,081 | 22; 33,808 |
+| Not served in 145 s: plain `java`; a seeder; all new instances | 43.0; 79; 14.9 s | 42.6; 59; 8.8 s |
+| The nodes' CPU time a start, with the recorder's load | 2.1 s | 1.9 s |
+| Times less than plain `java`; each by its own speed | 2.5; 3.7 | 4.0; 4.4 |
+| Steady speed | 96.4% | 99.8% |
+| Starts that never held 90% | 66 | 35 |
+
+Two thirds of the next release's machines ran an experiment, and its 200 older instances were cold for that. The runs showed [a bug in seeders that replace others](slow-starts-of-a-rollout.md), and that the measure of steady speed needs controls.
+
+## The fourth question
+
+What do both releases lose once that bug is fixed, and beside plain starts in the same rollout? The 100 controls take three more machines.
