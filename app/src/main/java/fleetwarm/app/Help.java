@@ -124,8 +124,6 @@ final class Help {
         --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE.
       %s  --auto-seed            Take shared code, or seed if the cache chooses this instance. Give
                                every instance this option and a key that may publish.
-        --inherit              Unfinished: seed from the last release's profiles, and leave them to
-                               the next. Seeding is quicker, but the code is slower.
         --seed                 Publish what this JVM compiles, and take no shared code. Give it the
                                fleet key, real traffic, and the same JVM options as the instances.
         --name LABEL           A name for this build in status, await and retire.

@@ -58,6 +58,19 @@ class InheritingTest {
   }
 
   @Test
+  void profiles_fromAClockThatIsAhead_hideNoLaterOnes() throws Exception {
+    Config ahead = seeder(pay, 1, "", "Main", "");
+    leave(ahead, "first");
+    try (CacheAdmin admin = admin(pay)) {
+      long nextYearMs = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
+      admin.save(ahead.fingerprint(), new Note(Note.Kind.PROFILES, "", nextYearMs));
+    }
+    leave(seeder(pay, 2, "", "Main", ""), "second");
+
+    assertThat(inheritedBy(seeder(pay, 3, "", "Main", ""))).isEqualTo("second");
+  }
+
+  @Test
   void anotherService_byItsKeyItsProgramOrItsName_getsNothing() throws Exception {
     leave(seeder(pay, 1, "", "Main", "pay-1.0"), "of pay's key");
     assertThat(inheritedBy(seeder(cluster.key, 2, "", "Main", "pay-1.1"))).isEqualTo(NOTHING);

@@ -47,9 +47,9 @@ public final class Division {
    * runs is as good in one cohort as in another. Of 6,000 routines, one in 170 is mistaken for
    * another that has an entry.
    */
-  public synchronized boolean isWanted(String routine, boolean isLukewarm) {
+  public synchronized boolean isWanted(String routine, boolean anyCodeWillDo) {
     return published < ALWAYS_PUBLISHED
-        || !(isLukewarm ? ofAnyCohort : ofThisCohort).get(hash(routine));
+        || !(anyCodeWillDo ? ofAnyCohort : ofThisCohort).get(hash(routine));
   }
 
   /**

@@ -34,17 +34,17 @@ class DivisionTest {
     own.saw("twin's", ofTwin);
     own.saw("other's", ofOtherMix);
 
-    assertThat(own.isWanted("twin's", /* isLukewarm= */ false)).isFalse();
-    assertThat(own.isWanted("other's", /* isLukewarm= */ false)).isTrue();
-    assertThat(own.isWanted("old", /* isLukewarm= */ false)).isTrue();
+    assertThat(own.isWanted("twin's", /* anyCodeWillDo= */ false)).isFalse();
+    assertThat(own.isWanted("other's", /* anyCodeWillDo= */ false)).isTrue();
+    assertThat(own.isWanted("old", /* anyCodeWillDo= */ false)).isTrue();
   }
 
   @Test
   void isWanted_lukewarmCode_unlessAnybodyHasPublishedSinceTheRetire() {
     own.saw("old", ofOtherMix);
-    assertThat(own.isWanted("old", /* isLukewarm= */ true)).isFalse();
+    assertThat(own.isWanted("old", /* anyCodeWillDo= */ true)).isFalse();
     own.forget();
-    assertThat(own.isWanted("old", /* isLukewarm= */ true)).isTrue();
+    assertThat(own.isWanted("old", /* anyCodeWillDo= */ true)).isTrue();
   }
 
   @Test
@@ -54,8 +54,8 @@ class DivisionTest {
     young.saw("a", ofTwin);
     byHand.saw("a", ofTwin);
 
-    assertThat(young.isWanted("a", /* isLukewarm= */ true)).isTrue();
-    assertThat(byHand.isWanted("a", /* isLukewarm= */ true)).isTrue();
+    assertThat(young.isWanted("a", /* anyCodeWillDo= */ true)).isTrue();
+    assertThat(byHand.isWanted("a", /* anyCodeWillDo= */ true)).isTrue();
   }
 
   @Test

@@ -72,7 +72,7 @@ final class Agenda {
       }
       if (isFirstPass
           && (method.hasFlags(Unpublished.METHOD_QUEUED) // For C1, so the VM would not listen.
-              || !division.isWanted(Routine.of(method).toString(), /* isLukewarm= */ false))) {
+              || !division.isWanted(Routine.of(method).toString(), /* anyCodeWillDo= */ false))) {
         deferred.set(place);
       } else if (method.hasFlags(Unpublished.METHOD_QUEUED) && !Steering.isStopped()) {
         deferred.set(place);

@@ -28,7 +28,6 @@ public final class Heir {
   /** For so long after the wait it looks for methods that run only now and then. */
   private static final long LINGER_NS = 600_000_000_000L;
 
-  private final boolean inherits;
   private final Estate estate;
   private final Division division;
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
@@ -45,9 +44,7 @@ public final class Heir {
   private volatile int changed;
   private volatile int requests;
 
-  /** Unless it {@code inherits}, nothing is fetched, and nothing is left to the next release. */
-  public Heir(Estate estate, Division division, boolean inherits) {
-    this.inherits = inherits;
+  public Heir(Estate estate, Division division) {
     this.estate = estate;
     this.division = division;
   }
@@ -58,7 +55,7 @@ public final class Heir {
    * @param waits whether the seeder's own profiles are still to settle
    */
   public void advance(Vm vm, Capturer capturer, boolean waits) {
-    if (inherits && waits && !hasWaited) {
+    if (waits && !hasWaited) {
       hasWaited = true;
       estate.ask();
     }
@@ -83,13 +80,18 @@ public final class Heir {
   }
 
   /**
-   * Has a sweep's compile of a method inline little, which takes a third of the time. All that the
-   * last release spent its time in has code by then, so this is needed only during a start.
+   * Has a sweep's compile of a method inline little, which takes a third of the time. It is for one
+   * that the service has stopped calling, and that is needed only during a start.
    */
-  public void expectLukewarm(VmMethod method) {
+  public void expectDisused(VmMethod method) {
     if (hasHooks && Marks.has(method, Marks.COLD)) {
       markFrugal(method, Marks.FRUGAL);
     }
+  }
+
+  /** Whether its code inlines all that it should, where another cohort's heir may have saved. */
+  public boolean sparesNothingOn(VmMethod method) {
+    return hasHooks && !Marks.has(method, Marks.FRUGAL);
   }
 
   /** Hears of each entry. If its method is compiled again, then because it is hot. */

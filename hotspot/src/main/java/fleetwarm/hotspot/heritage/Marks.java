@@ -36,8 +36,12 @@ final class Marks {
   }
 
   static boolean has(VmMethod method, int mask) {
+    return get(method, mask) != 0;
+  }
+
+  static int get(VmMethod method, int mask) {
     VmProfile profile = VmProfile.of(method);
-    return profile != null && (Raw.i4(profile.address + FIELD) & mask) != 0;
+    return profile == null ? 0 : Raw.i4(profile.address + FIELD) & mask;
   }
 
   /** For a hook. A method without a profile has 0. */

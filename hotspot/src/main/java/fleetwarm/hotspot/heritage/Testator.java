@@ -27,9 +27,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a seeder's profiles to the next release. They are those of the methods in its entries, and
- * name only classes that an entry could. They do tell more than its code: rare receivers, and
- * counts.
+ * Leaves a seeder's profiles to the next release. They are those of the methods in its build's
+ * entries, and name only classes that an entry could. They do tell more than its code: rare
+ * receivers, and counts.
  */
 public final class Testator {
   /**
@@ -40,8 +40,11 @@ public final class Testator {
   @SuppressWarnings("ArrayRecordComponent")
   private record Code(long name, int bytes, boolean isLukewarm, long[] inlined) {}
 
-  private static final Code ONLY_INLINED = new Code(0, 0, /* isLukewarm= */ true, new long[0]);
+  private static final Code NO_CODE = new Code(0, 0, /* isLukewarm= */ true, new long[0]);
   private static final long STUBS = VmTables.offset("nmethod::_stub_offset");
+
+  /** A method with so many calls has an entry, if only from another seeder. */
+  public static final long LUKEWARM = 200;
 
   /** Each takes room in the build's quota. */
   private static final int MOST_WILLS = 4;
@@ -74,7 +77,7 @@ public final class Testator {
     for (int i = 0; i < inlined.length; i++) {
       inlined[i] = compilation.parsed().get(i).method().address;
       if (codes.get(inlined[i]) == null) {
-        codes.put(inlined[i], ONLY_INLINED);
+        codes.put(inlined[i], NO_CODE);
       }
     }
     byte[] header = compilation.parts()[Image.BLOB];
@@ -136,8 +139,11 @@ public final class Testator {
     for (VmClass type : classes) {
       for (int i = 0; i < type.methodCount(); i++) {
         VmMethod method = type.method(i);
-        VmProfile profile = codes.get(method.address) == null ? null : VmProfile.of(method);
-        if (profile != null && profile.records().next() && capturer.routineOf(method) != null) {
+        VmProfile profile = VmProfile.of(method);
+        if (profile != null
+            && (profile.calls() >= LUKEWARM || codes.get(method.address) != null)
+            && profile.records().next()
+            && capturer.routineOf(method) != null) {
           methods.add(method);
         }
       }
@@ -186,7 +192,10 @@ public final class Testator {
       will.add(methods.get(hot), code.bytes, Arrays.copyOf(inlined, size));
     }
     for (int i = hot; i < methods.size(); i++) {
-      will.add(methods.get(i), inHotCode.get(i) ? 0 : codeOf(methods.get(i)).bytes, new int[0]);
+      VmMethod method = methods.get(i);
+      int own = codeOf(method).bytes;
+      int bytes = own > 0 ? own : Marks.get(method, Marks.CODE_BYTES);
+      will.add(method, inHotCode.get(i) ? 0 : bytes, new int[0]);
     }
     return will.seal(age, hot);
   }
@@ -197,6 +206,6 @@ public final class Testator {
   }
 
   private Code codeOf(VmMethod method) {
-    return Objects.requireNonNull(codes.get(method.address));
+    return Objects.requireNonNullElse(codes.get(method.address), NO_CODE);
   }
 }

@@ -30,15 +30,6 @@ final class Options {
   volatile boolean seed;
 
   boolean autoSeed;
-
-  /**
-   * Whether a seeder starts from the last release's profiles, and leaves its own. It then takes as
-   * little as a third of the time, and loses half as much. It is off because the code is 3 to 8%
-   * slower, for as long as the release runs. Turn it on for a service whose releases live only
-   * briefly. See journal/inheriting-profiles.md.
-   */
-  boolean inherits;
-
   @Nullable File statsFile;
   @Nullable Address metrics;
 
@@ -52,7 +43,6 @@ final class Options {
       switch (option) {
         case "--seed" -> seed = true;
         case "--auto-seed" -> autoSeed = true;
-        case "--inherit" -> inherits = true;
         case "--public" -> publicPatterns.add(arguments.value());
         case "--code" -> files.code().add(path(option, arguments.value()));
         case "--plugin-path" -> files.plugins().add(path(option, arguments.value()));

@@ -69,7 +69,6 @@ final class Work implements Monitor.Source {
         options.evidence,
         !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
         division,
-        options.inherits,
         new Estate(options.configFor(build)),
         instance.java(),
         instance.log,

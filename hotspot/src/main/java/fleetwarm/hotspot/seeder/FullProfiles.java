@@ -41,6 +41,7 @@ final class FullProfiles {
   private static final int PROFILING = 3;
 
   private final long isHeld = Raw.allocate(Long.BYTES);
+  private final long isOver = Raw.allocate(Long.BYTES);
   private final Respite respite;
   private boolean isHooked;
 
@@ -64,6 +65,11 @@ final class FullProfiles {
     }
   }
 
+  /** Leaves all methods to the JVM's own rules, for good. */
+  void close() {
+    Raw.UNSAFE.putLongVolatile(null, isOver, 1);
+  }
+
   /**
    * C1's code reports to the VM about every thousandth call. The VM does not hear the reports of
    * such a method, as it would have it profiled again, or queued for C2 and so closed to C1.
@@ -74,6 +80,7 @@ final class FullProfiles {
     Label released = p.label();
     Label full = p.label();
     Label done = p.label();
+    p.jumpUnlessZero(p.load(Word.of(isOver), 0), usual);
     Word method = p.load(p.argument(0), 0);
     Word profile = p.load(method, VmProfile.OF_METHOD);
     p.jumpIfZero(profile, usual);

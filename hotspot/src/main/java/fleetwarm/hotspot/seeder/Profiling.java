@@ -126,7 +126,7 @@ final class Profiling implements AutoCloseable {
   @Override
   public void close() {
     thresholds.hold(false);
-    fullProfiles.hold(false);
+    fullProfiles.close();
     phase = Phase.SETTLED;
   }
 }

@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** The thread that takes each record from the tap, and makes an entry of it or steers C2. */
 final class Reader implements Runnable {
   /**
-   * An entry, HotSpot's number for its compile, its place in a pack, and whether a sweep for
-   * lukewarm code was on.
+   * An entry, HotSpot's number for its compile, its place in a pack, and whether another cohort's
+   * entry is as good.
    */
-  record Finished(Entry entry, int compileId, int place, boolean isLukewarm) {}
+  record Finished(Entry entry, int compileId, int place, boolean anyCodeWillDo) {}
 
   private static final int IDLE_MS = 250;
   private static final int SWEEPING_MS = 50;
@@ -65,6 +65,9 @@ final class Reader implements Runnable {
   /** Asks for all of C2's code to be made again. This thread clears it when it begins to. */
   volatile boolean startsOver;
 
+  /** Says that the service was stopped while it was profiled, perhaps before any traffic. */
+  volatile boolean isCutShort;
+
   private final Seeder.Setup setup;
   private final Runnable wake;
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
@@ -79,7 +82,7 @@ final class Reader implements Runnable {
   Reader(Seeder.Setup setup, Runnable wake) {
     this.setup = setup;
     this.wake = wake;
-    heir = new Heir(setup.estate(), setup.division(), setup.inherits());
+    heir = new Heir(setup.estate(), setup.division());
     testator = new Testator(setup.estate());
   }
 
@@ -194,7 +197,8 @@ final class Reader implements Runnable {
           profiling.inherit(session);
           schedule.advance(session.vm);
           Stage stage = schedule.stage();
-          if (heir.hasWaited() && profiling.phase() == Phase.SETTLED && stage != Stage.HOT) {
+          boolean hasHadAllHot = profiling.phase() == Phase.SETTLED && stage != Stage.HOT;
+          if (heir.hasWaited() && hasHadAllHot && !isCutShort) {
             testator.bequeath(session.vm, session.capturer, heir, stage == Stage.DONE);
           }
           hasMoreToCome = stage != Stage.DONE || profiling.phase() != Phase.SETTLED;
@@ -281,9 +285,10 @@ final class Reader implements Runnable {
       if (schedule.hear(compilation)) {
         Entry entry = session.capturer.capture(compilation);
         boolean isLukewarm = schedule.stage() == Schedule.Stage.LUKEWARM;
+        boolean anyCodeWillDo = isLukewarm && !heir.sparesNothingOn(method);
         withheld.add(
             new Finished(
-                entry, compilation.id(), schedule.debuts.placeOf(compilation), isLukewarm));
+                entry, compilation.id(), schedule.debuts.placeOf(compilation), anyCodeWillDo));
         heir.hear(method);
         testator.hear(compilation, entry, isLukewarm);
         refusals.shared(method.toString());

@@ -45,7 +45,6 @@ public final class Seeder implements Role {
       Evidence evidence,
       boolean awaitsOperator,
       Division division,
-      boolean inherits,
       Estate estate,
       List<String> java,
       PrintStream log,
@@ -186,7 +185,7 @@ public final class Seeder implements Role {
     int number = sharing.number(routine);
     if (published.get(number)
         || sharing.bestGrade(number) == Grade.NONE
-        || setup.division.isWanted(routine, finished.isLukewarm())) {
+        || setup.division.isWanted(routine, finished.anyCodeWillDo())) {
       int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
       long hotness = setup.division.hotness(finished.place());
       sharing.publish(number, finished.entry(), grade, hotness, nowNs);
@@ -232,6 +231,7 @@ public final class Seeder implements Role {
     }
     witness.close();
     boolean owesCode = evidence.isEmpty() ? reader.hasHeldC2() : !isSeeded;
+    reader.isCutShort = evidence.isEmpty() && owesCode && (leaves || !succeeds);
     compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());
     publish(survey.draw(/* isLast= */ true), System.nanoTime());

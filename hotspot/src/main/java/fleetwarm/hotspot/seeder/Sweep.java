@@ -2,6 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.heritage.Heir;
+import fleetwarm.hotspot.heritage.Testator;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
@@ -31,7 +32,7 @@ final class Sweep {
   /** C1's code for a method that C2 could not improve. */
   private static final int TRIVIAL_LEVEL = 1;
 
-  private static final long LUKEWARM = 200;
+  private static final long LUKEWARM = Testator.LUKEWARM;
   private static final int MANY_METHODS = 200;
   private static final int BATCH = 32;
 
@@ -47,9 +48,13 @@ final class Sweep {
   /** As in HotSpot's own thresholds. */
   private static final int TURNS_PER_CALL = 8;
 
+  private static final long COUNT_NS = 500_000_000;
   private static final long PROFILE = VmTables.offset("Method::_method_data");
 
   private final LongMap<Integer> asked = new LongMap<>();
+
+  private final Disuse disuse = new Disuse();
+  private long nextCountNs = System.nanoTime();
 
   /** By their ids, the warmest last. */
   private final List<Long> lukewarm = new ArrayList<>();
@@ -143,19 +148,41 @@ final class Sweep {
    */
   void compileSomeLukewarm(Vm vm, Division division, Heir heir, boolean hurries) {
     int batch = heir.hasHeritage() ? HEIRS_BATCH : BATCH;
+    if (heir.hasHeritage()) {
+      countCalls(vm);
+    }
     for (int taken = 0; taken < batch && !lukewarm.isEmpty(); ) {
       VmMethod method =
           vm.methodWith(lukewarm.remove(lukewarm.size() - 1 - division.next(lukewarm.size())));
-      if (method != null
-          && (hurries || !heir.isTooEarlyFor(method))
-          && division.isWanted(Routine.of(method).toString(), /* isLukewarm= */ true)) {
+      if (method == null || (!hurries && heir.isTooEarlyFor(method))) {
+        continue;
+      }
+      boolean isDisused = disuse.has(method.address, heatOf(method));
+      // Another cohort's heir may have had no use for it.
+      boolean anyCodeWillDo = isDisused || !heir.hasHeritage();
+      if (division.isWanted(Routine.of(method).toString(), anyCodeWillDo)) {
         taken++;
         if (lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
-          heir.expectLukewarm(method);
+          if (isDisused) {
+            heir.expectDisused(method);
+          }
           ask(method);
         }
       }
     }
+  }
+
+  private void countCalls(Vm vm) {
+    if (disuse.hasSeenEnough() || System.nanoTime() - nextCountNs < 0) {
+      return;
+    }
+    for (long id : lukewarm) {
+      VmMethod method = vm.methodWith(id);
+      if (method != null) {
+        disuse.count(method.address, heatOf(method), !isOfTheJdk(method));
+      }
+    }
+    nextCountNs = System.nanoTime() + COUNT_NS;
   }
 
   /** Its calls, and for a method that is called again and again, the turns of its loops too. */

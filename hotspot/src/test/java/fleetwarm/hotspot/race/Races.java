@@ -58,7 +58,6 @@ public final class Races {
                 new Evidence(),
                 /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
-                /* inherits= */ false,
                 new Estate(
                     () -> {
                       throw new IllegalStateException("there are no nodes");

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "fleetwarm lab releases",
     description =
-        "Has one release of a service after another seed itself in the same cache, with --inherit."
+        "Has one release of a service after another seed itself in the same cache, with --auto-seed."
             + " A warm start of each then shares a core with plain java. Each release differs from"
             + " the last in a hot method, and every answer is checked.",
     footer = {"%nExample: fleetwarm lab releases --service shop --releases 3 --rate 1000"})

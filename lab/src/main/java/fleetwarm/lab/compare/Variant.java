@@ -105,7 +105,7 @@ record Variant(String name, String launcher, Aot aot, Settings seeder, Settings 
   /** A start that may be chosen to seed. */
   Instance volunteer(Jvm jvm, Work work, Cache cache, List<String> more) throws IOException {
     return new Variant(name, launcher, aot, seeder, seeder)
-        .start(jvm, work, cache, joined(more, List.of("--auto-seed", "--inherit")));
+        .start(jvm, work, cache, joined(more, List.of("--auto-seed")));
   }
 
   private static List<String> joined(List<String> first, List<String> second) {

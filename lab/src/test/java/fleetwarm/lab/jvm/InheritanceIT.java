@@ -57,8 +57,7 @@ class InheritanceIT {
   }
 
   private static Jvm boot(Guest release, String name, String awaited) throws Exception {
-    Jvm seeder =
-        release.keepingApart("Bulk::knock*").withOptions("--inherit", "--name", name).seeder();
+    Jvm seeder = release.keepingApart("Bulk::knock*").withOptions("--name", name).seeder();
     seeder.awaitPublished("Bulk.ping");
     seeder.call("Bulk.boot", 1);
     seeder.call("Bulk.wake", Guest.HOT);

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 final class Forebears {
   private record Candidate(Hash build, Listing profiles) {}
 
+  /** Profiles from a clock that is further ahead come last, or they would hide all later ones. */
+  private static final long MOST_AHEAD_MS = 600_000;
+
   private final Shelf shelf;
   private final NoteReader reader;
 
@@ -30,11 +33,13 @@ final class Forebears {
   }
 
   Found find(Inherit heir) {
+    long nowMs = System.currentTimeMillis();
     return shelf.builds().stream()
         .filter(build -> isOfItsService(build, heir))
         .flatMap(this::candidatesIn)
         .max(
             Comparator.comparing((Candidate one) -> one.profiles.cohort().equals(heir.cohort()))
+                .thenComparing(one -> one.profiles.hotness() <= nowMs + MOST_AHEAD_MS)
                 .thenComparingLong(one -> one.profiles.hotness()))
         .map(best -> Fetch.byName(shelf, best.build, best.profiles.name()))
         .orElse(new Found(List.of(), List.of(), /* truncated= */ false));

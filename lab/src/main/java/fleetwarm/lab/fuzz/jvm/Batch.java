@@ -47,8 +47,6 @@ public final class Batch {
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<String> faults = new ArrayList<>();
 
-  private boolean inherits;
-
   private Batch(Jdk jdk, Setup setup, Path folder) {
     this.jdk = jdk;
     this.setup = setup;
@@ -71,7 +69,6 @@ public final class Batch {
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("fleetwarm-fuzz-" + first + "-");
     Batch batch = new Batch(jdk, Setup.ofBatch(collectors, number), folder);
-    batch.inherits = between != null;
     List<Tenant> tenants = new ArrayList<>();
     LongStream.range(first, first + seeds).forEach(seed -> tenants.addAll(Tenant.of(seed)));
     new Inputs(folder, tenants).write();
@@ -108,7 +105,6 @@ public final class Batch {
       command.addAll(cache.arguments());
       command.addAll(setup.options());
       command.addAll(role.past == Inputs.Past.SEEDER ? List.of("--seed") : List.of());
-      command.addAll(inherits ? List.of("--inherit") : List.of());
       if (role == Role.FOREBEAR) {
         Path more = Files.createDirectory(folder.resolve("earlier-release"));
         Files.writeString(more.resolve("Version.class"), "1");
