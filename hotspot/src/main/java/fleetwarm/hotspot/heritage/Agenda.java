@@ -78,10 +78,20 @@ final class Agenda {
         deferred.set(place);
         return;
       } else {
-        asked.put(method.address, true);
-        Steering.compile(method);
+        ask(method, probate.heritage.inlined(place ^ salt), vm);
       }
     }
+  }
+
+  private void ask(VmMethod method, int[] inlined, Vm vm) {
+    for (int number : inlined) {
+      VmMethod callee = probate.method(number, vm);
+      if (callee != null) {
+        Precedents.add(method, callee);
+      }
+    }
+    asked.put(method.address, true);
+    Steering.compile(method);
   }
 
   private boolean areReady(int[] methods, boolean isOver) {

@@ -61,19 +61,24 @@ final class Foresight {
 
   /**
    * C2 inlines no method whose code is large. Until one has code, that of the last release counts,
-   * or callers that come first would grow far larger than they were.
+   * or callers that come first would grow far larger than they were. No size counts where it had been inlined.
    */
   private static long sizing(long original) {
     Procedure p = new Procedure();
     Label usual = p.label();
+    Label bySize = p.label();
     Label known = p.label();
     Word callee = p.load(p.argument(0), Unpublished.CI_SUBJECT);
-    p.jumpIfZero(Marks.of(p, compiledMethod(p), Marks.FRUGAL), usual);
+    Word compiled = compiledMethod(p);
+    p.jumpIfZero(Marks.of(p, compiled, Marks.FRUGAL), usual);
     Word body = p.load(callee, VmTables.offset("Method::_constMethod"));
     Word bytecodes = p.load(body, VmTables.offset("ConstMethod::_code_size"), 2);
     p.jumpIf(Word.of(VmFlags.get("MaxInlineSize")), Test.NOT_BELOW, bytecodes, usual);
     p.give(Word.of(Marks.CODE_BYTES));
     p.mark(usual);
+    p.jumpIfZero(Precedents.has(p, compiled, callee), bySize);
+    p.give(Word.ONE);
+    p.mark(bySize);
     Word bytes = p.low(p.call(original, p.argument(0)), 4);
     p.jumpUnlessZero(bytes, known);
     p.set(bytes, Marks.of(p, callee, Marks.CODE_BYTES));
