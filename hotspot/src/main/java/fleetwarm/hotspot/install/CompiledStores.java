@@ -16,6 +16,7 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Kits;
+import fleetwarm.hotspot.vm.VmCode;
 import fleetwarm.hotspot.vm.VmProcedure;
 import fleetwarm.hotspot.vm.VmSymbol;
 
@@ -187,6 +188,7 @@ final class CompiledStores {
     Word code = p.argument(0);
     p.jumpIfZero(p.load(code, Header.LEVEL, 1), no);
     p.jumpUnlessZero(p.call(isStore, p.load(code, Header.METHOD)), yes);
+    VmCode.jumpUnlessListsInlined(p, code, yes);
     Label next = p.label();
     Word method = CompiledMethods.each(p, code, next, no);
     p.jumpIf(p.call(partOf, method), Test.UNEQUAL, MAY_GUESS, next);

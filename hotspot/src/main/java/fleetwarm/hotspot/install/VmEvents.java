@@ -151,12 +151,20 @@ public final class VmEvents {
   }
 
   private static void hearDisplacements(Detours detours) {
-    long original = Detours.callee(Hook.DISPLACEMENT);
+    boolean isVirtual = Hook.DISPLACEMENT.isEmpty();
+    long original =
+        isVirtual
+            ? Libjvm.symbol(Unexported.NMETHOD_MAKE_NOT_USED)
+            : Detours.callee(Hook.DISPLACEMENT);
     Procedure p = new Procedure();
     Word number = p.load(p.argument(0), Header.COMPILE_ID, 4);
     p.store(p.add(p.shift(p.and(number, SLOTS - 1), 2), DISPLACED), 0, number, 4);
     p.give(p.call(original, p.argument(0), p.argument(1)));
-    detours.redirect(Hook.DISPLACEMENT, p.finish());
+    if (isVirtual) {
+      Detours.override(Unexported.NMETHOD_VTABLE, Unexported.NMETHOD_MAKE_NOT_USED, p.finish());
+    } else {
+      detours.redirect(Hook.DISPLACEMENT, p.finish());
+    }
   }
 
   /** A look that began meanwhile may have passed the slot, so it is then written again. */

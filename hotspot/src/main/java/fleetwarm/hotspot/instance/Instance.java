@@ -6,7 +6,10 @@ import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.install.OwnRequests;
+import fleetwarm.hotspot.jdk.Description.Make;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.VmSettings;
@@ -106,6 +109,11 @@ public final class Instance implements Runnable {
       Room.addMetaspace(arguments);
       hideOwnClasses(); // Before a later agent can see the classes that this takes.
       Room.hideAddedHeap();
+      if (Make.LISTS_INLINED_ON_REQUEST) {
+        // The tripwires will discard all code that does not list what it has inlined.
+        Raw.UNSAFE.putByte(
+            VmTables.offset("JvmtiExport::_can_hotswap_or_post_breakpoint"), (byte) 1);
+      }
     } catch (RuntimeException | LinkageError e) {
       if (instance.runsPlainFor(e)) {
         return;

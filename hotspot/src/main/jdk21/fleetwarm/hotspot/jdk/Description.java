@@ -107,6 +107,7 @@ public final class Description {
     public static final int DEPENDENCY_STREAM_BYTES = 0x40;
     public static final int DEPENDENCY_STREAM_BUFFER = 0x10;
     public static final int DEPENDENCY_STREAM_KIND = 0x20;
+    public static final int DEPENDENCY_ON_BYTECODE = 1;
     public static final int DEPENDENCY_ON_CALL_SITE = 8;
 
     public static final int DEPENDENCY_ON_SELECTED_METHOD = 5;
@@ -337,6 +338,7 @@ public final class Description {
         "_ZN19DeoptimizationScope4markEP14CompiledMethodb";
     public static final String METHOD_SET_CODE =
         "_ZN6Method8set_codeERK12methodHandleP14CompiledMethod";
+    public static final String NMETHOD_MAKE_NOT_USED = "_ZN7nmethod13make_not_usedEv";
     public static final String NMETHOD_TRY_TRANSITION = "_ZN7nmethod14try_transitionEi";
     public static final String NMETHOD_VTABLE = "_ZTV7nmethod";
     public static final String N_METHOD_STATE_LOCK = "CompiledMethod_lock";

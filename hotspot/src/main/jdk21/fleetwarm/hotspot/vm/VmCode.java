@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -39,6 +40,13 @@ public final class VmCode {
   public static Word metadataBytesOf(Procedure p, Word code) {
     return p.subtract(
         p.load(code, VmTables.offset("CompiledMethod::_scopes_data_begin")), metadataOf(p, code));
+  }
+
+  /** Code that lists them bets on each, its own method too, and these bets come first. */
+  public static void jumpUnlessListsInlined(Procedure p, Word code, Label target) {
+    Word bets = p.add(code, p.load(code, VmTables.offset("nmethod::_dependencies_offset"), 4));
+    Word kind = p.and(p.load(bets, 0, 1), Unpublished.DEPENDENCY_KIND_BITS);
+    p.jumpIf(kind, Test.UNEQUAL, Word.of(Unpublished.DEPENDENCY_ON_BYTECODE), target);
   }
 
   public static void jumpIfMethod(Procedure p, Word blob, Label target) {

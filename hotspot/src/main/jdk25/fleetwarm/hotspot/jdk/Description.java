@@ -359,7 +359,9 @@ public final class Description {
         "_ZN19DeoptimizationScope4markEP7nmethodb";
 
     public static final String METHOD_SET_CODE = "_ZN6Method8set_codeERK12methodHandleP7nmethod";
+    public static final String NMETHOD_MAKE_NOT_USED = NONE;
     public static final String NMETHOD_TRY_TRANSITION = "_ZN7nmethod14try_transitionEa";
+    public static final String NMETHOD_VTABLE = NONE;
     public static final String N_METHOD_STATE_LOCK = "NMethodState_lock";
     public static final String SERIAL_HEAP_REGISTER_NMETHOD =
         "_ZN10SerialHeap16register_nmethodEP7nmethod";

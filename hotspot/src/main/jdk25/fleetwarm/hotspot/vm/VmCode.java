@@ -39,6 +39,9 @@ public final class VmCode {
     return p.load(code, Unpublished.CODE_METADATA_SIZE, 2);
   }
 
+  /** For code whose table may lack a method that it has inlined. This VM makes none. */
+  public static void jumpUnlessListsInlined(Procedure p, Word code, Label target) {}
+
   public static void jumpIfMethod(Procedure p, Word blob, Label target) {
     jumpIfKind(p, blob, "Nmethod", target);
   }
