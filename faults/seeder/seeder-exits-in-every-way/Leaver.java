@@ -46,10 +46,13 @@ public class Leaver {
     byte[] bytes = new byte[1 << 18];
     new Random(1).nextBytes(bytes);
     while (true) {
-      try (Deflater deflater = new Deflater()) {
+      Deflater deflater = new Deflater();
+      try {
         deflater.setInput(bytes);
         deflater.finish();
         deflater.deflate(new byte[2 * bytes.length]);
+      } finally {
+        deflater.end();
       }
       look();
     }

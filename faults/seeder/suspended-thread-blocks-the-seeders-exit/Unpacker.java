@@ -20,6 +20,6 @@ public class Unpacker {
   }
 
   static void unpack() {
-    new Inflater().close();
+    new Inflater().end();
   }
 }

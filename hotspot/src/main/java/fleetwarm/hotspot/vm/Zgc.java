@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
+
 /**
  * Whether the collector is ZGC. It moves objects and unloads classes while all threads run, so any
  * reference outside of a thread's own handles must be read through {@link Roots}.
@@ -14,6 +16,6 @@ public final class Zgc {
    * not yet passed all that a JVM must. Turn it on only to try it; see journal/zgc.md.
    */
   static boolean isAllowed() {
-    return IS_ON && Boolean.getBoolean("fleetwarm.zgc");
+    return IS_ON && Make.HAS_KNOWN_ZGC && Boolean.getBoolean("fleetwarm.zgc");
   }
 }

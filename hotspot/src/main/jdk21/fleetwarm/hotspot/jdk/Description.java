@@ -247,6 +247,7 @@ public final class Description {
     public static final boolean CALLS_STUBS_UNMARKED = true;
     public static final boolean REQUESTS_NAME_HOT_METHOD = true;
     public static final boolean FOLDS_MODIFIERS_UNSEEN = true;
+    public static final boolean HAS_KNOWN_ZGC = false;
     public static final boolean LEAVES_CODE_IF_ALLOCATION_FAILS = true;
     public static final boolean HAS_SECURITY_MANAGER = true;
 

@@ -295,6 +295,8 @@ public final class Description {
     /** Whether the VM deoptimizes a frame before it can handle the failure of an allocation. */
     public static final boolean LEAVES_CODE_IF_ALLOCATION_FAILS = false;
 
+    public static final boolean HAS_KNOWN_ZGC = true;
+
     private Make() {}
   }
 
