@@ -145,13 +145,20 @@ final class Backlog {
 
   /** A build's first entries that the store lacks. It forgets those before them. */
   List<Wanted> lacking(Hash build, int limit) {
+    return lacking(build, limit, Set.of());
+  }
+
+  /** The same, but those that are {@code taken} come only if there are not enough others. */
+  List<Wanted> lacking(Hash build, int limit, Set<Hash> taken) {
     List<Wanted> found = new ArrayList<>();
+    int free = 0;
     Deque<Wanted> its = byBuild.get(build);
     if (its != null) {
-      while (found.size() < limit && !its.isEmpty()) {
+      while (free < limit && !its.isEmpty()) {
         Wanted next = its.removeFirst();
         if (lacks(next)) {
           found.add(next);
+          free += taken.contains(next.name()) ? 0 : 1;
         } else {
           next.page().left--;
           size--;
@@ -163,6 +170,10 @@ final class Backlog {
       if (its.isEmpty()) {
         byBuild.remove(build);
       }
+    }
+    if (found.size() > limit) {
+      found.sort(Comparator.comparing(wanted -> taken.contains(wanted.name())));
+      found.subList(limit, found.size()).clear();
     }
     return found;
   }

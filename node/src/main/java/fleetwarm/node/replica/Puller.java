@@ -18,12 +18,14 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Copies one peer's log: the names in a page, then the entries that this node lacks, then the
@@ -57,7 +59,7 @@ final class Puller {
   private final Line line;
   private final Backlog backlog;
   private int entriesPerCall = MAX_ENTRIES_PER_CALL;
-  private final Set<Hash> copying = new LinkedHashSet<>();
+  private final Map<Hash, List<Wanted>> copying = new LinkedHashMap<>();
   private long copyingSinceMs;
   private long askedRun = Position.START.run();
   private boolean takesSeveral;
@@ -87,8 +89,12 @@ final class Puller {
     }
   }
 
+  Stream<Wanted> copying() {
+    return copying.values().stream().flatMap(List::stream);
+  }
+
   boolean hasJustTaken(Hash build) {
-    return copying.contains(build) && host.nowMs() < copyingSinceMs + LEFT_ALONE_MS;
+    return copying.containsKey(build) && host.nowMs() < copyingSinceMs + LEFT_ALONE_MS;
   }
 
   private boolean isListingDue() {
@@ -140,7 +146,7 @@ final class Puller {
       List<Body> requests = new ArrayList<>();
       for (List<Wanted> its : asked) {
         BuildId build = its.get(0).build();
-        copying.add(build.fingerprint());
+        copying.put(build.fingerprint(), its);
         requests.add(new GetEntries(build, its.stream().map(Wanted::name).toList()));
       }
       copyingSinceMs = host.nowMs();
@@ -183,9 +189,10 @@ final class Puller {
 
   private List<List<Wanted>> batchOf(List<Hash> builds) {
     List<List<Wanted>> batch = new ArrayList<>();
+    Set<Hash> taken = builds.isEmpty() ? Set.of() : rounds.underWay();
     int room = entriesPerCall;
     for (int i = 0; i < builds.size() && room > 0; i++) {
-      List<Wanted> its = backlog.lacking(builds.get(i), room);
+      List<Wanted> its = backlog.lacking(builds.get(i), room, taken);
       if (!its.isEmpty()) {
         batch.add(its);
         room = takesSeveral ? room - its.size() : 0;
@@ -207,7 +214,7 @@ final class Puller {
   }
 
   private void afterBatch() {
-    for (Hash build : copying) {
+    for (Hash build : copying.keySet()) {
       var unused = backlog.lacking(build, 1);
     }
     copying.clear();

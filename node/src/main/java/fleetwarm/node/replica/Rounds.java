@@ -4,9 +4,11 @@ import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Roster.Seat;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,15 @@ final class Rounds {
   /** Whether no puller has just begun to copy entries of the build. */
   boolean isLeftAlone(Hash build) {
     return pullers.values().stream().noneMatch(puller -> puller.hasJustTaken(build));
+  }
+
+  /** The names of the entries that pullers are copying. */
+  Set<Hash> underWay() {
+    Set<Hash> names = new HashSet<>();
+    pullers
+        .values()
+        .forEach(puller -> puller.copying().forEach(wanted -> names.add(wanted.name())));
+    return names;
   }
 
   void tick() {
