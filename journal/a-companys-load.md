@@ -41,9 +41,9 @@ One later run had `--followers 32000 --whole 52 --routines 7100 --seconds 36`, a
 | `status` | 2.0 s | At the limit |
 | A node's memory | 1,226 MB | Met |
 
-The nodes used 83% of their cores, and compactions were the largest part. The lab's followers do not ask a second node when theirs lags, as real ones do. Why the seeded builds' feeds lag was not found.
+The nodes used 83% of their cores, and compactions were the largest part. The lab's followers do not ask a second node when theirs lags, as real ones do. [The cause of the lag](late-feeds.md) was found later.
 
-Building those 50 packs took the nodes about 110 CPU-seconds, which is twice what we expected. A waiting client asks every node, so several begin its pack. With [a patch](patches/deserted-packs.patch), a node gives up a pack that it has hardly begun, if nobody reads it and others wait. It has not been timed, and so is left out.
+Building those 50 packs took the nodes about 110 CPU-seconds, which is twice what we expected. A waiting client asks every node, so several begin its pack. We blamed that, [wrongly](late-feeds.md#unbuilt-packs).
 
 ## What was changed
 

@@ -83,3 +83,19 @@ In twelve alternating pairs of real starts with a tiny pack, `pack_fetch_ms` was
 - A proposal that was saved must be finished before any other. If it adds a node that has since gone while another member is dead, one of the two must be started first.
 - A member that is down cannot be asked for its release. If it comes back as an old one, it stays out until it is upgraded.
 - A first start needs one of its own addresses to answer. What it learns is not kept for the next.
+
+## A founder whose list is ahead
+
+The chart gives a new pod the longer `--peers` before any member is added. A founder that had lost its disk then ignored all others until the first addition, for 63 s in one run.
+Greetings have only a digest of the list, and earlier releases can read no more. So a blank node tries each shorter list that has its own name, of which there are 63 at most. If a majority of such a list say that they founded a cluster with it, it goes on as if it had been given that list.
+A third of the simulated schedules now give the founders all seven names.
+
+## Late answers during a change (open)
+
+The fault `new_members` misses the 2 s with five nodes. In each example that the record prints, the rig's proxies were behind for most of the wait. They share one thread, so we counted what they carry, with everything on four cores.
+
+- Their CPU time follows the new connections, and not the bytes. Those rise from about 140 a second to 330 once the members have changed. Each new connection of a peer seems to cost them about 20 ms, and newcomers make dozens at once.
+- On four cores the 2 s are also missed before the fault begins.
+- We guessed that the connections are new clients asking for the members. [A patch](patches/late-inquiry.patch) that puts that off for 2 s did not lessen them, and its run was worse: 12.9 s against 8.1. It was left out.
+
+A request that is slow for 100 ms goes to a second node, and the loser's connection is closed. So slow proxies probably cause more connections. That is not proven.

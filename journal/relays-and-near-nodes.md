@@ -61,3 +61,26 @@ In the last row, instances most likely scatter because they ask a second node af
 
 `faults/lib/cluster/near.py` starts 100 real JVMs with three of five nodes 80 ms from the others and from the JVM. With all on four cores, 76 were sent a pack by a near node alone, so the gate of 95% is not shown.
 A near node needs 80 ms to hear from a majority, and the client asks a second node after 100. In a second run 74 had a near node alone, none a far one alone, and 26 were answered by both. Which answer those read was not recorded.
+
+That count was the wrong one. A start sends its first poll to the node whose pack it read, and the script now goes by that. With no change to the choice of a node, 99 of 100 starts took a near one. A far node answered 16 of them too, and lost.
+
+## Returning to a relay
+
+| Design | Result |
+| --- | --- |
+| More patience in a herd | Not built. A hung relay would hold back every popular build's code for longer. |
+| Leave, and come back after a pause | Not built. Each leave starts a whole download, which fills a socket's buffers for nothing. |
+| Single segments from the node, until the relay answers again (chosen) | Nodes serve those to relays already. Code keeps coming, and the links carry only what the pause lasted. |
+
+Three more causes showed once that was in.
+
+- The first of a herd are told of no crowd, and so left for good. They now return once, when a later answer shows the herd.
+- The lab's light starts closed their connections, by which a node counts its crowd. So the real clients often saw no herd at all.
+- A busy node is often beaten by the second one asked, and a host then fetched several packs where those differ. An instance now waits for the advised node for twice as long as the winner took. That was not timed by itself.
+
+A relay also runs without C2 now. On 32 cores, with two deaths in each herd and one run each, that and the single segments gave:
+
+| | The last pack, before | After | Packs that the survivors sent, before | After |
+| --- | --- | --- | --- | --- |
+| Cold relays | Not recorded | 5.6 s | Not recorded | 41 |
+| Their second herd | 6.1 s | 4.4 s | 52 | 43 |

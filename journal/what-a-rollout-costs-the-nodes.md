@@ -45,3 +45,18 @@ The first three were timed only together.
 - A quarter of the time is the nodes' own JIT, after each restart too.
 - A seeder sends about four entries at a time, and each parcel costs five commits. Gathering for 100 ms would save most of those.
 - The feed without a pack is the same for all cohorts, but each writes its own.
+
+## A second look
+
+The large rollout's own counters show that about half of its nodes' time came after the seeding, at 0.3 cores each. Before its outage one node had 65,000 polls, 23,000 reports and 6,400 publishes.
+Real seeders gather for 250 ms already, so the second point above holds only for the lab's.
+
+| Change | What it gains alone |
+| --- | --- |
+| C2 inlines less: `MaxInlineLevel=3`, `FreqInlineSize=80`, `InlineSmallCode=500` | 246 to 211 CPU-seconds, and 261 to 224, side by side with 200 starts in 75 s. C2's share fell from 30% to 14% in two smaller runs. |
+| Still less: level 1, size 50 (not chosen) | 212 and 236 |
+| Thresholds for C2 four to ten times as high (not chosen) | 238 and 259 |
+| A follower that publishes nothing polls a stream every 25 ms for each follower at its node, and every 400 at least | None shown. Those runs had about seven followers to a feed, and a noisy host. The large rollout had about 30. |
+| An instance's wait between reports doubles, from 3 s to 48 | Not timed, as the lab's instances install all at once. In 145 s it sends 6 reports at most, in place of 48. |
+
+What is left is flat: sockets 20%, feeds 20%, commits 15%, C2 14% and the replica 14%.
