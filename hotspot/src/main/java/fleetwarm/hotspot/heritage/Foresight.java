@@ -61,7 +61,8 @@ final class Foresight {
 
   /**
    * C2 inlines no method whose code is large. Until one has code, that of the last release counts,
-   * or callers that come first would grow far larger than they were. No size counts where it had been inlined.
+   * or callers that come first would grow far larger than they were. No size counts where it had
+   * been inlined.
    */
   private static long sizing(long original) {
     Procedure p = new Procedure();

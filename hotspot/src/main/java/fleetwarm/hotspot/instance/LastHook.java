@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.vm.Suspension;
 
@@ -130,7 +131,7 @@ final class LastHook extends Thread {
   private static Object cleanersLock() {
     Object cleaner = readStatic("jdk.internal.ref.CleanerFactory", "commonCleaner");
     Object inner = ClassPath.read(cleaner, cleaner.getClass(), "impl");
-    return ClassPath.read(inner, inner.getClass(), "activeList");
+    return ClassPath.read(inner, inner.getClass(), Make.LIST_OF_CLEANER);
   }
 
   private static Object ofShutdown(String field) {

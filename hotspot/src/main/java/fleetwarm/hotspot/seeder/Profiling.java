@@ -1,9 +1,11 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.heritage.Heir;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Settling.Phase;
+import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.io.PrintStream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,9 @@ final class Profiling implements AutoCloseable {
   void look() {
     long nowNs = System.nanoTime();
     if (nowNs - nextNs < 0 || (metaspaceLimit <= 0 && (isOver || isSteady()))) {
+      return;
+    }
+    if (Make.WALKS_KEEP_CLASSES && metaspaceLimit <= 0 && Marking.isUnderWay()) {
       return;
     }
     lastCompile = Tap.lastCompile();

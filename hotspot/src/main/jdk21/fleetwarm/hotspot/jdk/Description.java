@@ -134,7 +134,7 @@ public final class Description {
     public static final int THREAD_OF_JAVA = 2;
     public static final int VIRTUAL_CREATE_HEAP = 48;
     public static final int VIRTUAL_POOL_USAGE = 32;
-    public static final int VIRTUAL_HEAP_USAGE = 224;
+    public static final int VIRTUAL_HEAP_USAGE = 248;
     public static final int USAGE_USED = 8;
     public static final int USAGE_COMMITTED = 16;
     public static final int USAGE_LIMIT = 24;
@@ -247,6 +247,8 @@ public final class Description {
     public static final boolean CALLS_STUBS_UNMARKED = true;
     public static final boolean REQUESTS_NAME_HOT_METHOD = true;
     public static final boolean FOLDS_MODIFIERS_UNSEEN = true;
+    public static final boolean WALKS_KEEP_CLASSES = true;
+    public static final String LIST_OF_CLEANER = "phantomCleanableList";
     public static final boolean HAS_KNOWN_ZGC = false;
     public static final boolean LEAVES_CODE_IF_ALLOCATION_FAILS = true;
     public static final boolean HAS_SECURITY_MANAGER = true;

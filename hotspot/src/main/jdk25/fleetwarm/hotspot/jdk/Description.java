@@ -297,6 +297,12 @@ public final class Description {
 
     public static final boolean HAS_KNOWN_ZGC = true;
 
+    /** Whether a pass over all methods has a marking that is under way keep their classes. */
+    public static final boolean WALKS_KEEP_CLASSES = false;
+
+    /** The field of a cleaner whose object is its lock. */
+    public static final String LIST_OF_CLEANER = "activeList";
+
     private Make() {}
   }
 
