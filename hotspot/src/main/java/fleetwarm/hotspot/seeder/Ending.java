@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
@@ -48,13 +49,18 @@ final class Ending {
       return helper != null
           && Raw.UNSAFE.getReference(helper, offsetOf(helper, "appClass")) instanceof Class<?> main
           && VmClass.isInitialized(main)
-          && (Raw.UNSAFE.getBoolean(helper, offsetOf(helper, "isStaticMain"))
-              || wasMainCalled(vm.classOf(main)));
+          && (isMainStatic(helper) || wasMainCalled(vm.classOf(main)));
     } catch (NoSuchFieldException | Redefined unknown) {
       return false;
     } finally {
       vm.release();
     }
+  }
+
+  private static boolean isMainStatic(Class<?> helper) throws NoSuchFieldException {
+    return Make.NUMBERS_KINDS_OF_MAIN
+        ? Raw.UNSAFE.getInt(helper, offsetOf(helper, "mainType")) == 0
+        : Raw.UNSAFE.getBoolean(helper, offsetOf(helper, "isStaticMain"));
   }
 
   private static long offsetOf(Class<?> type, String staticField) throws NoSuchFieldException {

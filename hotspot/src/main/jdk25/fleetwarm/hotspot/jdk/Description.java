@@ -303,6 +303,9 @@ public final class Description {
     /** The field of a cleaner whose object is its lock. */
     public static final String LIST_OF_CLEANER = "activeList";
 
+    /** Whether the launcher notes the kind of {@code main} as a number, with 0 for the usual. */
+    public static final boolean NUMBERS_KINDS_OF_MAIN = false;
+
     private Make() {}
   }
 
