@@ -2,7 +2,7 @@
 # Under ZGC the agent's memory comes out of the service's heap, or the room that is added for it shows in a limit.
 # shellcheck disable=SC2086
 . "$(dirname "$0")/../../lib/common.sh"
-compile classes "$here/../added-heap-is-hidden/Limits.java" "$here/../agent-takes-the-last-of-the-heap/Brim.java"
+compile classes "$here/../../agent/added-heap-is-hidden/Limits.java" "$here/../../agent/agent-takes-the-last-of-the-heap/Brim.java"
 jvm='-XX:+UseZGC -Dfleetwarm.zgc=true -XX:ActiveProcessorCount=2 -XX:-CreateCoredumpOnCrash -cp classes'
 
 for heap in '-Xms48m -Xmx48m' '-Xms64m -Xmx2g'; do
