@@ -14,7 +14,7 @@ code, said = r.run("await", "--name", "v1", "--timeout", "0s", launcher=old)
 print("== control: the old await, on upgraded nodes, gives %d: %s" % (code, said))
 code == 0 or broken("the control failed")
 
-r.run("java", "--seed", "--batch", "--name", "other", "--", "-XX:+UseZGC", *r.build(2)[1:], "4000")
+r.run("java", "--seed", "--batch", "--name", "other", "--", "-XX:+UseShenandoahGC", *r.build(2)[1:], "4000")
 print("== a seeder of another service could not seed; expected: the old tools still give 0")
 results = [
     r.run(*words, launcher=old) for words in (["status"], ["await", "--name", "v1", "--timeout", "0s"], ["pin", "v1"])

@@ -11,7 +11,7 @@ print("== control: the release is seeded\nawait gives %d: %s" % (code, said))
 code == 0 or broken("the control failed")
 
 time.sleep(1)  # Notes bear their second.
-said = r.run("java", "--seed", "--batch", "--name", "v1", "--", "-XX:+UseZGC", *r.build(1)[1:], "1500")[1]
+said = r.run("java", "--seed", "--batch", "--name", "v1", "--", "-XX:+UseShenandoahGC", *r.build(1)[1:], "1500")[1]
 "only G1" in said or broken("the seeder could seed: " + said)
 until(lambda: len(r.status()["builds"]) > 1, 40) or broken("the seeder did not tell the cache")
 code, said = r.run("await", "--name", "v1", "--timeout", "15s")

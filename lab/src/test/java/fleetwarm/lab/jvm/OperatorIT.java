@@ -106,7 +106,7 @@ class OperatorIT {
   /** The launcher finds the first obstacle, and the agent the second. */
   @ParameterizedTest
   @Execution(CONCURRENT)
-  @CsvSource({"-XX:+RecordDynamicDumpInfo, may write an archive", "-XX:+UseZGC, only G1"})
+  @CsvSource({"-XX:+RecordDynamicDumpInfo, may write an archive", "-XX:+UseShenandoahGC, only G1"})
   void await_seederThatCannotSeed_saysWhyAtOnce(String flag, String words) throws Exception {
     Jvm seeder = shop.with(flag).withOptions("--name=unfit" + flag).seeder();
 

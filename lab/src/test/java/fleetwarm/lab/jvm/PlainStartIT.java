@@ -79,7 +79,6 @@ class PlainStartIT {
   @CsvSource({
     "-Xint, is turned off",
     "-XX:TieredStopAtLevel=1, is turned off",
-    "-XX:+UseZGC, only G1 and",
     "-XX:+UseShenandoahGC, only G1 and",
     "-XX:ReservedCodeCacheSize=12m, no room for the agent",
     "-XX:ReservedCodeCacheSize=12582912, no room for the agent"
