@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import jdk.internal.misc.VM;
 
 /**
@@ -57,6 +58,7 @@ final class JdkClasses {
     "java.util.zip.Checksum$1",
     "java.util.zip.Inflater",
     "java.util.zip.Inflater$InflaterZStreamRef",
+    "jdk.internal.event.ThreadSleepEvent",
     "jdk.internal.math.DoubleToDecimal",
     "jdk.internal.math.FloatToDecimal",
     "jdk.internal.math.MathUtils",
@@ -149,9 +151,6 @@ final class JdkClasses {
       java.util.function.LongSupplier
       java.util.zip.DataFormatException
       java.util.zip.ZipException
-      jdk.internal.classfile.impl.AbstractPoolEntry$InterfaceMethodRefEntryImpl
-      jdk.internal.event.Event
-      jdk.internal.event.ThreadSleepEvent
       jdk.internal.foreign.MemorySessionImpl
       jdk.internal.misc.ScopedMemoryAccess$ScopedAccessError
       jdk.internal.ref.Cleaner
@@ -191,7 +190,7 @@ final class JdkClasses {
     for (String name : NAMES) {
       load(name, true);
     }
-    loadAll(LOADED);
+    loadAll(LOADED + Make.MORE_CLASSES);
     // Whoever loses a race in a ConcurrentHashMap needs it. With this property it starts Security.
     load(
         "java.util.concurrent.ThreadLocalRandom",

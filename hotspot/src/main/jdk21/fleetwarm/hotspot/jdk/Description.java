@@ -257,6 +257,7 @@ public final class Description {
     public static final boolean SITES_BIND_NUMBERS = true;
     public static final int QUESTIONS_OF_UNSAFE = 0;
     public static final boolean NAMES_COPIERS_BY_PROCESSOR = true;
+    public static final String MORE_CLASSES = "";
 
     private Make() {}
   }
