@@ -297,7 +297,6 @@ public final class Description {
 
     public static final boolean HAS_KNOWN_ZGC = true;
 
-<<<<<<< HEAD
     /** Whether a pass over all methods has a marking that is under way keep their classes. */
     public static final boolean WALKS_KEEP_CLASSES = false;
 
@@ -306,11 +305,10 @@ public final class Description {
 
     /** Whether the launcher notes the kind of {@code main} as a number, with 0 for the usual. */
     public static final boolean NUMBERS_KINDS_OF_MAIN = false;
-=======
+
     /** Lines of classes that our threads may need in this JDK alone. */
     public static final String MORE_CLASSES =
         "jdk.internal.classfile.impl.AbstractPoolEntry$InterfaceMethodRefEntryImpl";
->>>>>>> f6ba3b3a (Start the JDK's classes that JDK 21 needs, and no others)
 
     private Make() {}
   }
