@@ -154,7 +154,7 @@ final class Heat {
   /** Call it once all starts have ended. */
   void endTwins() throws IOException, InterruptedException {
     for (Lane.Settled twin : Background.awaitAll(twins)) {
-      end(twin, 1);
+      tally.add(Tally.PLAIN, 1, Step.HEAP, end(twin, 1).liveHeapMb());
     }
   }
 
@@ -334,10 +334,10 @@ final class Heat {
     }
   }
 
-  private static Timed end(Lane.Settled run, double share)
-      throws IOException, InterruptedException {
+  private Timed end(Lane.Settled run, double share) throws IOException, InterruptedException {
+    double liveHeapMb = jvm.liveHeapMb(run.instance());
     Outcome outcome = run.instance().finish().orThrow();
-    var timed = new Timed(outcome, run.timeline(), share, run.residentMb(), Double.NaN);
+    var timed = new Timed(outcome, run.timeline(), share, run.residentMb(), liveHeapMb);
     System.err.printf(
         "%s: lost %s s by its own speed, then %s%% of its twin; CPU %s %s%n",
         run.entrant().name(),

@@ -20,7 +20,7 @@ final class Scoreboard {
     this.effort = effort;
     grid.row(
         "", "", "speed%", "(seeders)", "(pairs)", "<90%", "lost s", "by own", "(range)", "first s");
-    grid.cells("mem%");
+    grid.cells("mem%", "+heap MB");
     addIfWanted("x less", "floor s", "p99 ms");
     grid.cells("entries", "pack MB", "seed s");
   }
@@ -66,7 +66,8 @@ final class Scoreboard {
         range(judged, byOwn, 1),
         format(median(starts, run -> run.timeline().curve().secondsToFirstAnswer()), 2),
         format(
-            100 * median(starts, Timed::residentMb) / median(tally.twins(), Timed::residentMb), 0));
+            100 * median(starts, Timed::residentMb) / median(tally.twins(), Timed::residentMb), 0),
+        format(median(starts, Timed::liveHeapMb) - tally.median(Tally.PLAIN, Step.HEAP), 1));
     addIfWanted(
         format(median(judge(tally.starts(Tally.PLAIN)), byOwn) / lost, 1),
         format(tally.median(name, Step.FLOOR), 2),

@@ -12,6 +12,8 @@ enum Step {
   FLOOR,
   /** Its value is the p99 of a young instance, in milliseconds. */
   LATENCY,
+  /** Its value is the live heap of a twin after all its pairs, in megabytes. */
+  HEAP,
   /** It voids the figures of its variant. */
   FAILURE
 }

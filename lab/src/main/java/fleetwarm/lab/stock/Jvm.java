@@ -5,6 +5,7 @@ import fleetwarm.lab.measure.Instance;
 import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.measure.Loopback;
 import fleetwarm.lab.support.Folders;
+import fleetwarm.lab.support.LabException;
 import fleetwarm.lab.support.Scratch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,15 +63,28 @@ public record Jvm(
     return start(program, work, statistics);
   }
 
-  /** What is left in an instance's heap after a full collection. */
+  /** What is left in an instance's heap after a full collection. NaN if it does not tell. */
   public double liveHeapMb(Instance instance) throws IOException, InterruptedException {
     String jcmd = jdk.home().resolve("bin/jcmd").toString();
-    String[] words =
-        scratch
-            .run(new ProcessBuilder(jcmd, "" + instance.pid(), "GC.class_histogram"))
-            .strip()
-            .split("\\s+");
-    return Long.parseLong(words[words.length - 1]) / 1e6;
+    try {
+      return liveMbIn(
+          scratch.run(new ProcessBuilder(jcmd, "" + instance.pid(), "GC.class_histogram")));
+    } catch (LabException unanswered) {
+      return Double.NaN;
+    }
+  }
+
+  /** A collector may leave fillers where it would have had to move much. */
+  static double liveMbIn(String histogram) {
+    long bytes =
+        histogram
+            .lines()
+            .map(line -> line.strip().split("\\s+"))
+            .filter(row -> row.length > 3 && row[0].matches("\\d+:"))
+            .filter(row -> !row[3].contains("jdk.internal.vm.Filler"))
+            .mapToLong(row -> Long.parseLong(row[2]))
+            .sum();
+    return bytes == 0 ? Double.NaN : bytes / 1e6;
   }
 
   Instance start(List<String> program, Work work, Path statistics) throws IOException {
