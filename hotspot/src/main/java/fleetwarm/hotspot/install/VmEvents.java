@@ -150,6 +150,10 @@ public final class VmEvents {
     detours.redirect(Hook.UNLINKING, p.finish());
   }
 
+  /**
+   * The VM would count a displacement as a failure of C2's code. C2 sums those over all that it
+   * inlines, and from 200 on makes traps that leave the code in place however often they are met.
+   */
   private static void hearDisplacements(Detours detours) {
     boolean isVirtual = Hook.DISPLACEMENT.isEmpty();
     long original =
@@ -159,7 +163,17 @@ public final class VmEvents {
     Procedure p = new Procedure();
     Word number = p.load(p.argument(0), Header.COMPILE_ID, 4);
     p.store(p.add(p.shift(p.and(number, SLOTS - 1), 2), DISPLACED), 0, number, 4);
-    p.give(p.call(original, p.argument(0), p.argument(1)));
+    Label unprofiled = p.label();
+    Word method = p.load(p.argument(0), Header.METHOD);
+    Word profile = p.load(method, VmTables.offset("Method::_method_data"));
+    p.jumpIfZero(profile, unprofiled);
+    long failures = VmTables.offset("MethodData::_compiler_counters._nof_decompiles");
+    Word before = p.load(profile, failures, 4);
+    Word result = p.call(original, p.argument(0), p.argument(1));
+    p.store(profile, failures, before, 4);
+    p.give(result);
+    p.mark(unprofiled);
+    p.passTo(original);
     if (isVirtual) {
       Detours.override(Unexported.NMETHOD_VTABLE, Unexported.NMETHOD_MAKE_NOT_USED, p.finish());
     } else {

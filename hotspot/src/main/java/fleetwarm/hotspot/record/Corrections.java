@@ -30,6 +30,8 @@ final class Corrections {
   /** No header has these bits. */
   private static final Word UNKNOWN_HEADER = Word.of(0x5EED_5EED_5EED_5EECL);
 
+  private static final int NO_LIMIT = -1;
+
   private final Detours detours;
   private final Word key;
 
@@ -43,6 +45,7 @@ final class Corrections {
     if (VmFlags.isOn("OmitStackTraceInFastThrow")) {
       new Faults(detours).install();
     }
+    keepTrapsSharp();
     checkReceivers();
     checkAllocations();
     redoFailedArrays();
@@ -50,6 +53,15 @@ final class Corrections {
     if (VmFlags.isOn("UseCompactObjectHeaders")) {
       loadHeaders();
     }
+  }
+
+  /**
+   * C2 sums how often each method that it inlines has lost its code, once for each copy. From half
+   * this limit on, its traps leave the code in place however often they are met. A seeder replaces
+   * code so often that its largest methods get there. The limit for one instruction stays.
+   */
+  private static void keepTrapsSharp() {
+    VmFlags.set("PerMethodRecompilationCutoff", NO_LIMIT);
   }
 
   /**
