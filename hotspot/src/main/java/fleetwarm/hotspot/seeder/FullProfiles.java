@@ -26,7 +26,7 @@ final class FullProfiles {
   /** Calls that fill a profile. A boot alone gives some methods millions. */
   private static final long WHILE_SETTLING = 10_000_000;
 
-  private static final long ONCE_SETTLED = 5_000;
+  static final long ONCE_SETTLED = 5_000;
 
   /** C2 has no time for more while so many compiles wait. */
   private static final long BACKLOG = 16;
@@ -41,6 +41,7 @@ final class FullProfiles {
   private static final int PROFILING = 3;
 
   private final long isHeld = Raw.allocate(Long.BYTES);
+  private final long isReserved = Raw.allocate(Long.BYTES);
   private final long isOver = Raw.allocate(Long.BYTES);
   private final Respite respite;
   private boolean isHooked;
@@ -65,6 +66,11 @@ final class FullProfiles {
     }
   }
 
+  /** While C2 is reserved, no method with C1's code joins its queue unasked. */
+  void reserveC2(boolean reserved) {
+    Raw.UNSAFE.putLongVolatile(null, isReserved, reserved ? 1 : 0);
+  }
+
   /** Leaves all methods to the JVM's own rules, for good. */
   void close() {
     Raw.UNSAFE.putLongVolatile(null, isOver, 1);
@@ -78,6 +84,7 @@ final class FullProfiles {
     Procedure p = new Procedure();
     Label usual = p.label();
     Label released = p.label();
+    Label open = p.label();
     Label full = p.label();
     Label done = p.label();
     p.jumpUnlessZero(p.load(Word.of(isOver), 0), usual);
@@ -95,6 +102,11 @@ final class FullProfiles {
     p.jump(full);
 
     p.mark(released);
+    p.jumpIfZero(p.load(Word.of(isReserved), 0), open);
+    p.jumpIf(profiled, Test.BELOW, Word.of(ONCE_SETTLED), done);
+    p.jump(full);
+
+    p.mark(open);
     Word backlog = Steering.backlog(p);
     p.jumpIf(backlog, Test.BELOW, Word.of(BACKLOG), usual);
     p.jumpIf(profiled, Test.BELOW, Word.of(ONCE_SETTLED), usual);

@@ -91,6 +91,11 @@ final class Profiling implements AutoCloseable {
     nextNs = nowNs + Math.clamp(pauseNs, LEAST_PAUSE_NS, mostNs);
   }
 
+  /** See {@link FullProfiles#reserveC2}. */
+  void reserveC2(boolean reserved) {
+    fullProfiles.reserveC2(reserved);
+  }
+
   /** For good, as somebody has vouched for the traffic so far, or the service ends. */
   void end() {
     isOver = true;

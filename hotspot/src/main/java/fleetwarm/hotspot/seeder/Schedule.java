@@ -13,9 +13,9 @@ import fleetwarm.sharing.Division;
 import java.util.Objects;
 
 /**
- * What a seeder has compiled when. Nothing while it profiles; then what the JVM asks for by itself,
- * then the rest of what is hot, and last the lukewarm. So no method is kept from being inlined by
- * the size of code that it got only for an instance's start.
+ * What a seeder has compiled when. Nothing while it profiles; then the {@link Ascent}, what the JVM
+ * asks for by itself, the rest of what is hot, and last the lukewarm. So no method is kept from
+ * being inlined by the size of code that it got only for an instance's start.
  */
 final class Schedule {
   /** How far a sweep has got. */
@@ -42,6 +42,7 @@ final class Schedule {
   private final Pace pace =
       new Pace(Runtime.getRuntime().availableProcessors(), startNs, CpuTime.ofProcessNs());
   private final int untraced = Tap.lastCompile();
+  private Ascent ascent = new Ascent();
   private Sweep sweep = new Sweep();
   private LongMap<Integer> recompiles = new LongMap<>();
   private Stage stage = Stage.DONE;
@@ -61,6 +62,7 @@ final class Schedule {
   Schedule anew() {
     Schedule next = new Schedule(profiling, division);
     next.wasHeld = wasHeld;
+    next.ascent = ascent;
     next.replacements = replacements; // No sweep finds a method that is waiting for its turn there.
     next.stage = stage == Stage.DONE ? Stage.DONE : Stage.HOT;
     return next;
@@ -96,7 +98,13 @@ final class Schedule {
       if (wasHeld) {
         recompiles = new LongMap<>();
         busyNs = System.nanoTime();
+        if (!profiling.heir.hasHeritage()) {
+          profiling.reserveC2(true);
+          ascent.plan(sweep.hottestFirst(vm, FullProfiles.ONCE_SETTLED), new CallGraph(vm));
+        }
       }
+      ascent.feed(vm);
+      profiling.reserveC2(ascent.hasMore());
       if (stage == Stage.DONE && (wasHeld || System.nanoTime() - nextSweepNs >= 0)) {
         beginSweep();
       }
@@ -150,7 +158,7 @@ final class Schedule {
   }
 
   private void goOnSweeping(Vm vm) {
-    if (stage == Stage.DONE || Steering.backlog() > 0) {
+    if (stage == Stage.DONE || ascent.hasMore() || Steering.backlog() > 0) {
       return;
     }
     if (stage == Stage.LUKEWARM && sweep.hasLukewarm()) {

@@ -113,11 +113,26 @@ final class Sweep {
    * most calls of the JDK's are our own, so those are left out there.
    */
   void findLukewarm(Vm vm) {
-    List<VmMethod> found = new ArrayList<>();
+    List<VmMethod> found = hottestFirst(vm, LUKEWARM);
     int ofTheService = 0;
-    for (VmMethod method : compiledOrCalled(vm, LUKEWARM)) {
-      if (heatOf(method) >= LUKEWARM) {
-        ofTheService += isOfTheJdk(method) ? 0 : 1;
+    for (VmMethod method : found) {
+      ofTheService += isOfTheJdk(method) ? 0 : 1;
+    }
+    lukewarm.clear();
+    for (int i = found.size() - 1; i >= 0; i--) {
+      VmMethod method = found.get(i);
+      if ((ofTheService >= MANY_METHODS || !isOfTheJdk(method))
+          && asked.get(method.address) == null
+          && lacksCode(method)) {
+        lukewarm.add(method.id());
+      }
+    }
+  }
+
+  List<VmMethod> hottestFirst(Vm vm, long leastHeat) {
+    List<VmMethod> found = new ArrayList<>();
+    for (VmMethod method : compiledOrCalled(vm, leastHeat)) {
+      if (heatOf(method) >= leastHeat) {
         found.add(method);
       }
     }
@@ -126,15 +141,21 @@ final class Sweep {
       byHeat[i] = Math.min(heatOf(found.get(i)), Integer.MAX_VALUE) << Integer.SIZE | i;
     }
     Arrays.sort(byHeat);
-    lukewarm.clear();
-    for (long heatAndIndex : byHeat) {
-      VmMethod method = found.get((int) heatAndIndex);
-      if ((ofTheService >= MANY_METHODS || !isOfTheJdk(method))
-          && asked.get(method.address) == null
-          && lacksCode(method)) {
-        lukewarm.add(method.id());
-      }
+    List<VmMethod> sorted = new ArrayList<>();
+    for (int i = byHeat.length - 1; i >= 0; i--) {
+      sorted.add(found.get((int) byHeat[i]));
     }
+    return sorted;
+  }
+
+  static void compileIfLacking(VmMethod method) {
+    if (lacksCode(method) && mayCompile(method)) {
+      Steering.compile(method);
+    }
+  }
+
+  private static boolean mayCompile(VmMethod method) {
+    return method.codeSize() > 0 && !Exclusions.has(method);
   }
 
   boolean hasLukewarm() {
@@ -210,7 +231,7 @@ final class Sweep {
       return false;
     }
     asked.put(method.address, times + 1);
-    if (method.codeSize() == 0 || Exclusions.has(method)) {
+    if (!mayCompile(method)) {
       return false;
     }
     Steering.compile(method);

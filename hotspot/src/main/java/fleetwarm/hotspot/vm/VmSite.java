@@ -118,6 +118,11 @@ public final class VmSite {
         : null;
   }
 
+  /** The address of the method that a call was linked to, or 0 as for most virtual calls. */
+  public long linkedMethod() {
+    return isCall() && isResolved() ? Raw.word(linkage() + Unpublished.MEMBER_ENTRY_TARGET) : 0;
+  }
+
   /** What this instruction pushes, once it has run. */
   public @Nullable Object constant() {
     return loadsObject() && code.isRewritten(bci) ? pool.reference(code.tableIndex(bci)) : null;
