@@ -66,7 +66,7 @@ Each was added to the row that is named, in the same run. None was kept.
 So more inlining loses, and less loses too. The first and fourth rows shortened the seeding by a tenth to a quarter, which is not worth two points for good. All our restrictions together cost about two.
 These ran before the order was mended, and may come out otherwise with it. The patch needs a call of `ColdCalls.install` where the wait begins.
 
-**Not tried:** a strict order by the graph of calls, merged profiles, and a choice among seeders. The best of nine was 3.6 points above their mean, but one pair's noise is part of that.
+[A strict order by the graph of calls](callees-first.md) came later. **Not tried:** merged profiles, and a choice among seeders. The best of nine was 3.6 points above their mean, but one pair's noise is part of that.
 
 ## The small shape's gap
 

@@ -27,10 +27,40 @@
 So an heir loses less than plain `java`, but not half. It takes a bit over a third of the time on two cores, and not the quarter that was the aim. On one core it cannot: its boot, its compilers and its reader take about 40 CPU-seconds, beside the service.
 Speed does not fall from the second release to the eighth, where the time ran out. But it is 3 to 8 points below a first release's.
 
-**So it is off by default,** behind `--inherit`: a fleet loses more by that than it gains by the seeding. We suspected the heat map, which has few samples when an heir is ended so soon.
-But with `--linger 75`, one chain on two cores of a very busy machine gave 100.6, and then 95.8 and 97.2. The seventh release is as slow though it has its own counts, so those are not the cause either.
-What it shares with the others is the order, the former sizes of code, and the sweep that inlines little. Try first to leave the sizes out and to compile in the last release's own order.
-The first version did measure level, at 102.5 to 104.5 for four heirs against 101.8 and 102.8, on one core of a busy machine. We did not find out why.
+So it was at first off by default.
+
+## Why the code was slower
+
+Five first releases of payments each had several heirs, one for each variant ([the switches](patches/variants-of-a-seeder.patch)). All had two cores and 2,400 requests a second, on a machine that ran nothing else, and every answer was checked.
+Each first release and its heirs shared one plain twin. Cells are means of five, or of ten for the bold row of the second run; two have four. Twins differ by 3 points either way, and one cell's error against another is about one point. Compare only within a run.
+
+| Seeder | Speed, first run | Speed, second run | Done, s | Compilers, CPU s | Not served, s (plain: 6.7) |
+| --- | --- | --- | --- | --- | --- |
+| The first release | 103.4 | 102.5 | 95; 106 | 46; 51 | 12; 14 |
+| The same code, timed again after all its heirs | 100.3 | 102.5 | | | |
+| An heir as it was | 97.9 | | 51 | 27 | 8 |
+| Without the former sizes of code | 95.0 | | 58 | 34 | 8 |
+| With a sweep that inlines as usual | 100.5 | | 65 | 38 | 7 |
+| Both | 96.6 | | 74 | 47 | 8 |
+| With *precedents*: what was inlined may be again, whatever its size | 98.5 | | 51 | 28 | 7 |
+| Those, and the usual sweep | 101.5 | | 64 | 39 | 7 |
+| Those two, and 40 s more for a heat map | 102.0 | | | | |
+| Those two, with counts of its own | 100.8 | | 76 | 40 | 15 |
+| **The sweep inlines little only in methods that get no calls** | | 99.3 | 51 | 28 | 6.2 |
+| That, with precedents: today's design | | 100.7 | 52 | 29 | 6.4 |
+| Without precedents, and with no profiles for H2, as for much new code | | 100.0 | 52 | 30 | 7.2 |
+
+There were three causes.
+
+- **The sweep spared effort on code that is in use,** which cost about 2.5 points. A heat map of a few thousand samples had 620 methods, and `perf` finds 850. The others serve the rare requests, and take a twelfth of the time together.
+  A method without C2's code still counts its calls, so `seeder/Disuse` now asks those counters. Half of the methods get no call, as all their callers have inlined them.
+- **The former sizes forbade too much,** for about a point in each of three comparisons. A callee that had got large code only after its callers was no longer inlined in them.
+- **The lab favoured whoever came first.** A twin's first pair was 3 points higher than its last in the first run, and 1.4 in the second, and the first release always had it. We do not know why.
+
+We had suspected the former sizes most, and they gain 3 to 4 points. The counts are not at fault, though they are rounded.
+
+An heir now reaches 98% of its first release's speed, in half of the time, and loses about as much as plain `java`. So inheriting is the default. The quarter of the time is missed: ten of the 52 s are the quiet that a seeder waits for, and its one C2 thread works for over 20.
+The usual sweep might win a point back for 13 s more. Nothing but payments was timed, and no chain longer than two releases.
 
 ## What each step gained
 
@@ -43,8 +73,6 @@ Single runs of payments on one core of a busy machine, which only steer.
 | Grafted methods wait in C1's code without profiling | Two to three times the answers for each CPU-second meanwhile, for 1 s more of C1's time |
 | Methods that the last release was never seen to run inline only small ones | The sweep takes 6 s in place of 16, and the pack has 7.5 MB in place of 10.3. On the quiet machine, three chains each: nine tenths at 114 s in place of 154, and a speed of 98.7 in place of 99.8. |
 | The sweep's pauses begin at 45% of the cores, and seeders take lukewarm methods at random | Not measured alone. Before, each seeder took the very batch that the other was compiling. |
-
-The sizes of code were never left out, so what they gain or cost is unknown.
 
 ## Where they are stored
 
@@ -71,7 +99,19 @@ fleetwarm lab fuzz --java --programs 30 \
   "--inherit=java -cp $PWD/hotspot/target/unmarked.jar:$PWD/hotspot/target/test-classes fleetwarm.hotspot.forge.Misleader"
 ```
 
-In the first version C2 compiled 4,089 methods from such profiles, and 665,315 lines matched plain `java`'s. In the last, 25 programs with 3,611 false profiles and 25 with 3,845 true ones had no fault either.
+In the first version C2 compiled 4,089 methods from such profiles, and 665,315 lines matched plain `java`'s. In the last, 25 programs with 3,611 false profiles and 25 with 3,845 true ones had no fault either. With `Disuse`, nor had 30 programs with 4,178 false ones and 30 with 4,048 true ones.
+
+## What the default needed
+
+| Danger | Cure |
+| --- | --- |
+| A seeder that divides its work left only the profiles of what it had compiled itself. That may be why a third release with two seeders ran at 93. | It leaves those of all methods with 200 calls. |
+| A pod that is stopped before its traffic would leave a boot's profiles to five releases. | It leaves none. |
+| A seeder whose clock is ahead hid all later profiles. | A node ranks those from its future last. |
+| Nodes of ad5bf258 know no profiles. | None was needed. Against one, payments was seeded, and its instance installed 6,114 entries and answered as plain `java` does. |
+
+Seeders in `lab compare` had once taken 420 s in place of 80, and the storing of profiles was suspected. By our reading the lab was at fault. It vouched once the last fifth of the time had brought under 2% of the compilers' work.
+A sweep under full load takes a thirtieth of the time, so a seeder that had not passed after 90 s had to finish its whole sweep at that pace.
 
 ## Were 22 seeders too many?
 
@@ -85,4 +125,4 @@ A longer lease would spare them, and leave a cohort whose seeders have really di
 
 ## Not run
 
-An upgrade of the JDK or of an agent, a release with much new code, and nodes of an earlier release.
+An upgrade of the JDK or of an agent. Much new code was only imitated, by withholding profiles.
