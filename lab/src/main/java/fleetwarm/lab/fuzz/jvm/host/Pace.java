@@ -70,8 +70,11 @@ public final class Pace {
     }
   }
 
-  /** C1 would keep a method for good that calls nothing. */
+  /**
+   * C1 would keep a method for good that calls nothing. The callee is native, as one with a profile
+   * may bring claims on what only the programs load.
+   */
   private static boolean herald() {
-    return Thread.interrupted();
+    return Thread.holdsLock(Pace.class);
   }
 }
