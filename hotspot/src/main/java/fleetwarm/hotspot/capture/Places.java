@@ -29,8 +29,6 @@ public final class Places {
   /** What saves wide vectors at a safepoint. A VM that uses none itself has no such code. */
   static final Name WIDE_SAFEPOINT = findWideSafepoint();
 
-  private static final String STUBS = "_ZN12StubRoutines";
-
   private final List<EntryPoint> entryPoints = new ArrayList<>();
   private final LongMap<Place> known = new LongMap<>();
 
@@ -61,10 +59,12 @@ public final class Places {
 
   /** Such a stub goes by the VM's pointer to it. */
   private void addCopiers() {
-    for (Symbol symbol : Symbols.startingWith(STUBS)) {
+    for (Symbol symbol : Symbols.startingWith(Description.STUB_ROUTINES)) {
       String name = symbol.name();
       if (name.endsWith("_arraycopyE") || name.endsWith("_arraycopy_uninitE")) {
-        String label = name.substring(name.indexOf('_', STUBS.length()) + 1, name.length() - 1);
+        String label =
+            name.substring(
+                name.indexOf('_', Description.STUB_ROUTINES.length()) + 1, name.length() - 1);
         entryPoints.add(new EntryPoint(label, offsetOf(symbol.address()), false));
       }
     }

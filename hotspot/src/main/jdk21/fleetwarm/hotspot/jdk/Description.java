@@ -9,6 +9,7 @@ import java.util.List;
 public final class Description {
   public static final String RUNTIME_OF_C2 = "_ZN11OptoRuntime";
   public static final String SHARED_RUNTIME = "_ZN13SharedRuntime";
+  public static final String STUB_ROUTINES = "_ZN12StubRoutines";
 
   public static final int NO_NUMBER = -1;
 

@@ -7,6 +7,7 @@ public final class Description {
   // How the names of the statics start that hold the VM's entry points for compiled code.
   public static final String RUNTIME_OF_C2 = "_ZN11OptoRuntime";
   public static final String SHARED_RUNTIME = "_ZN13SharedRuntime";
+  public static final String STUB_ROUTINES = "_ZN12StubRoutines";
 
   /** In place of a number that this JDK has no use for. */
   public static final int NO_NUMBER = -1;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,11 +14,20 @@ import org.junit.jupiter.api.Test;
 
 class ConformanceTest {
   @Test
-  void faults_inThisJvm_areNone() {
+  void faults_inThisJvm_areNone() throws IllegalAccessException {
     assertThat(Conformance.lines())
-        .hasSize(Unexported.class.getFields().length + Hook.class.getFields().length)
+        .hasSize(linesOf(Unexported.class) + linesOf(Hook.class))
         .contains(Unexported.COMPILE_LOCK, Hook.LINKING);
     assertThat(Conformance.faults()).isEmpty();
+  }
+
+  /** An empty one stands for what this JDK lacks. */
+  private static int linesOf(Class<?> part) throws IllegalAccessException {
+    int lines = 0;
+    for (Field field : part.getFields()) {
+      lines += "".equals(field.get(null)) ? 0 : 1;
+    }
+    return lines;
   }
 
   @Test
