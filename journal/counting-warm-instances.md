@@ -39,6 +39,8 @@ A JVM that the launcher or the agent turned down talked to no node. So a service
 The child takes 1.0 ms of CPU and 1.0 MB. On two overloaded cores, with a `java` that only exits, 200 alternating launches took a median of 10.5 ms with it and 6.9 without. The quickest took 2.0 and 1.8 ms. All 200 were counted.
 It was also tried with JDK 17, a stripped JDK 25, ZGC, Shenandoah, a debugger, and a name that needs the resolver's search list.
 
+At first the child stayed as a zombie where the JVM was a container's first process, and `ProcessHandle` showed it. There the launcher now waits for it, for 50 ms at most.
+
 Since strangers can send it, the cause is one of a few words and not the line's text, which would also show the JDK's version. It counts starts, not running instances.
 
 `increase()` misses the first count of a new series, which is often the only one. So the panel adds up each minute's steps, and the alert goes by the time of the last start.

@@ -44,6 +44,10 @@ def starts(service, cause, *how, **env):
     jvm.kill()
 
 
+def children_of(pid):
+    return Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+
+
 def post(query):
     connection = HTTPConnection(node)
     connection.request("POST", "/plain-starts?" + query, headers={"Connection": "close"})
@@ -88,6 +92,13 @@ with socket.create_server(("127.0.0.1", port + 2)) as listener:
     serves("Raise", "--key-file", "pay key", "--cache", f"127.0.0.1:{port + 2}", "--", SMALL).kill()
     sent = unquote(listener.accept()[0].makefile().readline())
 f.expect("it sends no more", sent == "POST /plain-starts?cause=jvm-options&service=pay&name= HTTP/1.1\n", sent)
+
+with socket.create_server(("127.0.0.1", port + 3)):
+    first = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    outer = serves("Raise", "--cache", f"127.0.0.1:{port + 3}", "--", SMALL, prefix=first)
+    (jvm,) = children_of(outer.pid)
+    f.expect("a container's first process has no child, though its cache is silent", not children_of(jvm))
+    outer.kill()
 
 f.expect("a wrong query is refused", post("cause=%zz") == 400)
 post("cause=a%22b&service=c%0Ad")

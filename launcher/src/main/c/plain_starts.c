@@ -15,7 +15,7 @@
 #include "files.h"
 #include "processes.h"
 
-enum { WAIT_FOR_A_NODE_S = 2, LONGEST_LIFE_S = 30 };
+enum { WAIT_FOR_A_NODE_S = 2, LONGEST_LIFE_S = 30, LONGEST_DELAY_MS = 50 };
 
 // The option's last value, or the default.
 static const char *value_of(const char *option, const char *words, const char *value) {
@@ -37,7 +37,7 @@ static const char *cache_in(const char *words) {
 
 void count_plain_start(const char *home, const char *cause, const char *words) {
   if (*cache_in(words)) {
-    start_detached(ITEMS(format("%s/fleetwarm", home), COUNT_PLAIN, cause, words));
+    start_unseen(ITEMS(format("%s/fleetwarm", home), COUNT_PLAIN, cause, words), LONGEST_DELAY_MS);
   }
 }
 

@@ -5,7 +5,7 @@
 // The launcher's first word in that process. The agent's PlainStart gives it too.
 #define COUNT_PLAIN "--count-plain"
 
-// Starts that process if a cache is named, and returns at once. "words" are the agent's options.
+// Starts that process if a cache is named, as start_unseen does. "words" are the agent's options.
 void count_plain_start(const char *home, const char *cause, const char *words);
 
 // Likewise, if the agent will find no key that it can read.

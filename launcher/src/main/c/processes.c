@@ -4,7 +4,9 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "environment.h"
@@ -68,4 +70,29 @@ void start_detached(const char *const *command) {
     become_own(command);
   }
   status_of(child);
+}
+
+static long long now_ms(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000LL + now.tv_nsec / 1000000;
+}
+
+void start_unseen(const char *const *command, int longest_ms) {
+  int adopts = 0;
+  prctl(PR_GET_CHILD_SUBREAPER, &adopts);
+  if (!adopts && getpid() != 1) {
+    start_detached(command);
+    return;
+  }
+  pid_t child = fork();
+  if (child == 0) {
+    silence(STDERR_FILENO);
+    become_own(command);
+  }
+  long long end_ms = now_ms() + longest_ms;
+  while (child > 0 && waitpid(child, NULL, WNOHANG) == 0) {
+    if (now_ms() >= end_ms) kill(child, SIGKILL);
+    usleep(500);
+  }
 }

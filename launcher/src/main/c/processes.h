@@ -20,6 +20,10 @@ typedef enum { ERRORS_IN_OUTPUT, ERRORS_SHOWN } Errors;
 Answer ask(const char *const *command, Errors errors);
 void start_detached(const char *const *command);
 
+// Likewise, but it leaves this process no child. One that adopts orphans, as a container's first
+// does, waits for the command instead, and ends it after so long.
+void start_unseen(const char *const *command, int longest_ms);
+
 // Puts /dev/null, if there is one, in that descriptor's place.
 void silence(int descriptor);
 
