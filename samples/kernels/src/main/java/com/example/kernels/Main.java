@@ -21,6 +21,7 @@ public final class Main {
           ArrayKernels.class,
           CallKernels.class,
           FaultKernels.class,
+          IdiomKernels.class,
           LibraryKernels.class,
           NumberKernels.class,
           QueueKernels.class,
