@@ -6,7 +6,9 @@ import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
+import fleetwarm.hotspot.vm.VmStatics;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from its bytecode whether shared code consists largely of what a seeder may not optimize.
@@ -28,6 +30,15 @@ final class Handicaps {
 
   /** Only it may leave out the load of a private constant, and the test. */
   private static final int LOAD_BYTES = 150;
+
+  /** Only it knows which field a private offset means. Without that, C2 reloads all others. */
+  private static final int OFFSET_BYTES = 4000;
+
+  /** Only it may fold what a static record, lambda or immutable collection holds. */
+  private static final int CONTENTS_BYTES = 150;
+
+  /** Only it may know a private object's address and class. */
+  private static final int OBJECT_BYTES = 100;
 
   private Handicaps() {}
 
@@ -59,28 +70,55 @@ final class Handicaps {
     if (site.opcode == Bytecode.GETSTATIC && site.descriptor().startsWith("Ljava/lang/reflect/")) {
       return VmClass.isProxy(user.holder.mirror()) ? 0 : REFLECTION_BYTES;
     }
-    if (site.opcode != Bytecode.GETSTATIC || !isComputedConstant(site, user, vm)) {
+    VmField field = site.opcode == Bytecode.GETSTATIC ? constantOf(site, user, vm) : null;
+    if (field == null) {
       return 0;
+    }
+    Object value = field.read(field.holder.mirror());
+    if (value != null && !(value instanceof VmField.Bits) && hasFixedContents(value.getClass())) {
+      return CONTENTS_BYTES;
+    }
+    if (VmStatics.isTrusted(field)) {
+      return 0;
+    }
+    if (!(value instanceof VmField.Bits)) {
+      return OBJECT_BYTES;
     }
     if (code.dividesAfter(site)) {
       return DIVISION_BYTES;
     }
-    // A long is mostly an offset, which is folded.
-    return site.descriptor().equals("J") ? 0 : LOAD_BYTES;
+    return site.descriptor().equals("J") && isOffset(site, code) ? OFFSET_BYTES : LOAD_BYTES;
+  }
+
+  /** C2 trusts the final fields of these. */
+  private static boolean hasFixedContents(Class<?> type) {
+    return type.isHidden()
+        || type.getSuperclass() == Record.class
+        || type.getName().startsWith("java.util.ImmutableCollections$");
+  }
+
+  /** Tells whether the next call takes an object and an offset, as those of {@code Unsafe} do. */
+  private static boolean isOffset(VmSite load, Bytecode code) {
+    for (VmSite site : code.sites()) {
+      if (site.bci > load.bci && site.isCall()) {
+        return site.descriptor().startsWith("(Ljava/lang/Object;J");
+      }
+    }
+    return false;
   }
 
   /** No instruction loads a constant that the class file spells out. */
-  private static boolean isComputedConstant(VmSite load, VmMethod user, Vm vm) {
-    if (load.descriptor().length() > 1 || load.memberName().equals("$assertionsDisabled")) {
-      return false;
+  private static @Nullable VmField constantOf(VmSite load, VmMethod user, Vm vm) {
+    if (load.memberName().equals("$assertionsDisabled")) {
+      return null;
     }
     Class<?> type = user.holder.loader().asked(load.className());
     for (; type != null; type = type.getSuperclass()) {
       VmField field = vm.classOf(type).field(load.memberName());
       if (field != null) {
-        return field.isFinal();
+        return field.isStatic() && field.isFinal() ? field : null;
       }
     }
-    return false;
+    return null;
   }
 }

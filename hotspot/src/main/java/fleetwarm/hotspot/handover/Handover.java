@@ -9,6 +9,7 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,14 @@ public final class Handover {
   private static final long CLOCK_PAUSE_NS = 1_000_000_000;
   private static final int C1 = 3;
 
+  /** Code with a small share is looked for in the samples of so many windows. */
+  private static final int RECENT_WINDOWS = 4;
+
+  private static final long CALLER_WORTH_WAITING_NS = 100_000_000;
+
+  /** A group of code that waits for the budget, and its share of the time. */
+  private record Due(List<Integer> group, int share, long costNs) {}
+
   private final Holdings shared;
 
   /**
@@ -55,6 +64,8 @@ public final class Handover {
 
   private final Excesses excesses = new Excesses();
   private final Results results = new Results();
+  private final List<Window> recent = new ArrayList<>();
+  private final List<Due> due = new ArrayList<>();
   private @Nullable Sampler sampler;
   private @Nullable Transfer transfer;
   private @Nullable Window window;
@@ -81,6 +92,12 @@ public final class Handover {
       if (window != null) {
         tick(window, vm);
       }
+      if (transfer != null) {
+        transfer.proceed(vm);
+      }
+      if (window == null && isAble && transfer != null && !due.isEmpty()) {
+        moveWhatFits(transfer, vm);
+      }
       nextNs = nowNs + (window != null ? TICK_NS : CLOCK_PAUSE_NS);
     }
     return window != null ? nextNs - nowNs : Long.MAX_VALUE;
@@ -106,25 +123,20 @@ public final class Handover {
       window = null;
       long cpuNs = CpuTime.ofProcessNs();
       long judgingNs = CpuTime.ofThreadNs();
-      boolean hasNews = judge(open, cpuNs / BUDGET_DIVISOR - samplingNs - windowNs, vm);
-      windowNs += Math.min(CpuTime.ofThreadNs() - judgingNs, windowNs);
-      samplingNs += windowNs;
-      // News is followed up as soon as sampling keeps within half of the budget.
-      nextWindowCpuNs = hasNews ? 2 * BUDGET_DIVISOR * samplingNs : cpuNs + restNs();
+      boolean hasNews = judge(open, vm);
+      judgingNs = CpuTime.ofThreadNs() - judgingNs;
+      samplingNs += windowNs + judgingNs;
+      // Later windows are judged faster than the first, whose verdicts they reuse.
+      long usualNs = windowNs + Math.min(judgingNs, windowNs);
+      long restNs = Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * usualNs);
+      nextWindowCpuNs = hasNews ? soonestWindowCpuNs() : cpuNs + restNs;
       ticks = 0;
       windowNs = 0;
     }
   }
 
-  /** It is shorter if a group waits only for the budget, which must then hold a window too. */
-  private long restNs() {
-    long usualNs = Math.max(LEAST_REST_CPU_NS, SAMPLING_DIVISOR * windowNs);
-    long lackingNs = transfer == null ? usualNs : Math.min(transfer.takeLackingNs(), usualNs);
-    return Math.min(usualNs, BUDGET_DIVISOR * (lackingNs + 2 * windowNs));
-  }
-
   /** Tells whether there is news that the next window must confirm. */
-  private boolean judge(Window closed, long budgetNs, Vm vm) {
+  private boolean judge(Window closed, Vm vm) {
     List<Integer> before = suspects;
     results.add(closed, shared);
     List<Integer> excessive =
@@ -132,21 +144,15 @@ public final class Handover {
     suspects = closed.suspects(shared, excessive);
     Transfer mover = transfer != null ? transfer : new Transfer(shared);
     transfer = mover;
-    for (int code : closed.noticed()) {
-      if (!mover.endIfOutdated(code)
-          && !suspects.contains(code)
-          && mover.isHandicapped(closed.withCallees(code), vm)) {
-        suspects.add(code);
-      }
-    }
-    long spentNs = mover.spentNs();
     List<List<Integer>> groups = new ArrayList<>();
     boolean hasNews = false;
     for (int code : suspects) {
-      if (!mover.endIfOutdated(code) && before.contains(code)) {
+      List<Integer> group = closed.withCallees(code);
+      boolean isLocal = shared.seedersShareOf(code) == HeatMap.WHOLE;
+      boolean stoodOut = isLocal ? !Collections.disjoint(before, group) : before.contains(code);
+      if (!mover.endIfOutdated(code, vm) && stoodOut) {
         confirmed.put(code, true);
-        // Callers go before their callees, which would otherwise leave them nothing to hand over.
-        List<Integer> group = closed.withCallees(code);
+        // Callers go before their callees.
         int at = 0;
         while (at < groups.size() && groups.get(at).size() > group.size()) {
           at++;
@@ -155,12 +161,74 @@ public final class Handover {
       }
       hasNews |= !before.contains(code) && confirmed.get(code) == null;
     }
+    due.clear();
     for (List<Integer> group : groups) {
-      long moved = closed.showsRecursionIn(group) ? 0 : mover.move(group, budgetNs, vm);
-      if (moved != 0) {
-        results.watch(moved, HeatMap.WHOLE * closed.chargesOf(group.getFirst()) / closed.size());
+      consider(group, closed, mover, vm);
+    }
+    recent.add(closed);
+    if (recent.size() > RECENT_WINDOWS) {
+      recent.removeFirst();
+    }
+    // A first window may show no more than a boot's hot code.
+    if (recent.size() > 1) {
+      considerHandicapped(mover, vm);
+    }
+    return hasNews || recent.size() == 1;
+  }
+
+  private void considerHandicapped(Transfer mover, Vm vm) {
+    Window all = new Window();
+    for (Window each : recent) {
+      all.addAll(each);
+    }
+    for (List<Integer> group : all.noticed()) {
+      if (recent.getLast().showsAnyOf(group)
+          && !mover.endIfOutdated(group.getFirst(), vm)
+          && mover.isHandicapped(group, vm)) {
+        consider(group, all, mover, vm);
       }
     }
-    return hasNews || mover.spentNs() > spentNs;
+  }
+
+  private void consider(List<Integer> group, Window seen, Transfer mover, Vm vm) {
+    long costNs = seen.showsRecursionIn(group) ? Transfer.NEVER : mover.costNs(group, vm);
+    if (costNs != Transfer.NEVER) {
+      int share = HeatMap.WHOLE * seen.chargesOf(group.getFirst()) / seen.size();
+      due.add(new Due(group, share, costNs));
+    }
+  }
+
+  private void moveWhatFits(Transfer mover, Vm vm) {
+    long budgetNs = CpuTime.ofProcessNs() / BUDGET_DIVISOR - samplingNs;
+    for (int i = 0; i < due.size(); i++) {
+      if (mover.spentNs() + due.get(i).costNs <= budgetNs && !goesWithACaller(due.get(i))) {
+        Due next = due.remove(i--);
+        long moved = mover.move(next.group, vm);
+        if (moved != 0) {
+          results.watch(moved, next.share);
+        }
+        // Code with so much of the time may be a frame that never returns.
+        if (next.share >= Window.DOMINANT) {
+          nextWindowCpuNs = Math.min(nextWindowCpuNs, soonestWindowCpuNs());
+        }
+      }
+    }
+  }
+
+  /** A callee that went ahead would leave a local caller nothing to hand over. */
+  private boolean goesWithACaller(Due callee) {
+    for (Due other : due) {
+      if (other.group.size() > callee.group.size()
+          && other.group.contains(callee.group.getFirst())
+          && other.costNs - callee.costNs <= CALLER_WORTH_WAITING_NS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** News is followed up as soon as sampling keeps within half of the budget. */
+  private long soonestWindowCpuNs() {
+    return 2 * BUDGET_DIVISOR * samplingNs;
   }
 }

@@ -17,30 +17,35 @@ import java.util.Map;
 final class Recursions {
   private Recursions() {}
 
-  /** Tells whether one of the methods may reach itself through these alone. */
-  static boolean mayBeAmong(List<VmMethod> methods) {
+  /** The most methods that may all reach each other through these alone, or 0 with no cycle. */
+  static int longestAmong(List<VmMethod> methods) {
     List<List<Integer>> callees = calleesOf(methods);
-    int[] callers = new int[methods.size()];
-    for (List<Integer> called : callees) {
-      for (int callee : called) {
-        callers[callee]++;
+    boolean[][] reaches = new boolean[methods.size()][];
+    for (int i = 0; i < reaches.length; i++) {
+      reaches[i] = reachedFrom(i, callees);
+    }
+    int longest = 0;
+    for (int i = 0; i < reaches.length; i++) {
+      int length = 0;
+      for (int k = 0; reaches[i][i] && k < reaches.length; k++) {
+        length += reaches[i][k] && reaches[k][i] ? 1 : 0;
+      }
+      longest = Math.max(longest, length);
+    }
+    return longest;
+  }
+
+  private static boolean[] reachedFrom(int caller, List<List<Integer>> callees) {
+    boolean[] reached = new boolean[callees.size()];
+    List<Integer> open = new ArrayList<>(callees.get(caller));
+    while (!open.isEmpty()) {
+      int next = open.removeLast();
+      if (!reached[next]) {
+        reached[next] = true;
+        open.addAll(callees.get(next));
       }
     }
-    // Methods that no remaining one calls are taken away in turn. Those of a cycle remain.
-    List<Integer> taken = new ArrayList<>();
-    for (int i = 0; i < callers.length; i++) {
-      if (callers[i] == 0) {
-        taken.add(i);
-      }
-    }
-    for (int next = 0; next < taken.size(); next++) {
-      for (int callee : callees.get(taken.get(next))) {
-        if (--callers[callee] == 0) {
-          taken.add(callee);
-        }
-      }
-    }
-    return taken.size() < methods.size();
+    return reached;
   }
 
   private static List<List<Integer>> calleesOf(List<VmMethod> methods) {

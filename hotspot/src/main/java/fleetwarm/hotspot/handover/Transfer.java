@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.handover;
 
+import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
@@ -14,6 +16,8 @@ import java.util.List;
  * java}.
  */
 final class Transfer {
+  static final long NEVER = Long.MAX_VALUE;
+
   private static final int WITH_PROFILE = 3;
 
   /** What profiling and both compilers take for a method, and for each byte of its bytecode. */
@@ -29,8 +33,12 @@ final class Transfer {
 
   private final LongMap<Boolean> handicapped = new LongMap<>();
 
+  /** The ids of methods that C1 is at, and of those that keep their code until it is done. */
+  private final List<Long> inlined = new ArrayList<>();
+
+  private final List<Long> heads = new ArrayList<>();
+
   private long spentNs;
-  private long lackingNs = Long.MAX_VALUE;
   private int methods;
 
   Transfer(Holdings shared) {
@@ -42,13 +50,6 @@ final class Transfer {
     return spentNs;
   }
 
-  /** The least that a budget has been too small by since the last call, or the greatest long. */
-  long takeLackingNs() {
-    long leastNs = lackingNs;
-    lackingNs = Long.MAX_VALUE;
-    return leastNs;
-  }
-
   int methods() {
     return methods;
   }
@@ -57,18 +58,30 @@ final class Transfer {
    * Ends code that has outlived the transfer of its group, and tells whether this is such. It is a
    * frame that never returns, or code that C2 made here while its callees had no profile.
    */
-  boolean endIfOutdated(int compileId) {
+  boolean endIfOutdated(int compileId, Vm vm) {
     Boolean isToEnd = outdated.get(compileId);
-    if (isToEnd != null && isToEnd) {
+    if (isToEnd != null && isToEnd && !displace(compileId, vm)) {
       outdated.put(compileId, false);
       optimized.deoptimize(compileId);
     }
     return isToEnd != null;
   }
 
+  /** Code that still takes calls must make way for C1's, or a recursion would be interpreted. */
+  private boolean displace(int compileId, Vm vm) {
+    for (VmMethod method : membersOf(List.of(compileId), vm)) {
+      if (shared.optimizedCodeOf(method.id()) == compileId) {
+        profile(method);
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Tells whether a group's first code is shared, and slower for that than C2's would be here. */
   boolean isHandicapped(List<Integer> group, Vm vm) {
-    Boolean verdict = handicapped.get(group.getFirst());
+    long key = (long) group.size() << Integer.SIZE | group.getFirst();
+    Boolean verdict = handicapped.get(key);
     if (verdict == null) {
       List<VmMethod> own = membersOf(List.of(group.getFirst()), vm);
       boolean isShared = false;
@@ -77,48 +90,85 @@ final class Transfer {
       }
       verdict =
           isShared && (Handicaps.dominate(own, vm) || Handicaps.dominate(membersOf(group, vm), vm));
-      handicapped.put(group.getFirst(), verdict);
+      handicapped.put(key, verdict);
     }
     return verdict;
   }
 
-  /**
-   * Does nothing if the group has no shared code, may be a recursion, or would take all spending
-   * past the budget.
-   *
-   * @return the id of the method whose code is the group's first, or 0 if that was not moved
-   */
-  long move(List<Integer> group, long budgetNs, Vm vm) {
+  /** What a move would take. {@link #NEVER} if it has no shared code, or may be a recursion. */
+  long costNs(List<Integer> group, Vm vm) {
     List<VmMethod> members = membersOf(group, vm);
-    List<VmMethod> served = new ArrayList<>();
+    boolean servesAny = false;
     long costNs = 0;
     for (VmMethod method : members) {
       costNs += METHOD_NS + BYTE_NS * method.codeSize();
-      if (shared.serves(method.id())) {
-        served.add(method);
-      }
+      servesAny = servesAny || shared.serves(method.id());
     }
-    if (served.isEmpty() || Recursions.mayBeAmong(members)) {
-      return 0;
+    if (!servesAny) {
+      return NEVER;
     }
-    if (spentNs + costNs > budgetNs) {
-      lackingNs = Math.min(lackingNs, spentNs + costNs - budgetNs);
+    // A deep thread would have to wait for C2, so a cycle goes only if it is known to be slow.
+    int cycle = Recursions.longestAmong(members);
+    return cycle == 0 || (cycle <= Descents.longestCycle() && isHandicapped(group, vm))
+        ? costNs
+        : NEVER;
+  }
+
+  /** Returns the id of the method whose code is the group's first, or 0 if that was not moved. */
+  long move(List<Integer> group, Vm vm) {
+    long costNs = outdated.get(group.getFirst()) == null ? costNs(group, vm) : NEVER;
+    if (costNs == NEVER) {
       return 0;
     }
     spentNs += costNs;
-    methods += served.size();
+    List<VmMethod> members = membersOf(group, vm);
     long first = 0;
     for (VmMethod method : members) {
-      first = shared.optimizedCodeOf(method.id()) == group.getFirst() ? method.id() : first;
+      int code = shared.optimizedCodeOf(method.id());
+      boolean isServed = shared.serves(method.id());
+      first = code == group.getFirst() ? method.id() : first;
+      methods += isServed ? 1 : 0;
+      Descents.guard(method);
       shared.release(method);
-    }
-    for (VmMethod method : served) {
-      VmCompilers.compile(method, WITH_PROFILE);
+      if (group.contains(code)) {
+        heads.add(method.id());
+      } else if (isServed) {
+        inlined.add(method.id());
+        profile(method);
+      }
     }
     for (int compileId : group) {
       outdated.put(compileId, true);
     }
     return first;
+  }
+
+  /**
+   * Ends the moves whose inlined methods have C1's code. A caller that went sooner could reach C2
+   * while its callees still have their large code and no profile, and so not inline them.
+   */
+  void proceed(Vm vm) {
+    for (; !inlined.isEmpty(); inlined.removeLast()) {
+      VmMethod method = vm.methodWith(inlined.getLast());
+      if (method != null && method.hasFlags(Unpublished.METHOD_QUEUED)) {
+        return;
+      }
+    }
+    for (; !heads.isEmpty(); heads.removeLast()) {
+      VmMethod method = vm.methodWith(heads.getLast());
+      if (method != null) {
+        profile(method);
+      }
+    }
+  }
+
+  /** The VM would not have a method profiled again whose calls from the boot are enough. */
+  private static void profile(VmMethod method) {
+    VmProfile earlier = VmProfile.of(method);
+    if (earlier != null) {
+      earlier.countAnew();
+    }
+    VmCompilers.compile(method, WITH_PROFILE);
   }
 
   private List<VmMethod> membersOf(List<Integer> group, Vm vm) {

@@ -10,13 +10,13 @@ import java.util.List;
 /** The samples of a few seconds, and the code that stands out in them. Code goes by its number. */
 final class Window {
   /** However slow code is that has less of the time, it alone leaves a service at 80%. */
-  private static final int DOMINANT = HeatMap.WHOLE / 5;
+  static final int DOMINANT = HeatMap.WHOLE / 5;
 
   /** Code stands out with so much more than one and a half times its share in the seeder. */
   private static final int NOTABLE = HeatMap.WHOLE / 25;
 
   /** Code with this share stands out if it is known to be slow. */
-  private static final int NOTICED = HeatMap.WHOLE / 50;
+  private static final int NOTICED = HeatMap.WHOLE / 125;
 
   /** Fewer may be chance. */
   private static final int LEAST_CHARGES = 8;
@@ -38,6 +38,12 @@ final class Window {
         }
         count[0]++;
       }
+    }
+  }
+
+  void addAll(Window other) {
+    for (Sample sample : other.samples) {
+      add(sample);
     }
   }
 
@@ -95,19 +101,77 @@ final class Window {
     return false;
   }
 
-  /** The code whose {@link Handicaps} are worth a look. */
-  List<Integer> noticed() {
-    List<Integer> noticed = new ArrayList<>();
-    for (int code : charged) {
-      if (shareOf(code) >= NOTICED) {
-        noticed.add(code);
+  /** The code with a share that is worth a look, if its own callees count. The hottest is first. */
+  List<List<Integer>> noticed() {
+    List<Integer> codes = new ArrayList<>(charged);
+    LongMap<List<Integer>> ownCallees = ownCallees(codes);
+    List<List<Integer>> groups = new ArrayList<>();
+    List<Integer> counts = new ArrayList<>();
+    for (int code : codes) {
+      List<Integer> own = ownCallees.get(code);
+      int count = chargesOf(code);
+      for (int i = 0; own != null && i < own.size(); i++) {
+        count += chargesOf(own.get(i));
+      }
+      if (count < LEAST_CHARGES || HeatMap.WHOLE * count / size() < NOTICED) {
+        continue;
+      }
+      List<Integer> group = withCallees(code);
+      if (own != null) {
+        group.addAll(own);
+      }
+      int at = 0;
+      while (at < counts.size() && counts.get(at) >= count) {
+        at++;
+      }
+      counts.add(at, count);
+      groups.add(at, group);
+    }
+    return groups;
+  }
+
+  /**
+   * For each code, the callees that are too large to inline and hardly run for anyone else. With a
+   * profile of this caller's alone they may come out small enough.
+   *
+   * @param codes gains the callers that have no samples, as each next poll was their callee's
+   */
+  private LongMap<List<Integer>> ownCallees(List<Integer> codes) {
+    LongMap<int[]> calls = new LongMap<>();
+    LongMap<List<Integer>> own = new LongMap<>();
+    for (Sample sample : samples) {
+      if (sample.charged() == 0 || sample.charged() >= sample.compileIds().length) {
+        continue;
+      }
+      int caller = sample.compileIds()[sample.charged()];
+      int callee = sample.compileIds()[sample.charged() - 1];
+      long pair = (long) caller << Integer.SIZE | callee;
+      int[] count = calls.get(pair);
+      if (count == null) {
+        count = new int[1];
+        calls.put(pair, count);
+      }
+      if (++count[0] == Math.max(LEAST_CHARGES / 2, chargesOf(callee) * 3 / 4)) {
+        List<Integer> callees = own.get(caller);
+        if (callees == null) {
+          callees = new ArrayList<>();
+          own.put(caller, callees);
+          if (chargesOf(caller) == 0) {
+            codes.add(caller);
+          }
+        }
+        callees.add(callee);
       }
     }
-    return noticed;
+    return own;
   }
 
   private int shareOf(int code) {
     return chargesOf(code) < LEAST_CHARGES ? 0 : HeatMap.WHOLE * chargesOf(code) / size();
+  }
+
+  boolean showsAnyOf(List<Integer> group) {
+    return !Collections.disjoint(charged, group);
   }
 
   /** Tells whether any of this code was seen in two frames at once. */

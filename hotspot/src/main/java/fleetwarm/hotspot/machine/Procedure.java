@@ -222,10 +222,14 @@ public final class Procedure {
 
   /** Ends this procedure by going on in a function, with all its arguments as they are now. */
   public void passTo(long function) {
+    passTo(Word.of(function));
+  }
+
+  public void passTo(Word function) {
     for (int i = 0; i < arguments.length; i++) {
       fetch(ARGUMENTS[i], arguments[i]);
     }
-    fetch(11, Word.of(function));
+    fetch(11, function);
     emit(0xE3FF41C9L, 4); // leave; jmp r11
   }
 

@@ -51,6 +51,13 @@ public final class VmProfile {
     addAt(address + Unpublished.PROFILE_TURNS, turns);
   }
 
+  /** Has the JVM reckon its thresholds from now on. */
+  public void countAnew() {
+    long starts = address + Unpublished.PROFILE_COUNTER_START;
+    Raw.UNSAFE.putInt(starts + Unpublished.PROFILE_CALLS, calls());
+    Raw.UNSAFE.putInt(starts + Unpublished.PROFILE_TURNS, turns());
+  }
+
   public int traps(int reason) {
     return Raw.u1(address + TRAPS + Objects.checkIndex(reason, REASONS));
   }

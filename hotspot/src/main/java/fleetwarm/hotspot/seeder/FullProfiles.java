@@ -2,9 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.heritage.Respite;
-import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -14,6 +12,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.VmProfile;
+import fleetwarm.hotspot.vm.C1Reports;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmMethod;
 
@@ -59,7 +58,7 @@ final class FullProfiles {
     if (held && !isHooked) {
       isHooked = true;
       try {
-        new Detours().redirect(Hook.REPORT_OF_C1, hearingReports());
+        C1Reports.add(hearingReports());
       } catch (UnsupportedJvm builtOtherwise) {
         // It only serves more slowly.
       }
@@ -121,7 +120,7 @@ final class FullProfiles {
     p.mark(done);
     p.give(Word.ZERO);
     p.mark(usual);
-    p.passTo(Detours.callee(Hook.REPORT_OF_C1));
+    p.passTo(C1Reports.next());
     return p.finish();
   }
 

@@ -49,6 +49,11 @@ public final class VmStatics {
         && (Raw.UNSAFE.getAndBitwiseOrByte(null, marks, (byte) TRUSTED) & LOCATED) == 0;
   }
 
+  /** Tells whether any shared code may have folded a static. */
+  public static boolean isTrusted(VmField field) {
+    return (Raw.u1(field.status()) & TRUSTED) != 0;
+  }
+
   private static long statusesOf(Class<?> type) {
     return Raw.word(VmClass.addressOf(type) + Unpublished.CLASS_FIELD_STATUS);
   }

@@ -9,6 +9,8 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +22,25 @@ class HandicapsTest {
   static final class Sample {
     static final int SHARDS = Integer.getInteger("absent", 16);
     static final Method FIRST = Object.class.getMethods()[0];
+    static final IntUnaryOperator TWICE = x -> 2 * x;
+    static final long OFFSET = Long.getLong("absent", 12);
     static int variable = 16;
+
+    static int callsALambda(int x) {
+      return TWICE.applyAsInt(x);
+    }
+
+    static int addsALong(int x) {
+      return (int) (OFFSET + x);
+    }
+
+    static int readsAtAnOffset(int x) {
+      return getInt(null, OFFSET);
+    }
+
+    static int getInt(@Nullable Object holder, long offset) {
+      return holder == null ? (int) offset : 0;
+    }
 
     static int reflects(int x) {
       return FIRST.getParameterCount();
@@ -62,6 +82,11 @@ class HandicapsTest {
     "boxes, 200, false",
     "reflects, 100, true",
     "reflects, 200, false",
+    "callsALambda, 20, true",
+    "callsALambda, 50, false",
+    "addsALong, 10, true",
+    "addsALong, 50, false",
+    "readsAtAnOffset, 500, true",
     "dividesByAVariable, 0, false",
     "neverDivides, 0, false"
   })

@@ -53,23 +53,23 @@ class RecursionsTest {
   @Test
   void cycleThroughAVirtualCall_isFound() {
     assertThat(
-            Recursions.mayBeAmong(
+            Recursions.longestAmong(
                 List.of(
                     method(Leaf.class, "size"),
                     method(Branch.class, "size"),
                     method(Branch.class, "sizeBelow"))))
-        .isTrue();
+        .isEqualTo(2);
   }
 
   @Test
   void callOfTheOverriddenMethod_isNoCycle() {
     assertThat(
-            Recursions.mayBeAmong(
+            Recursions.longestAmong(
                 List.of(
                     method(Branch.class, "sizeBelow"),
                     method(Heavy.class, "size"),
                     method(Leaf.class, "size"))))
-        .isFalse();
+        .isZero();
   }
 
   private VmMethod method(Class<?> type, String name) {

@@ -68,6 +68,17 @@ class WindowTest {
   }
 
   @Test
+  void smallShare_isNoticed_withTheLargeCalleesThatRunOnlyForIt() {
+    add(14, 1, 2, 1);
+    add(10, 1, 3, 1);
+    add(10, 1, 3, 4);
+    add(7, 1, 4);
+    add(959, 1);
+
+    assertThat(window.noticed()).containsExactly(List.of(3), List.of(2), List.of(1, 2));
+  }
+
+  @Test
   void codeInTwoFrames_isARecursion() {
     add(1, 1, 1, 2, 3, 2);
 
