@@ -42,8 +42,8 @@ A choice among literal numbers is fixed if every branch of its method is. That f
 
 ## A compiled store at a guessed offset
 
-`faults/claims/compiled-store-at-a-guessed-offset` stays open. Plain `java` shows the same difference once the reader is hot: it printed the new length after 20 calls, and the old one after 40,000 and
-400,000, in three runs each. None of these cures was built:
+`faults/claims/compiled-store-at-a-guessed-offset` stayed open, until the last cure below [was built](compiled-stores.md). Plain `java` shows the same difference once the reader is hot: it printed the new length after 20 calls, and the old one after 40,000 and
+400,000, in three runs each. None of these cures was built at first:
 
 | Option | Why not |
 | --- | --- |

@@ -111,6 +111,6 @@ Profiles of arguments' types (`TypeProfileLevel=222`) keep C2 from joining any c
 ## What is left
 
 A service that guesses a static's offset asks nobody. The interpreter's stores through `Unsafe` are therefore watched too, but a store in compiled code is one instruction
-(`faults/claims/compiled-store-at-a-guessed-offset`). That held for the JDK's handles and for enums before, and now holds for every folded static. Hot code under plain `java` keeps the old value as well.
+(`faults/claims/compiled-store-at-a-guessed-offset`). That held for the JDK's handles and for enums before, and now holds for every folded static. Hot code under plain `java` keeps the old value as well. It has [since been closed](compiled-stores.md).
 
 Our threads make some of the JDK's methods hot, such as `Integer.valueOf`. C1 then folds their statics sooner than under plain `java`, and no tripwire discards its code.

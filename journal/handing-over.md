@@ -68,6 +68,49 @@ On a busy machine. The loop of `faults/lib/other-traffic` went from 7 to 100% of
 
 So BoxMap misses the gate of 80. Chars ran at 36 in other runs; it is not understood. Two instances of payments with a heat map handed nothing over in their first 55 s, and sampled for 59 and 70 ms.
 
+## Twelve new kernels
+
+At bb0f111d only `Buf` was below 80% among the 43, with 65 (two seeders). Then twelve kernels were added that nothing had been tuned to. Nine ran at 87% or more. `Composed` ran at 25, `Settings` at 75 and `Windows` at 77.
+The changes below were made for them, so they are no longer untuned. All figures are percent of plain `java` for two seeders each, with all 55 kernels in one JVM on a busy machine.
+
+| Change | What it mended |
+| --- | --- |
+| Handicaps are looked for from 0.8% of four windows together, and ask whether a static was really folded | `Windows`, which had 1.6% of the time and a private `long` |
+| A static lambda or record is a handicap, as C2 trusts their fields | `Settings` |
+| Handicapped code may have a short cycle in its bytecode | `Composed`, where `andThen` seems to call itself, and `Buf`, whose buffers can wrap each other |
+| A large callee counts for its only caller, even if that has no sample of its own | `BoxMap`, from 65 to 84 to 80 and more |
+| A group that waits for the budget needs no further window | Sampling fell from about 240 to 100 to 200 ms in 80 s. |
+| Inlined methods get C1's code before their caller does | A caller had reached C2 first, and then ran at 40% of its shared code's speed. |
+| [A displacement is no failure](traps-that-stay.md) | `Buf` had come out at 4%. |
+
+**`Buf` misses the minute.** A private offset is a handicap now, and once handed over it runs at 85 to 106%. But its 212 methods cost about 310 ms, so with all the others a budget of 1% reaches it after about 75 s of CPU time.
+
+| Option | Result |
+| --- | --- |
+| Keep the inlined methods from C2 until their caller is compiled | [Built](patches/hand-over-leader-first.patch), and dropped. C2 made 90 and 97 compiles with it, and 85 and 89 without. |
+| Fold an offset that is either fixed or -1 | Not built. [It can show a setting.](fixed-handles.md#what-it-costs) |
+| Have C2 guess the offset from the object's class, and test it | Not built. It needs a class with one such field, and a wrong guess would show in the next compile. |
+| Hand over all that has 1% of the time | Not built. The kernels alone would need three minutes' budget, and services would lose their seeder's better code. |
+
+**What failed.** For a while `OtherBranch` stayed at 25% with every seeder. Its small callee fitted the budget first, and the local caller then had nothing left to hand over.
+
+**On services.** One instance of payments handed over one group of 26 methods in 70 s. One of routes handed over five, none for a handicap: two methods have a fifth of the time each, and the first hand-over shifted the
+shares of others. The largest has a cycle, so I allowed those only for handicapped code. A timing against the build before ran out of time without a row. Whether routes keeps its seeder's gain after its first minute is not known.
+
+## A rare descent
+
+The three tests for recursions miss a cycle that leads through other methods and is seldom deep. `faults/stack/rare-descent-meets-a-hand-over` descends 7,000 levels just when C1's code has gone in. That overflowed,
+where warm plain `java` serves 10,000.
+
+| Option | Result |
+| --- | --- |
+| Put the shared code back | Not built. The VM has dropped it, and its entry may be freed. |
+| Hand over nothing that calls other code | Not built. It would leave almost nothing. |
+| **A deep thread waits for C2** | Chosen. C1's code reports every 1,024 calls, which is also what a profile needs. `handover/Descents` holds the thread there, for 10 s at most. |
+
+So a hand-over adds at most a 16th of the stack and 1,024 levels of C1's frames, once for each method. A doubled stack has that to spare for up to 900 bytes a level. Under plain `java` the same method runs in C1's
+frames for at least 5,000 calls, on half the stack and with no such bound. The difference is when: early there, and at any time here.
+
 ## Wrong guesses
 
 - *A fifth of the samples is enough by itself.* Among eight kernels in one process, two then stayed at 55 and 70%.
