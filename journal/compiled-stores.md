@@ -12,7 +12,7 @@ kept the old value (`faults/claims/compiled-store-at-a-guessed-offset`). [Four c
 | C2, where that trap has been met | It calls the native method. | The trap is noted in `sun.misc.Unsafe`'s method, so all untyped stores of that kind pay. |
 | Code from before the hooks | It is discarded if one of its classes names the internal `Unsafe`, or if it may call that through a handle. | One walk of the code cache |
 
-The kernel `Jc`, a queue of JCTools, ran at 92% of plain `java` before and at 90 to 93% after, with two and twelve seeders.
+The kernel `Jc`, a queue of JCTools, ran at 92% of plain `java` before and at 90 to 93% after, with two and fourteen seeders.
 
 `compiled-stores-of-many-shapes` has six kinds of store, after few and after many calls, before and after the cache has answered. All 24 gave the old value before, and none does now.
 

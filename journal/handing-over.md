@@ -78,7 +78,7 @@ The changes below were made for them, so they are no longer untuned. All figures
 | Handicaps are looked for from 0.8% of four windows together, and ask whether a static was really folded | `Windows`, which had 1.6% of the time and a private `long` |
 | A static lambda or record is a handicap, as C2 trusts their fields | `Settings` |
 | Handicapped code may have a short cycle in its bytecode | `Composed`, where `andThen` seems to call itself, and `Buf`, whose buffers can wrap each other |
-| A large callee counts for its only caller, even if that has no sample of its own | `BoxMap`, from 65 to 84 to 80 and more |
+| A large callee counts for its only caller, even if that has no sample of its own | `BoxMap`, which ran at 65 to 84 before, and at 80 or more since |
 | A group that waits for the budget needs no further window | Sampling fell from about 240 to 100 to 200 ms in 80 s. |
 | Inlined methods get C1's code before their caller does | A caller had reached C2 first, and then ran at 40% of its shared code's speed. |
 | [A displacement is no failure](traps-that-stay.md) | `Buf` had come out at 4%. |

@@ -11,7 +11,7 @@ An instance that took such a path would have gone on in the interpreter each tim
 
 | Option | Result |
 | --- | --- |
-| **An instance does not count a displacement** | Chosen. The hook was there already. None of the next 15 hand-overs of `Buf` was slow. |
+| **An instance does not count a displacement** | Chosen. The hook was there already. None of the next ten hand-overs of `Buf` was slow. |
 | **A seeder lifts the limit** | Chosen, as its real losses add up too, and its code must serve other traffic. The limit for a single instruction stays. |
 | An instance lifts the limit too | Not built. It would change for good how the service's own failing compiles end. |
 | Refuse an entry with such a trap | Not built. It would cost the largest methods their entries. |
