@@ -28,17 +28,17 @@ on_21() {
 
 all=shop,quotes_otel,documents,payments,parcels,routes
 case $part in
-  seed) on_25 5-31 '^(?!routes).* (start|floor)|latency' $all ;;
-  large) on_25 5-31 '(shop|otel) .* [23] latency' shop,quotes_otel,documents,routes ;;
-  rest)
-    # More instances of parcels at once would wait for the lab's requests.
-    on_25 5-11 '[23] latency' parcels &
-    on_21 12-17 'latency|floor' &
-    on_25 18-31 '(shop|otel|documents) .* (seed|start|[23] latency)' payments,routes,shop,quotes_otel,documents
-    wait
-    ;;
-  table)
-    on_25 5-6 ' [123] ' $all --plots "$folder/plots"
-    on_21 5-6 ' [123] '
-    ;;
+seed) on_25 5-31 '^(?!routes).* (start|floor)|latency' $all ;;
+large) on_25 5-31 '(shop|otel) .* [23] latency' shop,quotes_otel,documents,routes ;;
+rest)
+  # More instances of parcels at once would wait for the lab's requests.
+  on_25 5-11 '[23] latency' parcels &
+  on_21 12-17 'latency|floor' &
+  on_25 18-31 '(shop|otel|documents) .* (seed|start|[23] latency)' payments,routes,shop,quotes_otel,documents
+  wait
+  ;;
+table)
+  on_25 5-6 ' [123] ' $all --plots "$folder/plots"
+  on_21 5-6 ' [123] '
+  ;;
 esac
