@@ -60,7 +60,9 @@ There were three causes.
 We had suspected the former sizes most, and they gain 3 to 4 points. The counts are not at fault, though they are rounded.
 
 An heir now reaches 98% of its first release's speed, in half of the time, and loses about as much as plain `java`. So inheriting is the default. The quarter of the time is missed: ten of the 52 s are the quiet that a seeder waits for, and its one C2 thread works for over 20.
-The usual sweep might win a point back for 13 s more. Nothing but payments was timed, and no chain longer than two releases.
+The usual sweep might win a point back for 13 s more. Nothing but payments was timed.
+
+One chain then ran with today's design and two seeders of one core each, on a busy machine. Its three releases were done after 195, 63 and 81 s, and ran at 98.0, 94.7 and 96.4, by one pair each.
 
 ## What each step gained
 
