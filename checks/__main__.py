@@ -32,7 +32,7 @@ def main() -> bool:
         epilog="LOGS names the folder for logs. JOBS fixes how many run at once; each takes 400 ports from FIRST_PORT on.",
     )
     parser.add_argument(
-        "names", nargs="*", metavar="NAME", help="lint, unit, integration, jdks, or a folder in faults/"
+        "names", nargs="*", metavar="NAME", help="lint, unit, integration, jdks, jdk21, or a folder in faults/"
     )
     parser.add_argument("--launcher", type=Path, help="run only fault cases, against this launcher")
     parser.add_argument("--jdk", type=Path, help="run on the JDK in this folder, and on no other")
@@ -41,15 +41,19 @@ def main() -> bool:
         if not (arguments.jdk / "bin/javac").exists():
             parser.error(f"there is no JDK in {arguments.jdk}")
         os.environ.update(JAVA25_HOME=str(arguments.jdk.resolve()), OTHER_JDKS="")
+        os.environ.pop("JAVA21_HOME", None)
     launcher = arguments.launcher or ROOT / "fleetwarm"
     suites = [] if arguments.launcher else catalog.suites()
     try:
         cases = catalog.cases(launcher)
-        others = [] if arguments.launcher else catalog.on_other_jdks(cases)
+        others = [] if arguments.launcher else catalog.on_other_jdks(cases) + catalog.on_jdk_21(cases)
         jobs = catalog.select(suites + cases + others, arguments.names)
     except LookupError as unknown:
         parser.error(str(unknown))
-    # A checkout builds itself at its first command.
+    # A checkout builds itself at its first command, and again once its stamp is gone.
+    built = ROOT / "target/fleetwarm/lib"
+    if any(job.area == "jdk21" for job in jobs) and not (built / "hotspot/hotspot-21.jar").exists():
+        (built / "built").unlink(missing_ok=True)
     if set(jobs) - set(suites) and subprocess.run([launcher, "--help"], stdout=subprocess.DEVNULL).returncode != 0:
         return False
 

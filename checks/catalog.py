@@ -30,9 +30,30 @@ def maven(name: str, *arguments: str) -> Job:
     return Job("maven", name, [str(ROOT / "checks/maven-in-a-copy"), *arguments], limit_s=MAVEN_LIMIT_S)
 
 
+def lines_of(file: str) -> list[str]:
+    return [line for line in (ROOT / "checks" / file).read_text().splitlines() if not line.startswith("#")]
+
+
+def on_jdk_21(jobs: list[Job]) -> list[Job]:
+    """Some of those jobs once more, as NAME@21, on the JDK in JAVA21_HOME."""
+    home = os.environ.get("JAVA21_HOME")
+    if not home:
+        return []
+    collectors = dict(line.split() for line in lines_of("on-jdk-21.txt"))
+    return [
+        dataclasses.replace(
+            job,
+            area="jdk21",
+            name=f"{job.name}@21",
+            environment={"JAVA_HOME": home, "COLLECTOR": f"-XX:+Use{collectors[job.name]}GC -Dfleetwarm.jdk21=true"},
+        )
+        for job in select(jobs, list(collectors))
+    ]
+
+
 def on_other_jdks(jobs: list[Job]) -> list[Job]:
     """Those jobs that depend on how the JVM was built, once more for each of OTHER_JDKS: NAME@1, NAME@2 and so on."""
-    names = [line for line in (ROOT / "checks/on-every-jdk.txt").read_text().splitlines() if not line.startswith("#")]
+    names = lines_of("on-every-jdk.txt")
     only = "-Dtest=ConformanceTest,UnrecordedWaysTest,CleanValuesTest", "-Dsurefire.failIfNoSpecifiedTests=false"
     conformance = maven("conformance", "-Dquick", "--projects=hotspot", "--also-make", *only, "test")
     homes = [home for home in os.environ.get("OTHER_JDKS", "").split(":") if home]
