@@ -5,6 +5,7 @@
 compile classes "$here/Till.java"
 seed -cp classes Till 3000000
 
+# shellcheck disable=SC2317
 is_revoked() { has_code && "$launcher" revoke case 2>&1 | grep -q '^1 of 1 instances'; }
 
 method=Till.price
