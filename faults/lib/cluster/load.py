@@ -2,12 +2,12 @@
 
 Usage: load.py LAUNCHER [NODES [SEED [FAULT...]]]. RECORD=FILE keeps the record, and KEEP=1 all files.
 """
-import asyncio
 import errno
 import json
 import random
 from signal import SIGCONT, SIGSTOP, SIGTERM
 from time import sleep
+from apart import RigApart
 from check import Record, blind_spots
 import contextlib
 import operations
@@ -20,16 +20,16 @@ import subprocess
 import sys
 import threading
 
-from rig import Clients, FAR, HERE, JAVA, NEAR, Path, Rig, TWIN, WORK, case, fingerprint, loop, now, spawn
+from rig import Clients, FAR, HERE, JAVA, NEAR, Path, Rig, TWIN, WORK, case, fingerprint, now, spawn
 
 GROUPS = {NEAR: "near", FAR: "far"}
 
 
-class Trial(Rig):
+class Trial(RigApart):
     def __init__(self, count):
         self.notes, self.done = [], threading.Event()
         self.herds = itertools.cycle(["seeded", "pay/seeded"])
-        super().__init__(count, proxies=True, disks=True)
+        super().__init__(count, disks=True)
         for service in "pay", "shop", "idle":
             self.tool("keygen", "--key-file", self.key, "--service", service, f"{self.key}.{service}", check=True)
         self.tool("keygen", "--key-file", f"{self.key}.pay", "--reader", f"{self.key}.pay-reader", check=True)
@@ -394,14 +394,6 @@ def watch_readiness(t, slot):
         t.note("ready", began, now(), t.port(slot), status)
 
 
-def watch_proxies(t):
-    while not t.done.wait(0.01):
-        began = now()
-        asyncio.run_coroutine_threadsafe(asyncio.sleep(0), loop).result()
-        if now() - began > 20:
-            t.note("lag", began, now())
-
-
 def control(t):
     clients = Clients(Rig(1), "64m")
     (digest,) = clients("publish", "control", "*", 1, 100)
@@ -437,7 +429,6 @@ def main(count="3", seed=None, *names):
         (instances, service),
         (control,),
         (operator,),
-        (watch_proxies,),
         *((watch_readiness, slot) for slot in t.members),
         *((job,) for job in operations.JOBS),
     ]
@@ -474,6 +465,10 @@ def main(count="3", seed=None, *names):
     for slot, node in t.nodes.items():
         if node.poll() is not None:
             t.note("crash", now(), f"node {slot} ended with status {node.returncode}")
+    if any(proxy.poll() is not None for proxy in t.proxy_processes):
+        t.note("crash", now(), "a proxy ended")
+    for stretch in t.lags():
+        t.note("lag", *stretch)
     lines = t.clients.lines() + t.releases.lines() + t.notes
     if os.environ.get("RECORD"):
         Path(os.environ["RECORD"]).write_text("\n".join(lines) + "\n")
