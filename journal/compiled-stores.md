@@ -18,6 +18,8 @@ The kernel `Jc`, a queue of JCTools, ran at 92% of plain `java` before and at 90
 
 **Wrong guess.** We had taken this for too much work, as it seemed to need new nodes in both compilers. But C2 has functions for both halves, `gen_instanceof` and a check that a number is zero. C1 needs only a refusal.
 
-**What no hook sees,** in the interpreter either: a store that is no store into that field, such as a `long` across two fields, a `float` into an `int`, or one at a raw address in the heap.
+A reviewing model then showed that no hook saw a `float`, in the interpreter either. Each store now counts for all the statics that it overlaps (`store-of-another-width`).
+
+**What no hook sees** is a store that reaches a class from outside it: at a raw address in the heap, or past the end of another object.
 
 **Not built.** The same test could watch boxes and enums. Their fields can also be set by reflection and JNI, and [all folding together](what-folding-is-left.md) is worth under two points.

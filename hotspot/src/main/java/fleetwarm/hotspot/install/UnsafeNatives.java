@@ -31,12 +31,16 @@ final class UnsafeNatives {
   private static final Word FIRST_STATIC =
       Word.of(Raw.i4(Libjvm.symbol(Unexported.INSTANCE_MIRROR_KLASS_OFFSET_OF_STATIC_FIELDS)));
 
-  /** No fraction is folded unless the operator names it. */
   private static final String[] KINDS = {
-    "Boolean", "Byte", "Char", "Short", "Int", "Long", "Reference"
+    "Boolean", "Byte", "Char", "Short", "Int", "Long", "Float", "Double", "Reference"
   };
 
   private static final String[] ATOMIC_KINDS = {"Int", "Long", "Reference"};
+
+  /** {@code movq r8, xmm0} and back, as any call may change the register of a fraction. */
+  private static final long SAVE_FRACTION = 0xC0_7E_0F_49_66L;
+
+  private static final long RESTORE_FRACTION = 0xC0_6E_0F_49_66L;
 
   private final long locate;
   private final long binder = binder();
@@ -119,19 +123,42 @@ final class UnsafeNatives {
     };
   }
 
+  /** Takes the first letter of a descriptor. */
+  private static int bytesOf(char kind) {
+    return switch (kind) {
+      case 'Z', 'B' -> 1;
+      case 'C', 'S' -> 2;
+      case 'I', 'F' -> 4;
+      case 'J', 'D' -> 8;
+      default -> Raw.UNSAFE.arrayIndexScale(Object[].class);
+    };
+  }
+
   private void watchStore(String verb, String kind, String suffix, String values, long check) {
     Procedure p = new Procedure();
     Word[] arguments = new Word[6];
     for (int i = 0; i < arguments.length; i++) {
       arguments[i] = p.argument(i);
     }
-    p.call(check, arguments[0], arguments[2], arguments[3]);
-    p.give(p.call(Libjvm.symbol("Unsafe_" + verb + kind + suffix), arguments));
+    p.call(check, arguments[0], arguments[2], arguments[3], Word.of(bytesOf(values.charAt(0))));
+    long store = Libjvm.symbol("Unsafe_" + verb + kind + suffix);
+    boolean isFraction = kind.equals("Float") || kind.equals("Double");
+    p.give(p.call(isFraction ? after(RESTORE_FRACTION, store) : store, arguments));
+    long hook = isFraction ? after(SAVE_FRACTION, p.finish()) : p.finish();
     String name = Character.toLowerCase(verb.charAt(0)) + verb.substring(1) + kind + suffix;
-    bind(name, "(Ljava/lang/Object;J" + values, p.finish());
+    bind(name, "(Ljava/lang/Object;J" + values, hook);
   }
 
-  /** Takes JNI's environment, an object and an offset. */
+  /** Code that runs an instruction of five bytes, and goes on in a function. */
+  private static long after(long instruction, long function) {
+    byte[] code = new byte[19];
+    Raw.UNSAFE.putLong(code, Raw.BYTES, instruction);
+    Raw.UNSAFE.putLong(code, Raw.BYTES + 5, 0x25FF); // jmp [rip]
+    Raw.UNSAFE.putLong(code, Raw.BYTES + 11, function);
+    return Native.place(code);
+  }
+
+  /** Takes JNI's environment, an object, an offset and the width of a store. */
   private long checkStore() {
     long search = locateByOffset();
     long mirror = Raw.word(VmClass.addressOf(Class.class) + VmTables.offset("Klass::_java_mirror"));
@@ -147,14 +174,15 @@ final class UnsafeNatives {
             object,
             Word.of(Roots.asHandle(mirror)));
     p.jumpIfZero(p.low(isClass, 1), done);
-    p.call(search, p.argument(0), Word.ZERO, Word.ZERO, object, Word.ZERO, p.argument(2));
+    p.call(search, p.argument(0), Word.ZERO, Word.ZERO, object, p.argument(3), p.argument(2));
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();
   }
 
   /**
-   * Takes a class and an offset. Most such stores are a handle's, into a static that may change.
+   * Takes a class, a width and an offset. Most such stores are a handle's, into a static that may
+   * change.
    */
   private long locateByOffset() {
     VmProcedure inVm = new VmProcedure();
@@ -173,10 +201,25 @@ final class UnsafeNatives {
     p.jumpIfZero(
         p.and(p.load(p.add(statuses, index), VmStatics.MARKS, 1), VmStatics.TRUSTED), next);
     p.call(FIELD_INFO, field, holder, index);
-    p.jumpIf(p.load(field, Unpublished.FIELD_INFO_OFFSET, 4), Test.UNEQUAL, inVm.a, next);
+    Word start = p.load(field, Unpublished.FIELD_INFO_OFFSET, 4);
+    p.jumpIf(start, Test.NOT_BELOW, p.add(inVm.a, inVm.other), next);
+    p.jumpIf(inVm.a, Test.NOT_BELOW, p.add(start, bytesOfField(p, holder, field)), next);
     p.call(locate, holder, index);
+    p.jump(next);
     p.mark(done);
     return inVm.finish();
+  }
+
+  /** The index of its descriptor follows that of its name. */
+  private static Word bytesOfField(Procedure p, Word holder, Word field) {
+    long widths = Raw.allocate('[' + 1);
+    for (char kind = 'B'; kind <= '['; kind++) {
+      Raw.UNSAFE.putByte(widths + kind, (byte) bytesOf(kind));
+    }
+    Word entry = p.shift(p.load(field, Unpublished.FIELD_INFO_NAME + Short.BYTES, 2), 3);
+    Word descriptor =
+        p.load(p.add(p.load(holder, VmClass.POOL), entry), VmTables.sizeOf("ConstantPool"));
+    return p.load(p.add(p.load(descriptor, VmTables.offset("Symbol::_body"), 1), widths), 0, 1);
   }
 
   private void bind(String name, String descriptor, long function) {

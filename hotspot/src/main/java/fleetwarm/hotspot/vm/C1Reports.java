@@ -11,23 +11,26 @@ import fleetwarm.hotspot.machine.Raw;
  * can be several, as an instance may become a seeder. Only one role adds any at a time.
  */
 public final class C1Reports {
-  /** Holds the address of the latest hook, or 0. */
+  /** Holds the address of the latest hook. */
   private static final long LATEST = Raw.allocate(Long.BYTES);
+
+  private static boolean areHeard;
 
   private C1Reports() {}
 
   /** Where a new hook is to pass a report on. */
-  public static long next() {
-    long latest = Raw.UNSAFE.getLongVolatile(null, LATEST);
-    return latest != 0 ? latest : Detours.callee(Hook.REPORT_OF_C1);
+  public static synchronized long next() {
+    return areHeard ? Raw.word(LATEST) : Detours.callee(Hook.REPORT_OF_C1);
   }
 
   /** It stays for good, and hears each report before the earlier ones. */
-  public static void add(long hook) {
-    if (Raw.UNSAFE.getAndSetLong(null, LATEST, hook) == 0) {
+  public static synchronized void add(long hook) {
+    Raw.UNSAFE.putLongVolatile(null, LATEST, hook);
+    if (!areHeard) {
       Procedure p = new Procedure();
       p.passTo(p.load(Word.of(LATEST), 0));
       new Detours().redirect(Hook.REPORT_OF_C1, p.finish());
+      areHeard = true;
     }
   }
 }
