@@ -51,3 +51,22 @@ A wiped node read 248 MB for one build of 120, and now reads 128.
 
 The first gains hardly more than the noise. The nodes then finished 53 packs for 50, and deflate was half of their presses' time. A pack that went uncompressed is over twice as large, and is built again once the press is free.
 A faster deflate would avoid both costs, but the only binding of libdeflate that we found is at its first release.
+
+## Three runs at f6fcf61b
+
+The same command, with no profiler, on a busier host. The first column ran first, on the code from before these changes.
+
+| | Before | 1 | 2 | 3 | Gate |
+| --- | --- | --- | --- | --- | --- |
+| From saved to the last follower: p99 | 2.8 s | 1.1 | 2.6 | 0.9 | |
+| The worst | 4.3 s | 1.5 | **3.3** | 1.7 | 2 |
+| `pull`, mean | 0.63 s | 0.09 | 0.17 | 0.09 | |
+| The latest hundredth: failing over; at the node | 0.45; 2.6 s | 0.09; 1.1 | 1.2; 1.6 | 0.37; 0.64 | |
+| The slowest fetch | 1.1 s | 0.9 | 1.2 | 0.6 | 2 |
+| 50 unbuilt packs | 8.3 s | **5.9** | **5.1** | **5.1** | 5 |
+| A wiped node, for a GB | 16.1 s | 15.0 | **15.6** | 13.6 | 15 |
+| `status` | 1.7 s | 1.3 | 1.2 | 1.2 | 2 |
+| The cores' wait for their host | 47 s | 28 | 63 | 1 | |
+
+So a second cause is left. In the run that missed, no step of a node took over a second, and the late entries were those of followers who had lost their node.
+We suspect the accepting of their connections. About 4,300 come to each survivor at once, and it takes 16 in each round of a thread that also reads publishes.

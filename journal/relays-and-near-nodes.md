@@ -84,3 +84,13 @@ A relay also runs without C2 now. On 32 cores, with two deaths in each herd and 
 | --- | --- | --- | --- | --- |
 | Cold relays | Not recorded | 5.6 s | Not recorded | 41 |
 | Their second herd | 6.1 s | 4.4 s | 52 | 43 |
+
+With all of these, at f6fcf61b, **every herd met the gate of 6 s**. Two nodes died in each.
+
+| Herd | The last pack | Packs that the survivors sent | Before, in the same sitting |
+| --- | --- | --- | --- |
+| Cold relays, twice | 5.0 and 4.7 s | 39 and 38 | 8.4 s, 51 packs |
+| Their second herd | 4.8 s | 42 | 5.4 s, 54 packs |
+| Cold relays, differing packs | 5.8 s | 42 | Not run |
+
+Of the 160 real clients, 23 left their relay before they knew of the herd, and all of those returned. The other 19 of each host are still light ones.

@@ -53,9 +53,9 @@ Real seeders gather for 250 ms already, so the second point above holds only for
 
 | Change | What it gains alone |
 | --- | --- |
-| C2 inlines less: `MaxInlineLevel=3`, `FreqInlineSize=80`, `InlineSmallCode=500` | 246 to 211 CPU-seconds, and 261 to 224, side by side with 200 starts in 75 s. C2's share fell from 30% to 14% in two smaller runs. |
-| Still less: level 1, size 50 (not chosen) | 212 and 236 |
-| Thresholds for C2 four to ten times as high (not chosen) | 238 and 259 |
+| C2 inlines less: `MaxInlineLevel=3`, `FreqInlineSize=80`, `InlineSmallCode=500` | 246 to 211 CPU-seconds, 261 to 224, and 208 to 171, side by side with 200 starts in 75 s. C2's share fell from 30% to 14% in two smaller runs. |
+| Still less: level 1, size 50 (not chosen) | 212, 236 and 185 |
+| Thresholds for C2 four to ten times as high (not chosen) | 238, 259 and 207 |
 | A follower that publishes nothing polls a stream every 25 ms for each follower at its node, and every 400 at least | None shown. Those runs had about seven followers to a feed, and a noisy host. The large rollout had about 30. |
 | An instance's wait between reports doubles, from 3 s to 48 | Not timed, as the lab's instances install all at once. In 145 s it sends 6 reports at most, in place of 48. |
 
