@@ -46,11 +46,25 @@ public final class Receivers {
       return;
     }
     try {
-      long original = Detours.callee(Hook.RECEIVER_PROFILE);
-      new Detours().redirect(Hook.RECEIVER_PROFILE, translating(original));
+      if (Hook.RECEIVER_PROFILE.isEmpty()) {
+        // Their number, a place and a class for each argument, and a class for the result.
+        int types = Long.BYTES * (2 + 2 * (int) VmFlags.get("TypeProfileArgsLimit"));
+        override(Unexported.CI_CAST_VTABLE, Unexported.CI_CAST_TRANSLATE, BYTES);
+        override(Unexported.CI_CALL_VTABLE, Unexported.CI_CALL_TRANSLATE, BYTES);
+        override(
+            Unexported.CI_TYPED_CALL_VTABLE, Unexported.CI_TYPED_CALL_TRANSLATE, BYTES + types);
+      } else {
+        long original = Detours.callee(Hook.RECEIVER_PROFILE);
+        new Detours().redirect(Hook.RECEIVER_PROFILE, translating(original, BYTES));
+      }
     } catch (UnsupportedJvm builtOtherwise) {
       // Its entries only have more claims.
     }
+  }
+
+  /** For a JVM whose kinds of record have each inlined the function that they share. */
+  private static void override(String table, String function, int bytes) {
+    Detours.override(table, function, translating(Libjvm.symbol(function), bytes));
   }
 
   /** All receivers of a record, with the others. */
@@ -63,7 +77,7 @@ public final class Receivers {
   }
 
   /** The VM's function gets an edited copy. C1 needs the rows as they are, to add to them. */
-  private static long translating(long original) {
+  private static long translating(long original, int bytes) {
     Procedure p = new Procedure();
     Label forC1 = p.label();
     Word view = p.argument(0);
@@ -71,8 +85,8 @@ public final class Receivers {
     Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
     Word queue = p.load(thread, Unpublished.COMPILER_THREAD_QUEUE);
     p.jumpIf(queue, Test.UNEQUAL, p.load(Word.of(Steering.QUEUE), 0), forC1);
-    Word copy = p.buffer(BYTES);
-    for (int at = 0; at < BYTES; at += Long.BYTES) {
+    Word copy = p.buffer(bytes);
+    for (int at = 0; at < bytes; at += Long.BYTES) {
       p.store(copy, at, p.load(p.load(source, RECORD), at));
     }
     sort(p, copy);
@@ -82,10 +96,19 @@ public final class Receivers {
         p.add(p.load(view, RECORD), OTHERS),
         p.add(copy, OTHERS),
         Word.of(BYTES - OTHERS));
-    Word handle = p.buffer(2 * Long.BYTES);
-    p.store(handle, 0, p.load(source, 0));
-    p.store(handle, RECORD, copy);
-    p.give(p.call(original, view, handle));
+    if (bytes > BYTES) {
+      // The handle of such a record has parts that point back to it. It is this thread's own.
+      Word record = p.load(source, RECORD);
+      p.store(source, RECORD, copy);
+      p.call(original, view, source);
+      p.store(source, RECORD, record);
+      p.give(Word.ZERO);
+    } else {
+      Word handle = p.buffer(2 * Long.BYTES);
+      p.store(handle, 0, p.load(source, 0));
+      p.store(handle, RECORD, copy);
+      p.give(p.call(original, view, handle));
+    }
     p.mark(forC1);
     p.give(p.call(original, view, source));
     return p.finish();

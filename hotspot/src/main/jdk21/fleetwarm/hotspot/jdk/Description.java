@@ -336,6 +336,15 @@ public final class Description {
         "_Z12AllocateHeapm8MEMFLAGSN17AllocFailStrategy13AllocFailEnumE";
     public static final String BUFFER_BLOB_CREATE = "_ZN10BufferBlob6createEPKci";
     public static final String CHUNK_NEXT_CHOP = "_ZN5Chunk9next_chopEv";
+    public static final String CI_CALL_TRANSLATE =
+        "_ZN17ciVirtualCallData14translate_fromEPK11ProfileData";
+    public static final String CI_CALL_VTABLE = "_ZTV17ciVirtualCallData";
+    public static final String CI_CAST_TRANSLATE =
+        "_ZN18ciReceiverTypeData14translate_fromEPK11ProfileData";
+    public static final String CI_CAST_VTABLE = "_ZTV18ciReceiverTypeData";
+    public static final String CI_TYPED_CALL_TRANSLATE =
+        "_ZN21ciVirtualCallTypeData14translate_fromEPK11ProfileData";
+    public static final String CI_TYPED_CALL_VTABLE = "_ZTV21ciVirtualCallTypeData";
     public static final String CODE_CACHE_ALLOCATE = "_ZN9CodeCache8allocateEi12CodeBlobTypebS0_";
     public static final String CODE_CACHE_NMETHODS_DO = "_ZN9CodeCache8blobs_doEP15CodeBlobClosure";
     public static final String COMPILE_BROKER_COMPILE_METHOD =

@@ -366,6 +366,12 @@ public final class Description {
         "_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE";
     public static final String BUFFER_BLOB_CREATE = "_ZN10BufferBlob6createEPKcj";
     public static final String CHUNK_NEXT_CHOP = "_ZN5Chunk9next_chopEPS_";
+    public static final String CI_CALL_TRANSLATE = NONE;
+    public static final String CI_CALL_VTABLE = NONE;
+    public static final String CI_CAST_TRANSLATE = NONE;
+    public static final String CI_CAST_VTABLE = NONE;
+    public static final String CI_TYPED_CALL_TRANSLATE = NONE;
+    public static final String CI_TYPED_CALL_VTABLE = NONE;
     public static final String CODE_CACHE_ALLOCATE = "_ZN9CodeCache8allocateEj12CodeBlobTypebS0_";
     public static final String CODE_CACHE_NMETHODS_DO =
         "_ZN9CodeCache11nmethods_doEP14NMethodClosure";
