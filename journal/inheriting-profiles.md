@@ -1,7 +1,7 @@
 # The next release starts from this one's profiles
 
 **Problem.** After a change of one line, a release was seeded from nothing: payments took three minutes on one core at a fifth of full load, and its seeder lost half as much again as plain `java`. Code may not cross builds, but a profile is only a guess.
-[The manual](../docs/hotspot.md#inherited-profiles) has the design. A seeder that inherits is an *heir*.
+[The manual](../docs/hotspot.md#inherited-profiles) has the outline, and [the steps](#the-steps) are below. A seeder that inherits is an *heir*.
 
 ## Figures
 
@@ -63,6 +63,16 @@ An heir now reaches 98% of its first release's speed, in half of the time, and l
 The usual sweep might win a point back for 13 s more. Nothing but payments was timed.
 
 One chain then ran with today's design and two seeders of one core each, on a busy machine. Its three releases were done after 195, 63 and 81 s, and ran at 98.0, 94.7 and 96.4, by one pair each.
+
+## The steps
+
+| Step | What happens |
+| --- | --- |
+| Leave | For each method that is in its entries or has had 200 calls, a seeder writes a digest of the bytecode, the size of the code, and all counts, receivers, types of arguments and traps. It adds the statics that it had to hide, and what each method of the heat map had inlined. Classes have the names that they have in claims. |
+| Fetch | When its first wait begins, the heir asks a node. If nothing has come by the end of the wait, it has seeded as a first release does. |
+| Graft | Once an unchanged method has run, its calls are linked and their usual receivers are initialized, the counts are added to its own. Each must fit a real record of the profile, and a receiver must be a concrete subtype of the call's class. Of an argument it takes only whether that was null or of several classes. No class is loaded or initialized. The method then runs C1's code without profiling. |
+| Compile | C2 stays held, but for the heat map's methods, which go by their share of the time for each byte of code. Each waits for all that it had inlined. A changed method needs an eighth of its former calls first, and a rare path is awaited no longer than that. C2 may inline what it had inlined then, and takes every other callee to have its former code already. |
+| Sweep | The wait ends once nine tenths of them are compiled. The other unchanged methods follow by their inherited counts. Those that get no call while the rest get 100,000 inline only small methods. New methods wait until the changed ones have their profiles. |
 
 ## What each step gained
 
