@@ -34,7 +34,7 @@ A JVM that the launcher or the agent turned down talked to no node. So a service
 | A second JVM with the real client, as for a seeder that cannot seed | Not built. Such a JVM [takes 51 to 74 MB](unseen-client.md) of the service's container, and JDK 8 and 11 cannot run it. |
 | A connection that the JVM inherits, so that running instances are counted | Not built. Nothing would open it again after a node's restart. |
 | A sealed request from the launcher | Not built. It needs AES-GCM, X25519 and SHA-256 a second time, in C. |
-| One request without a key, from a child of the launcher | Chosen. The agent starts the same child. |
+| One request without a key, from a child of the launcher | Chosen. At first the agent started the same child, which the service could see. It now sends the request itself, and so cannot count a start whose options it could not read. |
 
 The child takes 1.0 ms of CPU and 1.0 MB. On two overloaded cores, with a `java` that only exits, 200 alternating launches took a median of 10.5 ms with it and 6.9 without. The quickest took 2.0 and 1.8 ms. All 200 were counted.
 It was also tried with JDK 17, a stripped JDK 25, ZGC, Shenandoah, a debugger, and a name that needs the resolver's search list.

@@ -72,7 +72,7 @@ starts(
     FLEETWARM_KEY_FILE="pay key",
 )
 starts("mart", "jvm-options", "Leave out", "--name", "mart-2", "--", "-XX:TieredStopAtLevel=1")
-starts("unknown", "fleetwarm-options", "--help", "--code", "missing", "--")
+serves("--help", "--code", "missing", "--").kill()
 starts("mart", "key", "--key-file", "--name", "mart-3", "--key-file", "missing", "--")
 
 older = Path(r.work, "older")

@@ -30,6 +30,7 @@ public final class SignOfLife implements Runnable {
 
   private final List<Address> addresses;
   private final PrintStream log;
+  private final String request;
   private final int first;
   private final List<Socket> open = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
@@ -40,6 +41,11 @@ public final class SignOfLife implements Runnable {
 
   /** {@code log} gets a line once every node has failed, and another if one answers after that. */
   public SignOfLife(List<Address> addresses, PrintStream log) {
+    this(addresses, log, "GET /live HTTP/1.1");
+  }
+
+  private SignOfLife(List<Address> addresses, PrintStream log, String request) {
+    this.request = request;
     this.addresses = addresses;
     this.log = log;
     first = Chance.RANDOM.nextInt(addresses.size());
@@ -66,6 +72,17 @@ public final class SignOfLife implements Runnable {
    */
   public synchronized @Nullable Address first() {
     return answered;
+  }
+
+  /** Posts nothing but a path to the node that answered first, if one has. It tries once. */
+  public void post(String path) {
+    Address node = first();
+    if (node != null) {
+      SignOfLife once =
+          new SignOfLife(List.of(node), log, "POST " + path + " HTTP/1.1\r\nContent-Length: 0");
+      once.ask(node, new Route(once.resolver, node.host()));
+      once.close();
+    }
   }
 
   /** Why each node that has failed did so at first, in words for the user. */
@@ -193,7 +210,7 @@ public final class SignOfLife implements Runnable {
     try {
       socket = own(Sockets.current().tcp());
       socket.connect(literal, address.port(), ANSWER_MS);
-      socket.write(("GET /live HTTP/1.1\r\nHost: " + address + "\r\n\r\n").getBytes(ISO_8859_1));
+      socket.write((request + "\r\nHost: " + address + "\r\n\r\n").getBytes(ISO_8859_1));
       String status = readStatus(socket);
       // A proxy in front of a dead node says 5xx. One that passes only the cache's path says 4xx.
       if (status.charAt(0) == '5') {

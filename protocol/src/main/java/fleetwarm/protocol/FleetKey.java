@@ -192,6 +192,12 @@ public final class FleetKey {
     return derived == null || derived.mayPublish;
   }
 
+  /** Empty unless it is a service's. Unlike {@link #scope}, this hashes nothing. */
+  public String service() {
+    DerivedKey derived = secrets.get(0).derived();
+    return derived == null ? "" : derived.service;
+  }
+
   /** The builds that nodes let the holder reach. */
   public Scope scope() {
     DerivedKey derived = secrets.get(0).derived();

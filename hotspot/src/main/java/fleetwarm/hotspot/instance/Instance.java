@@ -194,7 +194,7 @@ public final class Instance implements Runnable {
         Doctor.refuse(String.valueOf(e.getMessage()), remedy);
       }
       // The message quotes options, which are not for the cache's readers.
-      tellOfPlainStart("fleetwarm-options", String.valueOf(e.getMessage()), remedy);
+      tellOfPlainStart(String.valueOf(e.getMessage()), remedy);
       tellAwait("fleetwarm's options are wrong, as its standard error tells");
     } catch (OutOfMemoryError e) {
       monitor.stopped();
@@ -274,13 +274,17 @@ public final class Instance implements Runnable {
     if (isExamined) {
       Doctor.refuse("this JVM would run as plain java: " + why, obstacle.remedy);
     }
-    tellOfPlainStart(obstacle.kind, why, obstacle.remedy);
+    tellOfPlainStart(why, obstacle.remedy);
     tellAwait(why);
+    Options options = given;
+    SignOfLife life = awaited;
+    if (options != null && life != null) {
+      PlainStart.count(obstacle.kind, options.cache, life);
+    }
   }
 
-  private void tellOfPlainStart(String cause, String why, String remedy) {
+  private void tellOfPlainStart(String why, String remedy) {
     log.println("fleetwarm: running as plain java: " + why + ". " + remedy + ".");
-    PlainStart.count(cause, words, engine, threads);
   }
 
   /** The options may not have been read. */

@@ -1,26 +1,26 @@
 package fleetwarm.hotspot.instance;
 
-import fleetwarm.hotspot.machine.UnsupportedJvm;
-import fleetwarm.hotspot.wire.Child;
-import java.io.File;
-import java.io.IOException;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Has a node count a start that runs as plain java, by the launcher's plain_starts.c. */
+import fleetwarm.client.SignOfLife;
+import fleetwarm.sharing.cli.CacheOptions;
+import java.io.IOException;
+import java.util.HexFormat;
+
+/**
+ * Has a node count a start that runs as plain java. The launcher does that by a child process,
+ * which the service could see if we started it.
+ */
 final class PlainStart {
   private PlainStart() {}
 
-  static void count(String cause, String words, File engine, OwnThreads threads) {
-    int homeEnd = engine.getPath().lastIndexOf("/lib/hotspot/");
-    if (homeEnd < 0) {
-      return;
-    }
-    String launcher = engine.getPath().substring(0, homeEnd).concat("/fleetwarm");
+  static void count(String cause, CacheOptions cache, SignOfLife life) {
+    String name = HexFormat.of().withPrefix("%").formatHex(cache.name().getBytes(UTF_8));
     try {
-      Child teller = new Child(List.of(launcher, "--count-plain", cause, words), List.of());
-      threads.newThread("teller", teller).start();
-    } catch (IOException | UnsupportedJvm | LinkageError | OutOfMemoryError uncounted) {
-      // ProcessBuilder would start classes of the JDK whose settings the service may yet make.
+      life.post(
+          "/plain-starts?cause=" + cause + "&service=" + cache.key().service() + "&name=" + name);
+    } catch (IOException noKey) {
+      // The launcher has counted the start for that.
     }
   }
 }
