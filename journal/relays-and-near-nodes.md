@@ -94,3 +94,8 @@ With all of these, at f6fcf61b, **every herd met the gate of 6 s**. Two nodes di
 | Cold relays, differing packs | 5.8 s | 42 | Not run |
 
 Of the 160 real clients, 23 left their relay before they knew of the herd, and all of those returned. The other 19 of each host are still light ones.
+
+## An unsteady case
+
+`relay-serves-a-pack-once` once got 160 entries for 161, from its fourth start on. After three starts have reported a variant as installed, the pack drops that method's other variants, as it should. The case took the pack for fixed.
+With two seeders at once it failed in both of two runs. Each start now has a new cohort, which has no reports, and both such runs pass. It still compares the exact count.

@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import re
 import socket
 import sys
@@ -25,6 +26,7 @@ if seeder[0]:
     broken("the seeder failed: " + seeder[1])
 first_port = int(r.addresses[-1].split(":")[1]) + 1
 RELAY = f"127.0.0.1:{first_port}"
+starts = itertools.count()
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -68,7 +70,8 @@ def trickle(client: socket.socket, answer: bytes) -> None:
 
 
 def start(relay: str) -> dict:
-    return r.instance(1, 4000, FLEETWARM_RELAY=relay)
+    """Each has a new cohort, and so the same pack: three starts' reports would drop a method's second variant."""
+    return r.instance(1, 4000, "--cohort", f"start-{next(starts)}", FLEETWARM_RELAY=relay)
 
 
 control = start("")
