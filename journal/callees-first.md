@@ -8,7 +8,7 @@ The JVM prefers large methods with loops. After a wait all of those are hot at o
 ## The design
 
 `seeder/Ascent` lists the methods with 5,000 calls, the most called first, and puts before each the callees that it calls often. `CallGraph` reads those from the linked calls and the profiled receivers. A method goes to C2 once its callees have left the queue.
-Meanwhile the hook of `FullProfiles` keeps the JVM from queueing others. If the seeder stops, that hook now turns itself off.
+Meanwhile the hook of `FullProfiles` keeps the JVM from queueing others. So a loop that never returns gets its code only afterwards. If the seeder stops, that hook now turns itself off.
 
 ## What it gains
 

@@ -137,4 +137,4 @@ A longer lease would spare them, and leave a cohort whose seeders have really di
 
 ## Not run
 
-An upgrade of the JDK or of an agent. Much new code was only imitated, by withholding profiles.
+An upgrade of the JDK or of an agent. Much new code was only imitated, by withholding profiles. An heir adds the inherited counts of traps to its own, so a long chain may near C2's limit for those; today's design has not had one.

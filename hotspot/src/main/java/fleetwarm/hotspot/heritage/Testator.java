@@ -27,9 +27,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a seeder's profiles to the next release. They are those of the methods in its build's
- * entries, and name only classes that an entry could. They do tell more than its code: rare
- * receivers, and counts.
+ * Leaves a seeder's profiles to the next release. They are those of the methods that are in its
+ * entries or lukewarm, and name only classes that an entry could. They do tell more than its code:
+ * rare receivers, counts, and methods whose code was refused.
  */
 public final class Testator {
   /**
