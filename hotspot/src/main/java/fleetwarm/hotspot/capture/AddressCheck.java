@@ -2,6 +2,7 @@ package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.vm.Zgc;
 
 /**
  * Looks for what still points into the seeder once all holes are cut. It knows nothing of
@@ -18,12 +19,16 @@ final class AddressCheck {
   private static final long LOWEST = 1L << 40;
 
   private static final long HIGHEST = 1L << 47;
+  private static final long END_OF_ZGC = 1L << 45;
 
   private AddressCheck() {}
 
   static void requireNone(Blob blob) throws Refusal {
     for (int at = 0; at < blob.codeStart; at += Long.BYTES) {
-      require(blob.word(at));
+      // The header holds no object, but two of its offsets together can look like one of ZGC's.
+      if (!Zgc.IS_ON || at >= blob.constantsStart || blob.word(at) >= END_OF_ZGC) {
+        require(blob.word(at));
+      }
     }
     for (int at = blob.codeStart; at < blob.codeEnd - 1; at++) {
       if (blob.isWideMove(at)) {
