@@ -5,7 +5,7 @@
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Churn.java"
 compile plugin "$here/Rule.java"
-jvm='-XX:+UseZGC -Dfleetwarm.zgc=true -Xmx256m -XX:ActiveProcessorCount=2 -XX:-CreateCoredumpOnCrash -cp classes'
+jvm='-XX:+UseZGC -Xmx256m -XX:ActiveProcessorCount=2 -XX:-CreateCoredumpOnCrash -cp classes'
 jvm="$jvm -XX:+UnlockDiagnosticVMOptions -XX:+ZVerifyRoots -XX:+ZVerifyObjects"
 export FLEETWARM_OPTIONS='--code plugin'
 LIMIT=200

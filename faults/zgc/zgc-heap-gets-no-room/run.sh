@@ -3,7 +3,7 @@
 # shellcheck disable=SC2086
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/../../agent/added-heap-is-hidden/Limits.java" "$here/../../agent/agent-takes-the-last-of-the-heap/Brim.java"
-jvm='-XX:+UseZGC -Dfleetwarm.zgc=true -XX:ActiveProcessorCount=2 -XX:-CreateCoredumpOnCrash -cp classes'
+jvm='-XX:+UseZGC -XX:ActiveProcessorCount=2 -XX:-CreateCoredumpOnCrash -cp classes'
 
 for heap in '-Xms48m -Xmx48m' '-Xms64m -Xmx2g'; do
   plain $heap Limits

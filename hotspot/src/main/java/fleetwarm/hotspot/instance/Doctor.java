@@ -28,7 +28,8 @@ final class Doctor {
   private static final int SHARES = 213;
   private static final int DOES_NOT_SHARE = 214;
 
-  private static final List<String> COLLECTORS = List.of("UseG1GC", "UseSerialGC", "UseParallelGC");
+  private static final List<String> COLLECTORS =
+      List.of("UseG1GC", "UseSerialGC", "UseParallelGC", "UseZGC");
 
   private final Instance instance;
   private final Options options;

@@ -92,10 +92,10 @@ public final class VmSettings {
       if (!VmFlags.isOn("UseSerialGC")
           && !VmFlags.isOn("UseParallelGC")
           && !VmFlags.isOn("UseG1GC")
-          && !Zgc.isAllowed()) {
+          && !(Zgc.IS_ON && Make.HAS_KNOWN_ZGC)) {
         return new UnsupportedJvm(
             "collector",
-            "only G1 and the serial and parallel collectors are supported",
+            "only G1 and the serial and parallel collectors are supported, and ZGC on JDK 25",
             "Give -XX:+UseG1GC in place of your collector");
       }
       String manager = VM.getSavedProperty("java.security.manager");

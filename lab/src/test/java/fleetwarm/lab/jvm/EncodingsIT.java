@@ -40,7 +40,7 @@ class EncodingsIT {
     "-XX:+UseG1GC -Xshare:off, -Xmx200m, -Xmx1g",
     "-XX:+UseSerialGC, -Xmx200m, -Xmx1g",
     "-XX:+UseSerialGC -Xshare:off -XX:+UseCompactObjectHeaders, -Xmx5g, -Xmx8g",
-    "-XX:+UseZGC -Dfleetwarm.zgc=true, -Xmx200m, -Xmx2g -XX:ZCollectionIntervalMinor=0.1",
+    "-XX:+UseZGC, -Xmx200m, -Xmx2g -XX:ZCollectionIntervalMinor=0.1",
     "-XX:+UseParallelGC, -Xmx5g, -Xmx24g",
     "-XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:ObjectAlignmentInBytes=16, -Xmx5g, -Xmx40g"
   })

@@ -66,11 +66,8 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
     if (isJdk21) {
       arguments.add("-Dfleetwarm.jdk21=true");
     }
-    if (collector.equals("Z")) {
-      arguments.add("-Dfleetwarm.zgc=true");
-      if (arguments.contains("-XX:+VerifyAfterGC")) {
-        arguments.addAll(List.of("-XX:+ZVerifyRoots", "-XX:+ZVerifyObjects"));
-      }
+    if (collector.equals("Z") && arguments.contains("-XX:+VerifyAfterGC")) {
+      arguments.addAll(List.of("-XX:+ZVerifyRoots", "-XX:+ZVerifyObjects"));
     }
     arguments.addAll(
         List.of(
