@@ -27,8 +27,10 @@ We listed every caller of every hooked function in five builds of 25: Temurin 25
   `decode_klass_not_null`. Now each caller must be accounted for, and a hook names the *hosts* that may have inlined it. The other way was to search the whole library for unknown callers.
   That tells nothing for a callee such as `AllocateHeap`, with 1,259 of them.
 - Hosts are listed where the source file has one that matters, for one level or two. A build with link-time optimization could inline further, and none has been tried.
-- **An inlined callee is still refused**, unless its hook only saves time (`VmEvents`, `Receivers`). Those at risk share a file with their caller: `inline_unsafe_allocate`, `compile_method_base`,
-  `do_one_bytecode`, `ciField::initialize_from`, `find_member_field_offset` and `jvm_define_class_common`. No build of 25 inlines them, so a way around could not have been tested.
+- **An inlined callee ends seeding**, unless its hook only saves time. A second way for each hook would run on no build that we have, and so be untested. We moved those at risk instead, for all JDKs.
+  `inline_unsafe_allocate`, which conda-forge's 21 has split, gave way to the virtual `LibraryIntrinsic::generate`. `ciField::initialize_from` gave way to the calls of the two constructors, and the static
+  `find_member_field_offset` to its call of `vmindex`. Both cross a source file. Large functions that share a file with their callers remain, such as `compile_method_base` and those that join strings.
+- **The first try at that crashed 21.0.10, and would have crashed 25.0.1.** `JVMState` gained a field in later updates of both. `Kits` now lets the VM show that offset, by a call of `bind_map` on blank memory.
 
 The running JVM can vouch for few unpublished numbers. Debian's package of debug symbols has full DWARF, and `checks/numbers.py` found all 132 listed meanings to agree with it. It names those that it leaves out.
 

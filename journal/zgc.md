@@ -1,32 +1,63 @@
 # ZGC
 
-**It is unfinished, and off.** `-XX:+UseZGC -Dfleetwarm.zgc=true` turns it on. A model wrote it. We took it before [JDK 21](porting-to-jdk-21.md), since it needs about a hundred lines.
+**The problem.** A service under ZGC ran as plain `java`. ZGC moves objects and unloads classes while all threads run, and our readers of the VM counted on safepoints for both. A model did all of this work.
 
 | What differs | What we do |
 | --- | --- |
 | Barriers have relocations, which `register_nmethod` fills with the current colours. | They travel unchanged. The seeder's copy is taken before they are filled. |
 | We had borrowed their type to mark the base of compressed classes. | An unused format of that type crashed the seeder, whose own code has the mark too. The mark is now an entry guard, which x86 does not use. |
 | Mirrors, loaders and global handles hold coloured pointers. | `vm/Roots` reads them through the VM. A thread's own local handles need no barrier. |
-| A waiting compiler's local handles are stale after a relocation has begun. | The reader first calls `StackWatermarkSet::start_processing` for that thread. |
+| A waiting thread's handles and locks are stale after a relocation has begun. | `Roots.refresh` brings them up to date: a compiler's for the reader, and a suspended thread's at a seeder's exit. |
 | The installer's array of objects holds coloured pointers. | It calls `obj_field_acquire`. |
 | `nmethod::oop_at` takes a lock of armed code, and a draft has none. | The draft is disarmed before its bets are checked. |
 | A `jmethodID` can lead to a method whose loader is already dead. | `holderOfId` gives null if the loader's holder is. |
+| A compiled read of a referent through `Unsafe` does not keep it alive. | `vm/Referents` reads it through the VM. |
+| The heap starts at 1,024 times 2^32, so two offsets in a method's header can look like an object. | The search for stray addresses passes over such words. It had refused 29 methods of payments for an address, and refuses `String.hashCode` without this. |
+| Both memory pools have the whole heap's limit. | `heap.so` hides its room in both. The soft limit stays plain `java`'s. Without compressed references no size is a border, so every heap grows. |
 | There is no card table, and marking has another flag. | `UnmarkedValues`, `Hooks` and `Marking` ask `Zgc`. |
 
-## Runs so far
+## Concurrent unloading
 
-All were on Temurin 25.0.3, on three busy cores.
+ZGC unlinks dead classes and code, has a handshake with every thread, and only then frees them. So a procedure that stays in the VM can meet what is dead, but not what is freed. We read each of ours against that rule.
+What HotSpot does is from the reviewer's recollection, as ZGC's source of 25 was not opened.
 
-- **The fuzzer:** seeds 0 to 9 gave no fault, with 10,118 installs and 2,701 verified collections. Nor did seeds 25 to 49, with 15,066 installs. Those took 154 s on one core, so 2,000 need a free machine.
-- **The area `claims`:** 54 passed, 10 are open, and 2 failed. In `joined-text-keeps-its-old-value` plain `java` crashes too, in the case's own use of `Unsafe`. In `dead-locals-fill-the-heap`
-  the control, which has no shared code, already differs from plain `java`. Both need a form that fits ZGC.
+| Who reads | Why it holds |
+| --- | --- |
+| The lookouts, `MethodState` | They go from a `jmethodID` or a live loader's dictionary to numbers, within one procedure. |
+| The passes over all code | They ask `is_unloading` before they read more than a header. |
+| `Loaders` | An unlinked record keeps its link to the next. A loader is taken only from its holder, which is null once it is dead. |
+| `Receivers` | It reads a class's loader in the VM, and leaves dead rows to HotSpot's own function. |
+| `Profiles`, `Will`, `Graft` | They only compare a profile's addresses with those of classes that they hold, and write only such. |
+| `RecordReader` | The waiting compiler's handles keep all that it has seen. |
 
-## Before it is turned on
+That reading found the stale locks at a seeder's exit, which no program has shown. **Our wrong guess was that classes were the danger, and it missed the one bug that we then saw.** In its first hundred seeds the fuzzer's verified heap held the mirror
+of an unloaded lambda form. `Accessors` reads a class's soft table of reflected members through `Unsafe`, so as not to count as a use. G1's compiled barrier tests for a referent, and ZGC's does not.
+`ReferentsTest` held over 5,000 cleared objects in each of three runs before the fix, and none in ten after it. That the fuzzer's crash took this path is inferred, not traced.
 
-1. `fleetwarm lab fuzz --java --collectors Z --programs 2000`.
-2. `COLLECTOR='-XX:+UseZGC -Dfleetwarm.zgc=true' ./check agent aot claims secrets seeder stack`. A case that names its own collector ignores that variable.
-3. Every sample: `fleetwarm lab bench java --collector z --java-option=-Dfleetwarm.zgc=true`, and the figures.
-4. Review each walk over the VM's metadata for **concurrent unloading**. Being in the VM holds off the freeing of a class, but no longer its death. Whatever turns a class's address into its mirror must
-   first ask the loader's holder, as `holderOfId` does. The readers of receivers in profiles, the inherited profiles and the lookouts have not been reviewed so. Add a case that unloads plugins without pause.
-5. `heap.so` adds no room to ZGC's heap. It needs `ZArguments::create_heap`, and both of ZGC's pools hidden, as each has the whole heap's limit.
-6. Add ZGC to `EncodingsIT` and to the doctor's collectors. `OperatorIT`, `PlainStartIT` and two cases use it as their JVM that cannot seed, and then need Shenandoah or Epsilon.
+## Runs
+
+All were on Temurin 25.0.3, on busy cores.
+
+FUZZ
+
+**The samples.** All eight ran with code installed, and every answer was right. Their seeders and twins were cut short and shared their cores, so the speeds of these runs say nothing: payments gave 102% in one and 86% in another.
+
+**The areas agent, aot, claims, secrets, seeder and stack** ran once with `COLLECTOR=-XX:+UseZGC`, before the last two fixes: 199 cases passed, 17 are open or only reported, and eight failed. Some name their own collector.
+
+| Case | Why it failed |
+| --- | --- |
+| `joined-text-keeps-its-old-value`, `folded-piece-keeps-its-old-bytes` | They had the offset of a string's bytes under compressed references. They pass now. |
+| `agent-brings-jdk-classes-and-names` | Plain `java` loads three more classes without archived objects. The case now asks it, and passes. |
+| `heap-keeps-its-initial-size` | It is about G1. |
+| `species-in-a-lambda-is-hidden` | Plain `java` makes no vector code of it under ZGC. |
+| `dead-locals-fill-the-heap` | Plain `java` runs out of memory on its large request, as does the seeder. The instance served it. |
+| `aot-stops-a-child-with-xshare` | Both children print the same complaint of the JVM's, with the time in it. |
+| `conda-jdk25-cannot-seed` | It was given no second JDK. |
+
+The area `zgc` and a row of `EncodingsIT` run in every check.
+
+## Left
+
+- JDK 21 has two ZGCs, of which neither is described. It runs as plain `java` under both.
+- Other builds of JDK 25 have not run under ZGC.
+- An instance does not ask ZGC to give back its initial heap, as it asks G1.
