@@ -38,7 +38,14 @@ of an unloaded lambda form. `Accessors` reads a class's soft table of reflected 
 
 All were on Temurin 25.0.3, on busy cores.
 
-FUZZ
+**The fuzzer** began anew after the fix for referents, as `fleetwarm lab fuzz --java --collectors Z`.
+
+| Seeds | Build | Result |
+| --- | --- | --- |
+| 0 to 1,499 | With that fix | No fault |
+| 1,800 to 1,999 | A later one, with `--inherit` | No fault |
+| 1,500 to 1,799 | With the fix for headers, at idle priority beside a full check | 128 faults, each a line that the starved cache was away or back. No answer differed. |
+| 1,500 to 1,799 again | Nearly the same, at the usual priority | No fault |
 
 **The samples.** All eight ran with code installed, and every answer was right. Their seeders and twins were cut short and shared their cores, so the speeds of these runs say nothing: payments gave 102% in one and 86% in another.
 
