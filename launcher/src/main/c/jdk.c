@@ -70,6 +70,9 @@ static Obstacle obstacle_in_jdk(const char *home, const Jdk *jdk, const JvmOptio
   } else if (is_21(jdk) && !exists(heap_library_in(home, jdk))) {
     return OBSTACLE("fleetwarm was built without a JDK 21",
                     .remedy = "Build it with one in JAVA21_HOME", .cause = "installation");
+  } else if (is_21(jdk) && jvm->may_have_security_manager) {
+    return OBSTACLE("shared code would skip the checks of a security manager",
+                    .remedy = "Leave out -Djava.security.manager");
   } else if (!equal(system.machine, "x86_64")) {
     return OBSTACLE(format("shared code needs Linux x86_64, and this is Linux %s", system.machine),
                     .remedy = "Run the service on an x86-64 machine", .cause = "machine");

@@ -423,6 +423,10 @@ public final class Description {
             + " _ZN8Runtime116counter_overflowE";
     public static final String RECEIVER_PROFILE = NONE;
 
+    /** In one build the host both calls that function, and has inlined its start. */
+    public static final String TRAPS_OF_COPY_OF =
+        CommonHooks.TRAPS_OF_COPY_OF + " _ZN14LibraryCallKit13try_to_inlineE";
+
     private Hook() {}
   }
 }
