@@ -5,6 +5,7 @@ import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.code.Patch;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.jdk.Relocation;
@@ -57,6 +58,11 @@ final class Relocator {
 
   /** The given methods join the code's table, so that the VM discards it if one is redefined. */
   Image relocate(List<VmMethod> replaced) throws Refusal {
+    if (Make.INTERPRETER_SKIPS_STAND_INS) {
+      for (Compilation.Parsed parsed : compilation.parsed()) {
+        refuseStandIn(parsed.method());
+      }
+    }
     Set<Long> inlined = inlined();
     holes.symbol(naming.of(compilation.method()), Image.ADDRESS);
     ByteBuffer tables =
@@ -191,6 +197,15 @@ final class Relocator {
         relocation = relocations.position(relocations.position() + 2 * data).getChar();
       }
       int type = relocation >> Relocation.TYPE_SHIFT;
+      if (Make.INTERPRETER_SKIPS_STAND_INS
+          && type == Relocation.BOUND_CALL
+          && relocations.position() - start > 2) {
+        // Its data is the index of its callee, which stands in the prefix if it is small.
+        int data = relocations.getChar(relocations.position() - 4);
+        boolean isSmall = relocations.position() - start == 4;
+        refuseStandIn(
+            Bets.metadataAt(compilation, isSmall ? data & (Relocation.LONG_PREFIX - 1) : data));
+      }
       at += relocation & 0xFF;
       int format = relocation >> 8 & 7;
       boolean isClassBase = type == Relocation.ENTRY_GUARD && format == Relocation.UNUSED_FORMAT;
@@ -204,6 +219,13 @@ final class Relocator {
       } else {
         kept.put(relocations.slice(start, relocations.position() - start));
       }
+    }
+  }
+
+  /** The interpreter may not call it, and {@code MissingMethods} would not hear of such a call. */
+  private static void refuseStandIn(@Nullable Object callee) throws Refusal {
+    if (callee instanceof VmMethod method && method.isStandIn()) {
+      throw new Refusal(Reason.UNTRACED, "it calls a method that is missing or ambiguous");
     }
   }
 

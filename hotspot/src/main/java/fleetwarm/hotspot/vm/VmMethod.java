@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -91,6 +92,12 @@ public final class VmMethod {
   /** Tells whether C2 may put code of its own in place of a call. */
   public boolean hasIntrinsic() {
     return intrinsic() != 0;
+  }
+
+  /** Whether the VM has made it, to throw in place of a method that is missing or ambiguous. */
+  public boolean isStandIn() {
+    long flags = Raw.word(address + BODY) + VmTables.offset("ConstMethod::_flags._flags");
+    return (Raw.i4(flags) & Unpublished.METHOD_IS_STAND_IN) != 0;
   }
 
   public int intrinsic() {

@@ -51,6 +51,9 @@ public final class Description {
     public static final int METHOD_QUEUED = 0x80;
     public static final int METHOD_NOT_FOR_C2 = 0x100;
     public static final int METHOD_NOT_FOR_C1 = 0x200;
+    public static final int METHOD_IS_STAND_IN = 0x40;
+    public static final int CALL_RESOLVED_METHOD = 0x8;
+    public static final int CALL_SELECTED_METHOD = 0x18;
     public static final int PROFILE_CALLS = 0xF4;
     public static final int PROFILE_TURNS = 0xF8;
 
@@ -260,6 +263,8 @@ public final class Description {
     public static final boolean NAMES_COPIERS_BY_PROCESSOR = true;
     public static final String MORE_CLASSES = "";
 
+    public static final boolean INTERPRETER_SKIPS_STAND_INS = true;
+
     private Make() {}
   }
 
@@ -351,6 +356,10 @@ public final class Description {
         "_ZN13CompileBroker14compile_methodERK12methodHandleiiS2_iN11CompileTask13CompileReasonEP10JavaThread";
     public static final String DEOPTIMIZATION_SCOPE_MARK =
         "_ZN19DeoptimizationScope4markEP14CompiledMethodb";
+    public static final String EXCEPTIONS_THROW_MSG =
+        "_ZN10Exceptions10_throw_msgEP10JavaThreadPKciP6SymbolS3_";
+    public static final String LINK_RESOLVER_THROW_ABSTRACT_METHOD_ERROR =
+        "_ZN12LinkResolver27throw_abstract_method_errorERK12methodHandleS2_P5KlassP10JavaThread";
     public static final String METHOD_SET_CODE =
         "_ZN6Method8set_codeERK12methodHandleP14CompiledMethod";
     public static final String NMETHOD_MAKE_NOT_USED = "_ZN7nmethod13make_not_usedEv";
@@ -426,6 +435,13 @@ public final class Description {
     /** In one build the host both calls that function, and has inlined its start. */
     public static final String TRAPS_OF_COPY_OF =
         CommonHooks.TRAPS_OF_COPY_OF + " _ZN14LibraryCallKit13try_to_inlineE";
+
+    public static final String CALL_OF_INSTRUCTION =
+        "_ZN12LinkResolver14resolve_invokeER8CallInfo6HandleRK18constantPoolHandleiN9Bytecodes4CodeEP10JavaThread"
+            + " _ZN13SharedRuntime23find_callee_info_helper";
+    public static final String CALL_OF_HANDLE =
+        "_ZN12LinkResolver14resolve_invokeER8CallInfoR6HandleRK12methodHandleN9Bytecodes4CodeEP10JavaThread"
+            + " _ZN13SharedRuntime23find_callee_info_helper";
 
     private Hook() {}
   }

@@ -58,6 +58,9 @@ public final class Description {
     public static final int METHOD_QUEUED = 0x80;
     public static final int METHOD_NOT_FOR_C2 = 0x100;
     public static final int METHOD_NOT_FOR_C1 = 0x200;
+    public static final int METHOD_IS_STAND_IN = 0x40;
+    public static final int CALL_RESOLVED_METHOD = NO_NUMBER;
+    public static final int CALL_SELECTED_METHOD = NO_NUMBER;
     public static final int PROFILE_CALLS = 0x90;
     public static final int PROFILE_TURNS = 0x94;
 
@@ -311,6 +314,9 @@ public final class Description {
     public static final String MORE_CLASSES =
         "jdk.internal.classfile.impl.AbstractPoolEntry$InterfaceMethodRefEntryImpl";
 
+    /** Whether its interpreter throws by itself where an interface's method is missing. */
+    public static final boolean INTERPRETER_SKIPS_STAND_INS = false;
+
     private Make() {}
   }
 
@@ -380,6 +386,8 @@ public final class Description {
     public static final String DEOPTIMIZATION_SCOPE_MARK =
         "_ZN19DeoptimizationScope4markEP7nmethodb";
 
+    public static final String EXCEPTIONS_THROW_MSG = NONE;
+    public static final String LINK_RESOLVER_THROW_ABSTRACT_METHOD_ERROR = NONE;
     public static final String METHOD_SET_CODE = "_ZN6Method8set_codeERK12methodHandleP7nmethod";
     public static final String NMETHOD_MAKE_NOT_USED = NONE;
     public static final String NMETHOD_TRY_TRANSITION = "_ZN7nmethod14try_transitionEa";
@@ -474,6 +482,9 @@ public final class Description {
             + " _ZN18ciReceiverTypeData14translate_from"
             + " _ZN17ciVirtualCallData14translate_from"
             + " _ZN21ciVirtualCallTypeData14translate_from";
+
+    public static final String CALL_OF_INSTRUCTION = NONE;
+    public static final String CALL_OF_HANDLE = NONE;
 
     private Hook() {}
   }

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,14 +42,21 @@ public final class Batch {
           "profiles_inherited",
           "compiled_ahead");
 
+  /** Where JDK 21's interpreter throws the first, its own C2 may inline what throws the second. */
+  private static final Pattern STAND_IN =
+      Pattern.compile(
+          ".*AbstractMethodError: Receiver class .*\n.*Error: (Method .* is abstract|Conflicting default methods).*");
+
   private final Jdk jdk;
+  private final boolean isJdk21;
   private final Setup setup;
   private final Path folder;
   private final Map<String, Long> counts = new TreeMap<>();
   private final List<String> faults = new ArrayList<>();
 
-  private Batch(Jdk jdk, Setup setup, Path folder) {
+  private Batch(Jdk jdk, Setup setup, Path folder) throws IOException {
     this.jdk = jdk;
+    isJdk21 = jdk.is(21);
     this.setup = setup;
     this.folder = folder;
   }
@@ -112,7 +120,7 @@ public final class Batch {
       }
       command.addAll(List.of("--stats", role + "/" + STATISTICS, "--"));
     }
-    command.addAll(setup.arguments(role, jdk.is(21)));
+    command.addAll(setup.arguments(role, isJdk21));
     Files.createDirectory(file(role, ""));
     Files.write(file(role, "command.txt"), command);
     ProcessBuilder builder =
@@ -165,6 +173,12 @@ public final class Batch {
       String wanted = lineOf(expected, expectedLine);
       if (wanted.equals(lineOf(got, line))) {
         add("lines_compared", 1);
+        line++;
+        expectedLine++;
+      } else if (isJdk21
+          && !role.compilesNoProgram()
+          && STAND_IN.matcher(wanted + "\n" + lineOf(got, line)).matches()) {
+        add("lines_excused", 1);
         line++;
         expectedLine++;
       } else if (wanted.startsWith(Host.MISSED_BY_HOTSPOT) && !role.compilesNoProgram()) {
