@@ -1,56 +1,72 @@
 # Porting to JDK 21, and beyond
 
-**Nothing of this is built.** It is a model's plan. It rests on the symbols, calls and tables of conda-forge's 21.0.10, the DWARF of Debian 13's `openjdk-21-dbg` (21.0.13), and the constructors in jdk21u's `nmethod.cpp`.
-No other source of 21 was read, so step 7 is still whole. Each step ends in something that can be run.
+**The problem.** Only JDK 25 got code, and most fleets run the long-term release before it. Two models did the port. They read the source and the DWARF of Debian 13's 21.0.13, and ran conda-forge's 21.0.10.
 
-## 1. A second jar
+## The form
 
-Compile `hotspot` again with `src/main/jdk21`, against JDK 21, and build a `heap.so` from that. `Agent` and the launcher's `jdk.c` choose by version. `javac` 21 refused three lines: two `Inflater`s in a `try`, and `Class.forPrimitiveName`.
-It has no `AOT*` flags, so `--aot` does nothing there. `UseCompactObjectHeaders` and `UseObjectMonitorTable` leave `VmSettings`, whose lists should move into the description.
+The build compiles `hotspot` a second time, with JDK 21's `javac` and `src/main/jdk21`. That folder has a description and four small classes. The symbols and hooks that both JDKs have are written once. The numbers are not shared,
+so a new one does not compile for 21 until somebody has looked it up. A small difference is a constant in `Description.Make`, and `javac` drops the other JDK's branch.
 
-## 2. Numbers
+JDK 21 has a compiled method in one block with addresses in its header, where 25 has four parts and offsets.
 
-`python3 -m checks.numbers FILE` prints the new values. Of 132 meanings, 98 are the same, 25 have moved and 9 are gone: four of `ResolvedMethodEntry`, two sizes in `nmethod`, `MemTag`, the reason for a discard, and `_is_disable_suspend`.
-We hide our classes from agents with that last flag. Try `_is_in_tmp_VTMS_transition`.
-
-## 3. Symbols
-
-24 are missing.
-
-| Kind | Which |
+| Option | |
 | --- | --- |
-| Only renamed | `AllocateHeap`, `os::malloc`, `BufferBlob::create`, `Chunk::next_chop`, `CodeCache::allocate`, `try_transition`; `CompiledMethod` for `nmethod` in `mark`, `set_code`, `unlink_code` and `event`; `CompiledMethod_lock`, `GenCollectedHeap::register_nmethod`, `GenerationPool` |
-| One more argument | `find_instance_klass` and `find_instance_or_array_klass` end with a protection domain. `compile_method` and `compile_method_base` have the hot method fourth, so later arguments move to the stack. `Procedure.call` passes only six, and `Hooks.NOT_BLOCKING` would clear the wrong one. |
-| Another function | `CodeCache::blobs_do`, which gives all blobs, for `nmethods_do`; `SystemDictionaryShared::get_shared_lambda_proxy_class` |
-| Not needed | The two sorting stubs, `ciKlass::prototype_header` |
-| Inlined or absent | `inline_unsafe_allocate`, of which only a `.part.0` is left; `translate_receiver_data_from` |
+| A second `Relocator`, `Scopes` and `Bets`, or a patch for each address | Not built: it writes the capture twice. |
+| Cut the block into 25's four parts as it is copied (`Parts`), and join them at the install (`Assembly`) | Chosen. The sizes that 21's header lacks travel in its cache of places, which an install sets anyway. The capture needed no change for it. |
 
-## 4. Published fields
+## What the source showed
 
-28 of 175 names are missing. Some are renamed: `CompressedOops::_narrow_oop._base`, `CompressedKlassPointers::_narrow_klass._base`, their shifts, `HeapRegion`, `JavaThread::_osthread` and `_poll_data`, and `Abstract_VM_Version::_features`.
-Give the description a list of such renamings, for `VmTables` to try after a miss. The nest's fields become unpublished numbers. `Klass::_hash_slot` and `_misc_flags` leave `Shapes`.
+| JDK 21 | What we do |
+| --- | --- |
+| Fills its handler tables after the hook that copies the code | A later hook copies them. No safepoint lies between the two. |
+| Leaves old bytes of the code cache between its tables | The block is zeroed when it is allocated. |
+| Optimizes G1's barriers with all other code, so a region's shift may stand anywhere | The size of a region is part of the build. Compiling for the smallest region would be right for all sizes, but was not built. |
+| Calls stubs with no relocation | `UnmarkedValues` cuts `mov r10; call r10`. The search for stray addresses refuses the rest. |
+| Lists an inlined method only if an agent may redefine it | The agent sets that flag at its start, and a hook sets it for each compile. |
+| Folds a class's modifiers from the VM's record | They are part of a shape. |
+| Has one table for fields and calls, flips a dynamic call's index, and has one more cell before a profile's receivers | Numbers in the description |
+| Has a security manager and another ZGC | Both run as plain `java`. |
 
-## 5. Constant pools
+## What only running showed
 
-There is no `ResolvedMethodEntry` or `ResolvedFieldEntry`, but there is a `ResolvedIndyEntry`. `VmPool` and `VmSite` need a second reader of rows. Put each reader into its JDK's source folder.
+- **An update moves fields.** `JVMState` and `DirectiveSet` are 8 bytes longer in 21.0.13 than in 21.0.10, and a number from the DWARF crashed seeders. Both offsets are now asked of the running JVM. We compared the displacements in the
+  functions of the classes that we read between the two libraries, and saw no third shift. No update before the tenth was tried, and the patch that turns 21 on refuses them.
+- **A missing method throws another error in compiled code.** If a receiver lacks an interface's method or inherits two, the interpreter throws `AbstractMethodError`. Compiled code calls a stand-in, which has other words or throws
+  `IncompatibleClassChangeError`. Plain `java` changed its answer after 160 and 370 calls. We first made the fuzzer take either, which would have let a wrong answer through. Now `MissingMethods` throws as the interpreter does, and code that is bound
+  to a stand-in is refused. The fuzzer excuses that one line only where the JVM's own C2 compiles the programs.
+- **A failed allocation deoptimizes its frame** before the code's handler can run, so `Array.newInstance` lost its top frame. It stays a call on 21. We did not time that.
+- **Code from before the tripwires hid its stores,** because it listed nothing that it had inlined. Such code is now discarded.
+- **A host may both call a function and have inlined its start.** `CallSites` takes the call as proof that there is no copy, so one of two calls went unheard, and 11 methods of `routes` were refused. We listed such hosts for both builds of 21 and for Temurin 25.0.3, and found no other copy.
+- The pass over all methods keeps their classes alive, so a seeder's census waits while G1 marks. A redefinition does the same, under plain `java` too.
+- Four things failed with no word, and each had a fault case that showed it: the slot of a virtual function in `heap.so`, the names of a cleaner's list and of the launcher's kind of `main`, and the hook for displaced code.
+- The fuzzer's instances waited in vain for their marker method, whose entry had come to claim that `VirtualThread` is initialized. It now calls a native method.
 
-## 6. Compiled methods
+## Runs
 
-- **All is in one block:** header, relocations, code, objects, metadata, scopes, places, dependencies, handlers and null checks. Only the maps lie apart. Keep the entry's four parts, and join them at the install.
-  `Relocator` drops relocations and adds metadata, so pad the first, and move all later offsets for the second.
-- **The header has addresses** where 25 has offsets: three entry points, two deoptimization handlers, the scopes, and the starts in `CodeBlob`. Each becomes a `Patch.SELF`.
-- **The order differs.** The constructor calls `register_nmethod`, `commit` and `finalize_relocations`, and only then copies the handlers and null checks. Copy the code at today's hook, and those two tables at `CODE_IN_USE`.
-  The code is already registered by then, so clear the collector's fields, and check the entry barrier's guard.
-- **Gaps between the tables hold old bytes of the code cache.** `MEMORY_OF_SCOPES` must zero what `CodeCache::allocate` gives, or an entry leaks them.
-- **The cache of places is inside the header.** `Reliances` hangs its list behind that cache's block in 25. Here it can follow the method's last table.
+**JDK 21 is switched off,** because it has not had the fuzzer's 2,000 seeds. [One patch](patches/jdk-21-on.patch) turns it on.
 
-## 7. Hooks and claims
+The fuzzer ran 450 seeds in batches of 50, with G1, the serial and the parallel collector, with and without compressed references. 0 of them ran on 21.0.13. It found no fault in 95,466 installs and 9,936,652 lines.
+All eight samples passed `WarmStartIT`, changed to take them all and that JDK. Each had one collector, 1,331 to 1,605 installs, and over 14,000 checked answers.
 
-The class base comes only through `mov64`. The three `JUDGED_` hooks' calls lie in `builtin_throw` itself, beside that of `OMITTED_TRACE`, so `Faults` needs reading anew. Calls of the runtime are emitted with a bare `mov64`, so check that `UnmarkedValues` cuts them all.
-There is no `AlwaysRecordEvolDependencies`, without which C2 may inline a method and not list it. Find what makes it list them, or refuse such code.
+The areas claims, secrets, agent, seeder, stack and seeding ran once on 21.0.10, and each case that we then fixed ran again. Eleven cases use the API for class files. They passed in a copy that uses 21's internal form of it.
+These do not pass:
 
-No further function of 21 calls `ciObject::get_oop`, and the same ones fill the record of constants. `GraphKit::gen_stub` is a new caller of `TypeRawPtr::make`. Then read 21's source for each hook, each intrinsic that `capture` allows and each claim.
-`secrets/CleanValues`, `instance/JdkClasses`, `vm/VmHandles`, `vm/Accessors` and `wire/CryptoStubs` know the class library and the stubs of 25.
+| Cases | Why |
+| --- | --- |
+| `enum-keys-change-order` | A warm instance has other identity hashes than a cold one. By reading, our threads link a class that the service would have linked. That was not traced. |
+| The last part of `seeder-keeps-undeployed-plugins` | Plain `java` 21 also keeps all ten plugins beside that agent. |
+| `constant-taken-for-object-header`, `secret-in-a-handle-or-a-table-is-published`, `jdk-properties-set-in-main`, `await-misses-recv-on-a-unix-socket`, `await-passes-for-failed-constructor`, `conda-jdk25-cannot-seed` and ZGC's | They need JDK 25. The second guards secrets, and should get a form for 21. |
+| `explain-trusts-another-users-socket`, `await-passes-without-access-to-proc` | Another user cannot start that JDK from root's folder. |
+
+One short run of `lab compare` on busy cores, with two cores and G1, gave payments 97% of plain `java`'s speed and routes 77%. They lost 1.4 s against 8.7 s, and 1.0 s by their own speed against 1.8 s.
+That was before the hook on receivers and the fix for `routes` above. **The gate on steady speed is not shown to hold.**
+
+## What is left
+
+- There is no AOT cache on 21, so `--aot` says so and starts without.
+- Temurin's 21 could not be installed here. The lab's integration tests and the areas fingerprint and launcher have not run on 21, and neither has `--inherit` under the fuzzer.
+- `secrets/CleanValues` lists the values of JDK 25. One that only 21 has is loaded and not folded.
+- `checks/numbers.txt` gives the meanings of JDK 25, so it reports those that 21 lacks.
 
 ## Newer JDKs
 
