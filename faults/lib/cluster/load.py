@@ -25,15 +25,25 @@ from rig import Clients, FAR, HERE, JAVA, NEAR, Path, Rig, TWIN, WORK, case, fin
 GROUPS = {NEAR: "near", FAR: "far"}
 
 
+def split_cores() -> tuple[list[int], list[int]]:
+    """All clients share a JVM, which starts one thread at a time. Behind busy nodes, that queue took seconds."""
+    cores = sorted(os.sched_getaffinity(0))
+    return (cores[2:], cores[:2]) if len(cores) >= 6 else (cores, cores)
+
+
 class Trial(RigApart):
     def __init__(self, count):
         self.notes, self.done = [], threading.Event()
         self.herds = itertools.cycle(["seeded", "pay/seeded"])
+        ours, clients = split_cores()
+        os.sched_setaffinity(0, ours)
         super().__init__(count, disks=True)
         for service in "pay", "shop", "idle":
             self.tool("keygen", "--key-file", self.key, "--service", service, f"{self.key}.{service}", check=True)
         self.tool("keygen", "--key-file", f"{self.key}.pay", "--reader", f"{self.key}.pay-reader", check=True)
+        os.sched_setaffinity(0, clients)
         self.clients = Clients(self, "1500m", main="Features")
+        os.sched_setaffinity(0, ours)
 
     def note(self, *fields):
         self.notes.append(" ".join(map(str, fields)))
@@ -231,14 +241,16 @@ def full_disks(t, few, most):
 
 def damage(t, few, most):
     t.kill(*few)
+    hit = {}
     for slot in few:
         file = max((t.data(slot) / "store").iterdir(), key=lambda file: file.stat().st_size)
+        hit[slot] = f"{file.name}, which ends in {file.read_bytes()[-8:].hex()}, of {os.listdir(file.parent)}"
         with open(file, "r+b") as damaged:
             damaged.seek(file.stat().st_size // 2)
             damaged.write(b"damage" * 10)
     t.restart(*few)
     for slot in few:
-        t.expect("C19", (t.data(slot) / "damaged").exists(), "a damaged store is set aside")
+        t.expect("C19", (t.data(slot) / "damaged").exists(), "a damaged store is set aside:", hit[slot])
         shutil.rmtree(t.data(slot) / "damaged", ignore_errors=True)
 
 
