@@ -40,6 +40,8 @@ final class Handicaps {
   /** Only it may know a private object's address and class. */
   private static final int OBJECT_BYTES = 100;
 
+  private static final String[] IMMUTABLE = {"List12", "ListN", "Set12", "SetN", "Map1", "MapN"};
+
   private Handicaps() {}
 
   /** Takes the methods in some code, which are compiled or inlined. */
@@ -75,7 +77,9 @@ final class Handicaps {
       return 0;
     }
     Object value = field.read(field.holder.mirror());
-    if (value != null && !(value instanceof VmField.Bits) && hasFixedContents(value.getClass())) {
+    if (value != null
+        && !(value instanceof VmField.Bits)
+        && hasFixedContents(value.getClass(), vm)) {
       return CONTENTS_BYTES;
     }
     if (VmStatics.isTrusted(field)) {
@@ -90,11 +94,15 @@ final class Handicaps {
     return site.descriptor().equals("J") && isOffset(site, code) ? OFFSET_BYTES : LOAD_BYTES;
   }
 
-  /** C2 trusts the final fields of these. */
-  private static boolean hasFixedContents(Class<?> type) {
-    return type.isHidden()
-        || type.getSuperclass() == Record.class
-        || type.getName().startsWith("java.util.ImmutableCollections$");
+  /** C2 trusts the final fields of these. To ask a class for its name would intern that. */
+  private static boolean hasFixedContents(Class<?> type, Vm vm) {
+    for (String collection : IMMUTABLE) {
+      if (!type.isArray()
+          && vm.classOf(type).isCalled("java/util/ImmutableCollections$".concat(collection))) {
+        return true;
+      }
+    }
+    return type.isHidden() || type.getSuperclass() == Record.class;
   }
 
   /** Tells whether the next call takes an object and an offset, as those of {@code Unsafe} do. */

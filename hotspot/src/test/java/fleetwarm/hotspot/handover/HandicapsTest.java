@@ -24,7 +24,12 @@ class HandicapsTest {
     static final Method FIRST = Object.class.getMethods()[0];
     static final IntUnaryOperator TWICE = x -> 2 * x;
     static final long OFFSET = Long.getLong("absent", 12);
+    static final List<String> KINDS = List.of("a", "b", "c");
     static int variable = 16;
+
+    static int asksAList(int x) {
+      return KINDS.size();
+    }
 
     static int callsALambda(int x) {
       return TWICE.applyAsInt(x);
@@ -84,6 +89,7 @@ class HandicapsTest {
     "reflects, 200, false",
     "callsALambda, 20, true",
     "callsALambda, 50, false",
+    "asksAList, 20, true",
     "addsALong, 10, true",
     "addsALong, 50, false",
     "readsAtAnOffset, 500, true",
