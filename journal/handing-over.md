@@ -84,6 +84,7 @@ The changes below were made for them, so they are no longer untuned. All figures
 | [A displacement is no failure](traps-that-stay.md) | `Buf` had come out at 4%. |
 
 **`Buf` misses the minute.** A private offset is a handicap now, and once handed over it runs at 85 to 106%. But its 212 methods cost about 310 ms, so with all the others a budget of 1% reaches it after about 75 s of CPU time.
+At 62b72465 it ran at 66, 57 and 65% after one minute, and at 84 and 101% after two. `BoxMap` ran at 111, 77 and 77%, and then at 120 and 116%. No other kernel was below 85% with any of those seeders.
 
 | Option | Result |
 | --- | --- |
