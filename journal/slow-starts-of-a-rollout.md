@@ -36,6 +36,13 @@ That code was the newest, and so won wherever an instance had several variants, 
 
 `install/InliningBans` now lists them, and they go with the code. `faults/cluster/revoked-code-is-never-inlined` fails without that.
 
+With that change, at 9f0f4f77, the starts from second 80 to 120 of a first release ran as fast as the later ones, and none stayed below 90%.
+
+## What is left: the first 25 seconds
+
+In that run the 22 instances that started in the first 25 s without seeding ran at 81% of plain `java`, and 16 of them never held 90%. Each had left 1,872 methods to its own C2. At b667c736 that group had run at 89%.
+Seeders now [compile callees first](callees-first.md), which may leave more callers to be compiled without inlining. So the wrong guess may be right for this group. Time the patch in a first release next.
+
 ## The rest is the machines
 
 Plain twins that ran side by side on one machine, with the same traffic, differed with a standard deviation of 5%. The twins also run later than the starts that they judge, and without their idle neighbours.
