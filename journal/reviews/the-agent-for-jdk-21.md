@@ -9,3 +9,5 @@ It then seeded a program of 24 idioms on conda-forge's 21.0.10, and started it w
 | With `-Djava.security.manager` the line on standard error is a bare `AccessControlException`. | The service does run as plain `java`. |
 
 Both went to the author. The fault cases that were changed to run on 21 are as strict as before. They set a property in place of an option that 21 lacks, or call `end` in place of `close`.
+
+The reviewer then read the fuzzer's new form. It excuses that one difference only on 21, and only in roles whose own C2 compiles the programs. Roles that run shared code alone are as strict as on 25.
