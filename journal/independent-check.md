@@ -498,3 +498,56 @@ The proxies lagged for at least 78% of each of those waits, and for 54% of the w
 A wrong guess: that this lag is the proxies' search for the caller of each new connection between peers. That was 43% of their thread in the third run, where the ignored founder probably caused many.
 [Searching in another process](patches/callers-found-outside-the-proxies.patch) left the lag at 53%, so it was not kept. Three nodes copy the whole store through that one thread during this fault.
 Proxies in several processes would tell the rig's delay from the product's. Until then the product is not cleared.
+
+# The check with the proxies apart
+
+By a model that wrote none of the product. It changed the rig three times, as below, but no limit, load or seed. [Its review](reviews/batched-pulls-and-changed-tests.md) covers the code and tests since bb0f111d.
+
+The promises are those of the tables above, as the rewritten manual has lost none. These are new, and the record does not check them: code under ZGC and on JDK 21, inherited profiles, and the count of plain starts.
+
+## Runs
+
+All had nine cores of a machine at a load of 70 to 190. Other trials shared them during parts of the runs from the fourth on.
+
+| Product | Rig | Nodes, seed, faults | Saved | Fetches | Slowest fetch, feed, revocation and start, ms | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| cf1af8cf | f2ddc02f | 3, 301, four | 14,598 | 107,608 | 483; 1,115; 160; 92 | Passed |
+| 83b3dbd8 | f2ddc02f | 5, 302, all | 97,574 | 1,177,150 | 4,178; 5,540; 734; 111 | **Failed:** 7 late fetches and 71,379 late deliveries in `new_members`, and C19 once |
+| 83b3dbd8 | The same with probes, beside other trials | 5, 302, `calm new_members` | 21,439 | 201,810 | 8,201; 8,309; 1,833; 113 | **Failed:** 54 late fetches and 63,393 late deliveries |
+| 83b3dbd8 | 91e1c232 | 5, 302, all | 110,219 | 1,199,604 | 1,240; 1,556; 879; 123 | The 2 s held. **Failed: C18 once** |
+
+No run lost or changed an entry, gave a wrong output, or served a wrong key, a retired build or revoked code.
+
+## Why `new_members` was late
+
+**It was not the proxies.** With five processes for each member (f2ddc02f), none lagged for more than 53 ms at a time in that fault, and answers were later than before. Delays, rates and cuts measured the same on both rigs.
+
+**It was not the nodes,** though that was the next wrong guess. While the library's fetches took 4.2 s, single requests through the same proxies took at most 449 ms.
+
+**It was the start of threads in the one JVM that has all the clients.** At each step of a change, every follower and publisher asks every address for the members, with a thread for each. That made about 1,300 threads in 4 s.
+A JVM starts one thread at a time, and each must first get a core, of which 98% were busy. A probe's `Thread.start` took 2.7 s, and 179 of 195 samples of slow fetches were inside `Thread.start0`.
+Since 91e1c232 that JVM has two of the cores to itself, which leaves the nodes fewer.
+
+A real instance has one client, so it starts about 20 threads for a step. But a whole fleet still connects to every node at once then, and no test has changed members under thousands of followers.
+
+## A fault that missed
+
+`damage` overwrote the store's largest file, and a node then started without setting the store aside. It had been killed 1.2 s after a retire.
+A lone node that was killed in such a compaction did the same: its largest file was an output that no manifest named yet, the start deleted it, and all 1,500 entries were whole.
+The failed run's file was not noted, so that is the likely cause and not a proven one. That node passed the audits. Since a5142b9a the fault takes the largest file that the store uses, and the lone node then set its store aside.
+
+## A node that did not exit
+
+This is the product's, and open. In `failing_disks`, a node logged "stopping: a write failed" within 10 ms, after which it only calls `Runtime.halt`. Four seconds later its process was still there, and `/ready` timed out. Nothing was lost.
+A guess, not tried: the exit waits for a thread of RocksDB's, which waits to tell the halted JVM's listener of the same failure. That would last for good, and leaving through `_exit` would cure it.
+
+## Earlier releases
+
+`ReleasedFolderTest` opens only the stores of small fixtures, and `rolling-upgrade-under-load` has one busy build, so it hardly meets batches of several. These trials had real nodes and 16 busy builds. Each save was fetched at once, and at the end read in every node's pack. Their scripts were not kept.
+
+| Trial | Saved | Lacking or wrong |
+| --- | --- | --- |
+| Three nodes of 47fac62, d6c36f9, e0f0cbc and ad5bf258 get `kill -9` under their own clients' load, and ed1c372d opens their folders | 1,734; 1,911; 1,726; 1,761 | None |
+| A rolling upgrade from ad5bf258 under old and new clients, with a rollback of one node and two emptied disks. Three nodes go to cf1af8cf, and five to 83b3dbd8. | 10,552 and 21,238 | None; slowest fetches 228 and 716 ms |
+
+The first trial's script failed twice by its own mistakes. It had a wrong path, and then expected clients of 47fac62 to publish to new nodes, which the changelog rules out.

@@ -36,6 +36,8 @@ a356c69e gives a cause only at an instruction's first failure, which its case co
 | The option for `Unsafe` as a property, a string's offset, `end` for `close`, Tomcat's shared setup | The same steps on JDK 25 with compressed references. |
 | `agent-brings-jdk-classes-and-names`, 270403be | It also allows what plain `java` loads, which is no class of the agent's. |
 | The same, b25af5ce | As strict on JDK 25. On JDK 21, where it had not run, it allows a further list. That line came in a commit named "Format one file". |
+| `relay-serves-a-pack-once`, 794750f3 | As strict. It compares the same exact counts, on a pack that reports can no longer change. |
+| `plain-starts-go-uncounted`, 0b10620c | **One check fewer,** dropped with the unreleased behaviour, as the manual says. No case now counts the cause `fleetwarm-options`, or shows that the agent's count starts no child. |
 | `near.py`, ee1df2c7 | A measurement, with no verdict. Its counts cannot be compared with earlier ones. |
 
 ## The rewritten promises
