@@ -45,7 +45,8 @@ JDK 21 has a compiled method in one block with addresses in its header, where 25
 
 **JDK 21 is switched off,** because it has not had the fuzzer's 2,000 seeds. [One patch](patches/jdk-21-on.patch) turns it on.
 
-The fuzzer ran 450 seeds in batches of 50, with G1, the serial and the parallel collector, with and without compressed references. 0 of them ran on 21.0.13. It found no fault in 95,466 installs and 9,936,652 lines.
+The fuzzer ran 1,350 seeds in batches of 50, with G1, the serial and the parallel collector, with and without compressed references. 250 of them ran on 21.0.13. It found no fault in 451,512 installs and 29,957,201 lines.
+The machine was overloaded, and about a sixth of the services were never seen in cached code. 200 seeds on an earlier commit had found no fault either.
 All eight samples passed `WarmStartIT`, changed to take them all and that JDK. Each had one collector, 1,331 to 1,605 installs, and over 14,000 checked answers.
 
 The areas claims, secrets, agent, seeder, stack and seeding ran once on 21.0.10, and each case that we then fixed ran again. Eleven cases use the API for class files. They passed in a copy that uses 21's internal form of it.
@@ -55,7 +56,7 @@ These do not pass:
 | --- | --- |
 | `enum-keys-change-order` | A warm instance has other identity hashes than a cold one. By reading, our threads link a class that the service would have linked. That was not traced. |
 | The last part of `seeder-keeps-undeployed-plugins` | Plain `java` 21 also keeps all ten plugins beside that agent. |
-| `constant-taken-for-object-header`, `secret-in-a-handle-or-a-table-is-published`, `jdk-properties-set-in-main`, `await-misses-recv-on-a-unix-socket`, `await-passes-for-failed-constructor`, `conda-jdk25-cannot-seed` and ZGC's | They need JDK 25. The second guards secrets, and should get a form for 21. |
+| `constant-taken-for-object-header`, `secret-in-a-handle-or-a-table-is-published`, `jdk-properties-set-in-main`, `await-misses-recv-on-a-unix-socket`, `await-passes-for-failed-constructor`, `conda-jdk25-cannot-seed` and ZGC's | They need JDK 25. The second passed in a copy with three of its six hiding places. |
 | `explain-trusts-another-users-socket`, `await-passes-without-access-to-proc` | Another user cannot start that JDK from root's folder. |
 
 One short run of `lab compare` on busy cores, with two cores and G1, gave payments 97% of plain `java`'s speed and routes 77%. They lost 1.4 s against 8.7 s, and 1.0 s by their own speed against 1.8 s.
