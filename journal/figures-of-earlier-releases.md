@@ -1,6 +1,122 @@
 # Figures of earlier releases
 
-These stood in [the manual](../docs/figures.md) until the seeder began to profile first. "This release" and "today" mean dad054ef. No JVM had huge pages.
+## At 4bf5a5c8
+
+The lab then had [faults that touch these figures](../docs/judging-a-change.md#fitting-all-rows-into-an-hour).
+
+*Old* is ad5bf258. *New* is 4bf5a5c8 for starts, and 9eb710e6 for kernels. All ran on Temurin 25.0.3 with `-Xmx512m`, and every JVM, plain ones too, had transparent huge pages. Every answer of each start and seeder that counts here matched plain `java`'s.
+[The lab's page](../docs/lab.md#judging-a-change) defines the terms.
+
+### One start
+
+These are from two runs on an AMD EPYC virtual machine of 32 cores, of which 29 were for the services. In each, the versions took turns. A row has three seeders on two cores each, and two starts from each seeder,
+which then shared a core with one of two plain twins for 8 s or more. The time ran out when the new version had only **two starts from one seeder** of payments in each shape, and four starts of the small routes.
+
+```sh
+fleetwarm lab compare --cores 3-31 --shapes small,usual --variant new --variant 'aot aot' --variant 'old ../old' --starts 2 --twins 2 --pair-seconds 8 --within 755 \
+  --time-plain='payments|routes|documents' --floor --latency 20 --services shop,documents,payments,routes --skip 'usual|(documents|routes) .* aot'
+  # and with: --services shop,quotes_otel,payments,routes --skip 'shop small|otel usual|(payments|routes) small|(shop|otel|routes) .* aot'
+```
+
+The machine lacked `wrk`, so the latency runs over HTTP failed, and the lab's table voided the rows of shop and quotes. Their figures come from the line that it prints for each checked start. A dash is a figure that we do not have.
+
+Steady speed and resident memory are in percent of plain `java`'s. The speed is the mean of the pairs, with their range.
+
+| Service | Shape | Speed, old | Speed, new | Starts below 90%, old; new | Memory, old; new |
+| --- | --- | --- | --- | --- | --- |
+| Payments | Small | 88.8 (88 to 90) | 100.6 (99 to 103) | 6; 0 | 94; 94 |
+| Payments | Usual | 91.7 (89 to 95) | 108.3 (107 to 110) | 2; 0 | 93; 93 |
+| Shop | Small | 90.2 (88 to 93) | 98.9 (97 to 100) | 3; 0 | - |
+| Shop | Usual | 91.5 (90 to 94) | 100.1 (98 to 103) | 1; 0 | - |
+| Routes | Small | 99.1 (97 to 101) | 106.4 (104 to 109) | 0; 0 | 95; 93 |
+| Routes | Usual | 99.1 (96 to 103) | 102.9 (101 to 105) | 0; 0 | 97; 69 |
+| Documents | Small | 92.3 (85 to 100) | 107.1 (102 to 115) | 2; 0 | 97; 93 |
+| Quotes beside OpenTelemetry | Small | 81.6 (80 to 86) | 99.0 (93 to 104) | 6; 0 | - |
+
+Lost capacity is in seconds, by each start's own steady speed, which forgives the old version's slower code. It is the greater of the two middle starts, with the range. The last three columns are old; new.
+The old version lost 9 to 44% more here than in the journal's runs, so compare seconds only within this page.
+
+| Service | Shape | Lost, old | Lost, new | Of old | First answer (s) | Pack (MB) | Seeding (s) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Payments | Small | 8.4 (6.4 to 9.7) | 4.6 (4.3 to 4.6) | 54% | 4.5; 3.7 | 4.5; 10.7 | 90; **422** |
+| Payments | Usual | 4.5 (4.2 to 4.7) | 2.5 (2.4 to 2.5) | 57% | 2.8; 2.2 | 4.6; 11.0 | 84; 78 |
+| Shop | Small | 31.8 (29.5 to 33.2) | 17.9 (16.4 to 20.1) | 56% | - | - | - |
+| Shop | Usual | 15.1 (13.5 to 16.0) | 11.7 (10.4 to 14.9) | **78%** | - | - | - |
+| Routes | Small | 4.5 (3.4 to 5.9) | 3.4 (2.8 to 4.2) | **76%** | 2.0; 2.2 | 1.5; 3.7 | 32; 29 |
+| Routes | Usual | 1.7 (1.6 to 1.9) | 1.5 (1.4 to 1.8) | **89%** | 1.2; 1.2 | 1.6; 3.9 | 24; 26 |
+| Documents | Small | 8.1 (6.8 to 9.9) | 5.3 (4.2 to 5.8) | 65% | 2.3; 2.6 | 9.7; 17.1 | 407; 579 |
+| Quotes beside OpenTelemetry | Small | 44.2 (36.3 to 55.7) | 22.3 (18.5 to 23.9) | 51% | - | - | - |
+
+The 78 s are those of the one seeder in that row that finished. Most of the new version's seeders of payments took seven minutes or did not finish, for a cause that is not known.
+That commit still stored profiles by default, and its seeders profiled each method until C2 took it. Without both, on another machine, four seeders took 66 to 74 s on two cores, and three took 106 to 115 s on one.
+
+The next table goes by plain `java`'s speed, except for the ratio to the floor. Each floor and p99 is from one to three further starts, which ran last, on a less busy machine. The p99 is that of the first minute at a fifth of full speed.
+
+| Service | Shape | Lost, plain | Times less, new | Floor (s) | Times the floor | p99 (ms): plain; old; new |
+| --- | --- | --- | --- | --- | --- | --- |
+| Payments | Small | 51.2 | 11.2 | - | - | 13,752; -; - |
+| Payments | Usual | 15.4 | 6.3 | 2.1 | 1.2 | 1,179; 433; 12 |
+| Shop | Small | - | - | 6.7 | 2.7 | - |
+| Shop | Usual | - | - | 7.2 | 1.6 | - |
+| Routes | Small | 18.0 | 5.9 | 0.8 | 4.1 | - |
+| Routes | Usual | 4.4 | 2.9 | 0.7 | 2.1 | 341; -; - |
+| Documents | Small | 75.9 | 15.1 | 2.0 | 2.7 | 4,817; -; - |
+| Quotes beside OpenTelemetry | Small | - | - | 7.1 | 3.1 | - |
+
+Parcels was not run. OpenTelemetry's agent was named on the command line, where its own start [gets shared code](../docs/hotspot.md).
+
+### With an AOT cache
+
+Each seeder trained [its own cache](../docs/aot.md), in the same runs. The fetch is not counted: one took 0.9 s, which is more than it saves payments. Plain `java` had the JDK's own cache, with profiles.
+Both losses go by a start's own speed.
+
+| Service | Shape | Starts | Lost | Of old without one | First answer (s) | Speed | Plain with a cache: lost; first answer; speed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Payments | Small | 4 | 4.5 (4.4 to 4.8) | 54% | 3.1 | 103.2 | 48.2; 3.5; 88.6 |
+| Payments | Usual | 2 | 2.0 (1.7 to 2.0) | 45% | 1.6 | 106.8 | 15.4; 1.6; 92.4 |
+| Shop | Small | **None** within the time | | | | | |
+
+At 5c22805e, on a machine that was less than half as busy, four small starts from one seeder of the extracted shop lost 6.7 to 8.3 s with its cache. One start of the fat jar without a cache lost 10.8.
+Beside OpenTelemetry's agent a cache [saves next to nothing](aot-cache-from-a-list.md#beside-another-agent).
+
+### Kernels
+
+In percent of plain `java`, as the mean of three seeders, by `fleetwarm lab kernels java --warm-up-seconds 60` on a busy shared machine. The old version ran after the new one. All 43 kernels share one JVM,
+so none takes enough of its time to be handed to the instance's own C2. The table has those below 80% in either version; the other 26 run at 91% or more in the new one.
+
+| Kernel | Old | New | Kernel | Old | New |
+| --- | --- | --- | --- | --- | --- |
+| `FarNpe` | 3 | 102 | `BoxMap` | 112 | **77** |
+| `NewArray` | 5 | 89 | `Optionals` | 74 | **76** |
+| `Sort` | 20 | 103 | `Modulo` | 47 | **45** |
+| `Buf` | 30 | 94 | `BoxSum` | 39 | **41** |
+| `Builder` | 45 | 94 | `OtherBranch` | 27 | **29** |
+| `Concurrent` | 67 | 98 | `Reflect` | 32 | **27** |
+| `Jc` | 73 | 93 | `Proxied` | 24 | **23** |
+| `Plus` | 56 | **78** | `OtherType` | 13 | **13** |
+| | | | `OtherLength` | 10 | **10** |
+
+With only the three kernels of other traffic in the JVM, the new version runs them at 101 to 104%. The old one runs two of them at 99 and 100% then, and `OtherLength` at 100, 11 and 9%.
+Of the 18 kernels that nothing had been tuned to, three were slow when first timed: `Reflect`, `Proxied` and `Optionals`.
+
+### A dead cache
+
+How much later the first answer of a small HTTP service comes on one core than a plain start's, which takes 814 to 945 ms. Each cell has the range of three runs of
+`faults/lib/start-delay/run.sh ./fleetwarm 112` at 5820340d, in ms. They alternated with the old version's, which are in brackets.
+
+| Cache | Median delay | Its p99, less plain's p99 | The p99 of the delay within a round |
+| --- | --- | --- | --- |
+| None: plain `java` again | -2 to 1 | -10 to 13 | 202 to 283 |
+| Dead | 33 to 53 (56 to 81) | 43 to 107 (45 to 100) | 234 to 346 |
+| Silent | 34 to 44 (53 to 69) | 16 to 84 (38 to 104) | 193 to 357 |
+| Dies after 100 KB of the pack | 115 to 155 (137 to 151) | 100 to 183 (149 to 222) | 312 to 442 (369 to 519) |
+| Dies after 1 MB | 62 to 88 (195 to 216) | 86 to 155 (239 to 396) | 237 to 403 (474 to 650) |
+
+On the small runtime the three are 11 to 18, 17 to 33 and 39 to 61 ms, for every kind. [The journal](bugs/bad-cache-delays-a-start.md) has the runs.
+
+## Before seeders profiled first
+
+The figures from here on stood in [the manual](../docs/figures.md) until the seeder began to profile first. "This release" and "today" mean dad054ef. No JVM had huge pages.
 
 ## This release
 

@@ -31,3 +31,6 @@ Twins cannot be kept, so `lab/src/test/sh/figures.sh` seeds first and then times
 | ad5bf258 has no `--plugin-path`, so it could not run parcels. | The lab leaves that out. | None |
 
 The cause of the first is not proven. We suspected the twin's compilers, but in five pairs of one twin they took 0.1% of its time in the first and up to 1.2% later, and that twin's first pair was no higher than the rest.
+
+**The run of 9f0f4f77** took 43 minutes, and every row got all of its starts. The eight rows that had averaged 102.9% gave 100.7%; we cannot tell the lab's part in that from the product's. Two of sixteen seeders of payments still took about four minutes, so the sweep was not the whole cause.
+The deadlines cut latency runs short, so most twins never gave their live heap. Instances that were killed at a deadline, plain ones too, were logged with a wrong last answer, which we take for a cut-off one. No failure was recorded before a deadline.
