@@ -2,7 +2,7 @@
 
 ## At 4bf5a5c8
 
-The lab then had [faults that touch these figures](../docs/judging-a-change.md#fitting-all-rows-into-an-hour).
+The lab then had [faults that touch these figures](judging-a-change.md#fitting-all-rows-into-an-hour).
 
 *Old* is ad5bf258. *New* is 4bf5a5c8 for starts, and 9eb710e6 for kernels. All ran on Temurin 25.0.3 with `-Xmx512m`, and every JVM, plain ones too, had transparent huge pages. Every answer of each start and seeder that counts here matched plain `java`'s.
 [The lab's page](../docs/lab.md#judging-a-change) defines the terms.
