@@ -51,6 +51,11 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [ZGC](zgc.md)
 - [A seeder under traffic, and the order of its compiles](a-seeder-under-traffic.md)
 - [The next release starts from this one's profiles](inheriting-profiles.md)
+- [The start of a small service](a-small-services-start.md)
+- [After the wait, callees are compiled before their callers](callees-first.md)
+- [Seeing a compiled store into a static](compiled-stores.md)
+- [Why some starts of a rollout stayed slow](slow-starts-of-a-rollout.md)
+- [Traps that never drop their code](traps-that-stay.md)
 
 ## Claims and sharing
 
@@ -92,6 +97,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Letting old builds expire](expiry.md)
 - [Changing the members](changing-members.md)
 - [What a rollout costs the nodes](what-a-rollout-costs-the-nodes.md)
+- [Why the feeds of 50 seeded builds were late](late-feeds.md)
 
 ## The small runtime
 

@@ -54,3 +54,15 @@ The rehearsal on one machine showed something else: five fresh nodes used 157 CP
 
 Since then the pack has nearly doubled, a boot has begun to wait for a majority, and instances choose their node in another way. Does a start in the herd still lose less than twice what a lone one does?
 The same 800 cores are needed, for a few minutes after a rollout that has seeded the build.
+
+## The second answer, at 9f0f4f77
+
+The run was as before, with six streams of requests, a pack of 10.3 MB, and 30 s for the lone starts too. The two nodes were cut off between 0.8 and 1.4 s, when each had sent about 225 MB, and were not started again. All 836 million answers were right.
+
+| 800 starts, each by its own speed | Lone | The herd | Plain `java` |
+| --- | --- | --- | --- |
+| Lost capacity, mean and p99 | 4.54 and 6.50 s | 4.86 and 7.13 s | 40.1 and 53.9 s |
+| Time to that speed, median and p99 | 6.0 and 13.7 s | 6.5 and 15.1 s | 50 and 79 s |
+| The whole pack, median and last | 1.5 and 2.8 s | 2.9 and 4.8 s | |
+
+So a start in the herd loses 1.07 times what a lone one does. The nodes used 23 CPU-seconds. The herd ran at 101.3% of its twins' speed, and 23 starts did not hold 90%, where 379 had not before.

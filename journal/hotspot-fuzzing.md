@@ -142,3 +142,7 @@ On `4badc74`, `lab/src/test/sh/real-programs.sh`. The plain, the seeding and the
 | `javac` on Guava | 1,905 class files | 4,793 |
 | Commons Lang's tests | 63,740 | 7,979 |
 | Commons Math's tests | 6,559 | 6,185 |
+
+## 2,000 seeds at 9f0f4f77
+
+`fleetwarm lab fuzz --java --programs 2000 --batch 50` found no fault on Temurin 25.0.3, with G1, the serial and the parallel collector in turn.

@@ -105,3 +105,23 @@ Two thirds of the next release's machines ran an experiment, and its 200 older i
 ## The fourth question
 
 What do both releases lose once that bug is fixed, and beside plain starts in the same rollout? The 100 controls take three more machines.
+
+## The fourth answer, at 9f0f4f77
+
+```sh
+ROLL="fleetwarm lab rollout java --instances 800 --controls 100 --running 200 --auto-seed --over 600 --seconds 145 --head-start 20 --mixes retail,travel,gaming
+  --streams 6 --most-seconds 120 --java-option=-XX:+UseTransparentHugePages --shares 28 --share $I --cores 0-7 --cache $NODES"
+$ROLL --builds 1,2 --start-at $T
+$ROLL --builds 3,4 --running-builds 1,2 --start-at $LATER
+fleetwarm lab faults record --cache $NODES --rate 2 --instances 0 --seconds 870 run.record   # beside each
+```
+
+[The figures](../docs/figures.md#rollouts) have the table. All 3,242 million answers were right, and all 86,322 saved publishes were fetched by name. The earlier runs had one stream of requests for each mix, so all their starts had their seeders' very requests. These have six.
+
+- **The controls ran at 101.9 and 102.8% of the twins.** We had expected less than 100%, for their idle neighbours. But twins are ended after about 95 s, and plain `java` may still gain a little then. By the twins alone the two releases would seem to lose 3.8 and 6.6 times less, and the next one would seem to pass its gate. By the controls it is 3.3 and 4.1.
+- Starts from second 120 on lost a median of 4.6 to 5.5 s, but for the 39 in each outage, which lost 13 to 14 s.
+- 18 of the first release's 26 slow starts began in its first 50 s, and three were seeders. [The early ones are the next thing to mend.](slow-starts-of-a-rollout.md#what-is-left-the-first-25-seconds)
+- The nodes used 1,718 and 1,558 CPU-seconds, and 921 MB at most. In 50 s with only the recorder they worked at a rate that would make 1,190 and 1,110 of that. Without it the ratios would be about 3.7 and 4.7.
+- Seven of each run's 19 seeders replaced ones that were only cut off.
+
+![Capacity of the next release](next-release-of-800.svg)

@@ -17,6 +17,6 @@ An instance that took such a path would have gone on in the interpreter each tim
 | Refuse an entry with such a trap | Not built. It would cost the largest methods their entries. |
 
 `faults/claims/trap-never-drops-its-code` shows the seeder's half. C2 asks the same question before some of its bets, so a seeder's code may have changed in speed. That was not timed alone.
-Nor do we know whether this explains the starts of [the large rollout](rollout-that-seeds-itself.md#still-open) that never held 90%.
+Nor do we know whether this explains the starts of [the large rollout](rollout-that-seeds-itself.md#what-that-left-open) that never held 90%.
 
 **Wrong guesses.** I first blamed the new guard on `Unsafe`, then a callee that was left in C1's code, and read inlining logs for both. One profile settled it.

@@ -2,34 +2,32 @@
 
 [The known issues](../docs/known-issues.md) list the open bugs, and [the figures](../docs/figures.md) say which goals are met. This is the rest, for whoever goes on.
 
-**More bugs.** Every group of model testers has found new ones. Most of the latest changes had [one reviewer](reviews), who often only read them. The agent still lives inside the service's JVM, and loads
-some of the JDK's classes there. The fuzzer has run only some hundred programs since the seeder began to profile first and to fold statics.
+**More bugs.** Every group of model testers has found new ones, and so has each large rollout. Most of the latest changes had [one reviewer](reviews), who often only read them. The agent still lives inside the service's JVM, and loads some of the JDK's classes there.
 
-**Steady speed.**
+**Steady speed** is 99%, and the goal is 110%.
 
-- [Little is left in folding](what-folding-is-left.md): lifting every rule gains payments about 1.6 points. Netty's count of references is no longer folded, since a setting chooses its offset.
-- [The order of compiles](a-seeder-under-traffic.md) seems to be worth several points. An order by the call graph, merged profiles and a choice among variants by their speed are untried.
-- Nobody knows why one core is worse than two, or why 38 starts of the large rollout never held 90%.
-- [The hand-over](handing-over.md) does not always find a small share, and is never taken back.
-- Woven methods, proxies' methods and running loops [get no entries](generated-code.md). A patch for the JDK's proxies waits for its timing.
+- Quotes beside OpenTelemetry and parcels in Tomcat run at 92 to 96%, and nobody has looked for the cause. Start there. Woven methods, proxies' methods and running loops [get no entries](generated-code.md).
+- [Little is left in folding](what-folding-is-left.md), and [the order of compiles](callees-first.md) gave no speed. Merged profiles and a choice among variants by their speed are untried.
+- [Hand-overs](handing-over.md) mended most kernels, but their effect on the services has not been timed alone. They may cost routes its gain.
 - One thread that native code attaches costs an instance all code with large frames. That has not been timed.
 
-**The start.** The agent costs [about four times its floor](a-cheap-agent.md). All of the pack is inflated, and `prepare` does not hash the roots ahead. Fetching an AOT cache takes most of a second, and the Helm chart fetches none.
-OpenTelemetry's agent [starts on shared code](before-another-agent.md) only if the command line names it.
+**The start.** The agent costs [about four times its floor](a-cheap-agent.md), which shows most in [a small service](a-small-services-start.md). Fetching an AOT cache takes about as long as the cache saves, and each pod fetches its own.
 
-**The rollout.** [Inherited profiles](inheriting-profiles.md) are switched off, because their code is slower for no known cause. So each release is seeded like the first, and no large rollout of a next release has run.
-Nothing bounds a seeder's latency while it profiles. [The large run](rollout-that-seeds-itself.md#still-open) lists more. `lab faults record` could check the 2 s beside it.
+**The rollout.** The earliest starts of a first release [stay slow](slow-starts-of-a-rollout.md); a patch for that waits for its timing. An instance prefers the newest variant, even if it is another cohort's. A partition of 30 s brings seeders that are not needed.
+Nothing bounds a seeder's latency. [A next release](inheriting-profiles.md) takes over half of the first's time to seed, and today's heirs have been timed only on payments and in short chains.
 
-**The cache.** The feeds of builds that are being seeded miss their 2 s under [a company's load](a-companys-load.md), for no known cause. An instance does not return to [a relay](relays-and-near-nodes.md) that has paused, so a herd can still fill the links.
-No run of [the stricter record](independent-check.md) has had all of its faults, and its author had changed the relay and the feed. Changes of members have not been timed on a large store.
+**The cache.** Followers that lose their node can [miss the 2 s](late-feeds.md) under a company's load. That load has not run with 40,000 followers, nor a herd through relays on more than one machine.
+[The last record](independent-check.md) with five nodes failed, as a node did not exit after a failed write. Changes of members have not been timed on a large store.
 
-**Other JVMs.** [ZGC](zgc.md) is unfinished and switched off. JDK 21 has only [a plan](porting-to-jdk-21.md). The whole suite has run on Temurin alone; on other builds of JDK 25, `./check` runs the cases of the hooks.
-A JVM in which a hooked function is itself inlined is still refused.
+**Other JVMs.** [JDK 21](porting-to-jdk-21.md) seeds and installs, but is switched off. It lacks 650 of the fuzzer's 2,000 seeds, fails one case, and has not run all areas of the tests.
+[ZGC](zgc.md) is on, but has not been timed since its last fix, and its 2,000 seeds were spread over three builds. The whole suite has run on Temurin alone. A JVM in which a large hooked function is itself inlined is still refused.
 
-**The deploy.** Instances that run as plain `java` are not counted, and no Grafana has loaded the dashboard. The Helm chart has no relays, and no real kubelet has run its pods. The images and the systemd unit have run only as commands in namespaces.
+**The deploy.** No Grafana has loaded the dashboard, and no real kubelet has run the chart's pods, so the route to a host's own relay is untried. Plain instances are counted as starts, by a request that needs no key. No test covers a start that is counted for wrong options.
+
+**The manual** is in whole sentences now, but has 37,000 words, of which the guide has 5,700.
 
 **The small runtime** starts [slower](linking.md) than at ad5bf258 unless its build is prepared, by an eighth to a fifth, since it checks classes where `java` does.
 
-**Tests.** Several near copies remain among the cases' programs, and two cases each have a stand-in for the kubelet. Some integration tests [fail if a node is held up](unsteady-tests.md).
+**Tests.** Some of the cases' programs are near copies. Some integration tests [fail if a node is held up](unsteady-tests.md). `seeder/seeder-works-on-after-its-exit` and `claims/long-loop-holds-up-collection` still depend on the clock.
 
 **Proof.** [The review](hotspot-review.md#unproven) lists what is unproven on the stock JVM. Intel processors have run only under emulation.
