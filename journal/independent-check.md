@@ -501,13 +501,13 @@ Proxies in several processes would tell the rig's delay from the product's. Unti
 
 # The check with the proxies apart
 
-By a model that wrote none of the product. It changed the rig three times, as below, but no limit, load or seed. [Its review](reviews/batched-pulls-and-changed-tests.md) covers the code and tests since bb0f111d.
+By a model that wrote none of the product. It changed the rig three times, as below, but no limit, load or seed. Other models read each change, and found it as strict. [Its review](reviews/batched-pulls-and-changed-tests.md) covers the code and tests since bb0f111d.
 
 The promises are those of the tables above, as the rewritten manual has lost none. These are new, and the record does not check them: code under ZGC and on JDK 21, inherited profiles, and the count of plain starts.
 
 ## Runs
 
-All had nine cores of a machine at a load of 70 to 190. Other trials shared them during parts of the runs from the fourth on.
+All had nine cores of a machine whose load was mostly near 100. Other trials shared them during parts of each run but the second. No failed run was repeated without a change, except for the one with probes.
 
 | Product | Rig | Nodes, seed, faults | Saved | Fetches | Slowest fetch, feed, revocation and start, ms | Result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -515,6 +515,7 @@ All had nine cores of a machine at a load of 70 to 190. Other trials shared them
 | 83b3dbd8 | f2ddc02f | 5, 302, all | 97,574 | 1,177,150 | 4,178; 5,540; 734; 111 | **Failed:** 7 late fetches and 71,379 late deliveries in `new_members`, and C19 once |
 | 83b3dbd8 | The same with probes, beside other trials | 5, 302, `calm new_members` | 21,439 | 201,810 | 8,201; 8,309; 1,833; 113 | **Failed:** 54 late fetches and 63,393 late deliveries |
 | 83b3dbd8 | 91e1c232 | 5, 302, all | 110,219 | 1,199,604 | 1,240; 1,556; 879; 123 | The 2 s held. **Failed: C18 once** |
+| ed1c372d, after the last fixes | a5142b9a | 3, 301, all | 92,672 | 695,354 | 683; 1,288; 1,221; 123 | The 2 s held. **Failed: C26 once** |
 
 No run lost or changed an entry, gave a wrong output, or served a wrong key, a retired build or revoked code.
 
@@ -541,6 +542,11 @@ The failed run's file was not noted, so that is the likely cause and not a prove
 This is the product's, and open. In `failing_disks`, a node logged "stopping: a write failed" within 10 ms, after which it only calls `Runtime.halt`. Four seconds later its process was still there, and `/ready` timed out. Nothing was lost.
 A guess, not tried: the exit waits for a thread of RocksDB's, which waits to tell the halted JVM's listener of the same failure. That would last for good, and leaving through `_exit` would cure it.
 
+## A node that exited needlessly
+
+This is the product's too, and open. In `lost_tables`, a retire's compaction wrote new tables from the deleted ones, and the node became ready. 2 ms later it stopped, because its upkeep had asked for the size of a deleted table.
+Its next start found the store whole, so nothing was lost. But the manual says that such a node stays up, so that its peers can recover from its open tables. It was not tried whether it can stop in this way while it still lacks some.
+
 ## Earlier releases
 
 `ReleasedFolderTest` opens only the stores of small fixtures, and `rolling-upgrade-under-load` has one busy build, so it hardly meets batches of several. These trials had real nodes and 16 busy builds. Each save was fetched at once, and at the end read in every node's pack. Their scripts were not kept.
@@ -551,3 +557,7 @@ A guess, not tried: the exit waits for a thread of RocksDB's, which waits to tel
 | A rolling upgrade from ad5bf258 under old and new clients, with a rollback of one node and two emptied disks. Three nodes go to cf1af8cf, and five to 83b3dbd8. | 10,552 and 21,238 | None; slowest fetches 228 and 716 ms |
 
 The first trial's script failed twice by its own mistakes. It had a wrong path, and then expected clients of 47fac62 to publish to new nodes, which the changelog rules out.
+
+## The demo
+
+`./fleetwarm demo` passed in a fresh clone of ed1c372d, beside the three nodes' run. It took 6 minutes and 52 s with its builds, and every answer matched plain `java`'s.
