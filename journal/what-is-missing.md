@@ -17,7 +17,7 @@
 Nothing bounds a seeder's latency. [A next release](inheriting-profiles.md) takes over half of the first's time to seed, and today's heirs have been timed only on payments and in short chains.
 
 **The cache.** Followers that lose their node can [miss the 2 s](late-feeds.md) under a company's load. That load has not run with 40,000 followers, nor a herd through relays on more than one machine.
-[The last record](independent-check.md) with five nodes failed, as a node did not exit after a failed write. Changes of members have not been timed on a large store.
+[The last two records](independent-check.md) lost nothing, but both failed: one node did not exit after a failed write, and another exited needlessly. Changes of members have not been timed on a large store.
 
 **Other JVMs.** [JDK 21](porting-to-jdk-21.md) seeds and installs, but is switched off. It lacks 650 of the fuzzer's 2,000 seeds, fails one case, and has not run all areas of the tests.
 [ZGC](zgc.md) is on, but has not been timed since its last fix, and its 2,000 seeds were spread over three builds. The whole suite has run on Temurin alone. A JVM in which a large hooked function is itself inlined is still refused.
