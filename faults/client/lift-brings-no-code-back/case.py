@@ -1,4 +1,7 @@
-from rig import *
+import subprocess
+import time
+
+from rig import BIN, FW, cluster, local, main, metric, must, need, page, spawn, within
 
 ROUTINES = 40
 

@@ -1,4 +1,6 @@
-from rig import *
+import time
+
+from rig import Engine, PORT, cluster, end, hosts, main, need, node, ready, within
 
 
 def case():

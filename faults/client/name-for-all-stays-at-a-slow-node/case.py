@@ -1,4 +1,6 @@
-from rig import *
+import signal
+
+from rig import Engine, Link, PORT, hosts, main, need, node, ready
 
 
 def case():

@@ -1,4 +1,6 @@
-from rig import *
+import time
+
+from rig import Engine, cluster, end, local, main, must, need, node, ready
 
 
 def case():

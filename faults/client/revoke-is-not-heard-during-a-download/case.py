@@ -1,4 +1,6 @@
-from rig import *
+import time
+
+from rig import Engine, Link, builds, local, main, need, node, ready, tool, within
 
 
 def case():

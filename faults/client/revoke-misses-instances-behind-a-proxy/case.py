@@ -1,4 +1,10 @@
-from rig import *
+import json
+import socket
+import subprocess
+import threading
+import time
+
+from rig import BIN, FW, Link, cluster, local, main, must, need, pair, spawn, tool
 import re
 
 

@@ -1,4 +1,7 @@
-from rig import *
+import subprocess
+import time
+
+from rig import BIN, Engine, FW, builds, cluster, local, main, must, need, spawn, tool, within
 
 
 def case():

@@ -2,7 +2,7 @@ import signal
 import subprocess
 import sys
 
-from rig import Rig, broken, until
+from rig import Rig, broken
 
 r = Rig(sys.argv[1])
 r.up()

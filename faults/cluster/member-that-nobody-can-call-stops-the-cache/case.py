@@ -1,8 +1,7 @@
 import signal
 import sys
-import time
 
-from rig import Rig, broken, until
+from rig import Rig, broken
 
 
 def serves_after_replacing(offset, members_know_the_name):

@@ -37,6 +37,7 @@ container() {
       }
   done
   sleep 3
+  # shellcheck disable=SC2009
   zombies=$(ps -o stat= --ppid "$first" | grep -c Z)
   : >stop
   wait "$outer"

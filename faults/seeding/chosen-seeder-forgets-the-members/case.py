@@ -1,4 +1,7 @@
-from rig import *
+import threading
+import time
+
+from rig import FW, builds, cluster, end, local, main, need, spawn, within
 
 
 def case():

@@ -1,4 +1,7 @@
-from rig import *
+import os
+import subprocess
+
+from rig import BIN, FW, builds, cluster, local, main, need
 
 
 def case():

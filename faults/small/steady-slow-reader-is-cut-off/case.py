@@ -1,4 +1,8 @@
-from rig import *
+import socket
+import subprocess
+import time
+
+from rig import BIN, FW, local, main, need, page, pair, spawn, within
 
 SIZE = 8_000_000
 
