@@ -2,6 +2,7 @@ package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
@@ -218,17 +219,17 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Saves a pin, unless the build has been retired since it was seen like this. */
   public void pin(NodeStatus.Build build) throws IOException, InterruptedException {
-    saveInItsEpoch(build, List.of(build.notes().pin()));
+    saveInItsEpoch(build, build.notes().pin());
   }
 
   /** Saves the removal of a pin in the same way. Only the named cluster takes it. */
   public void unpin(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
-    saveInItsEpoch(build, build.notes().unpin(cluster));
+    saveInItsEpoch(build, build.notes().clear(Note.Kind.PIN, cluster));
   }
 
   /** Saves that no instance may run the build's shared code, in the same way. */
   public void revoke(NodeStatus.Build build) throws IOException, InterruptedException {
-    saveInItsEpoch(build, List.of(build.notes().set(Note.Kind.REVOKED)));
+    saveInItsEpoch(build, build.notes().set(Note.Kind.REVOKED));
   }
 
   /** Saves that they may again. Only the named cluster takes it. */
@@ -236,11 +237,11 @@ public final class CacheAdmin implements AutoCloseable {
     saveInItsEpoch(build, build.notes().clear(Note.Kind.REVOKED, cluster));
   }
 
-  private void saveInItsEpoch(NodeStatus.Build build, List<Note> notes)
+  private void saveInItsEpoch(NodeStatus.Build build, Note latch)
       throws IOException, InterruptedException {
     Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
     // Also if it looks done: an earlier try may have reached only a minority.
-    for (Note note : notes) {
+    for (Note note : BuildNotes.change(latch)) {
       long deadlineNs = Clock.after(timeoutMs);
       for (Backoff backoff = new Backoff();
           !courier.deliver(List.of(note), build.epoch());

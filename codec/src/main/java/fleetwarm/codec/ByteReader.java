@@ -45,6 +45,15 @@ public final class ByteReader {
     throw new MalformedException("a number is longer than ten bytes");
   }
 
+  /** Reads an unsigned number that must fit a long without turning negative, as a count must. */
+  public long natural() {
+    long value = unsigned();
+    if (value < 0) {
+      throw new MalformedException("a number is past 63 bits");
+    }
+    return value;
+  }
+
   public long signed() {
     long folded = unsigned();
     return (folded >>> 1) ^ -(folded & 1);

@@ -36,7 +36,7 @@ public record BuildNotes(List<Note> notes) {
       Set<String> topics = new HashSet<>();
       for (Note note : sorted) {
         if (note.kind() == kind
-            && kept.size() < MAX_NOTES
+            && kept.size() < (kind == Note.Kind.TICKET ? MAX_NOTES : MAX_NOTES - 1)
             && topics.size() < mostOf(kind)
             && topics.add(topicOf(note))
             && (kind != Note.Kind.SEEDED
@@ -54,7 +54,7 @@ public record BuildNotes(List<Note> notes) {
     return switch (kind) {
       case NAME, CANNOT_SEED -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, REVOKED, MINORITY, SERVICE, PROGRAM -> 1;
+      case PIN, REVOKED, TICKET, MINORITY, SERVICE, PROGRAM -> 1;
       case RUN -> MAX_RUN_NOTES;
       case ATTACHED -> MAX_NOTES;
       case TRAITS, PROFILES -> 0;
@@ -157,26 +157,28 @@ public record BuildNotes(List<Note> notes) {
     return set(Note.Kind.PIN);
   }
 
-  /** The notes that leave it unpinned. */
-  public List<Note> unpin(long cluster) {
-    return clear(Note.Kind.PIN, cluster);
-  }
-
   /** The note that leaves a latch set: the build pinned, or revoked. */
   public Note set(Note.Kind latch) {
-    return new Note(latch, "", highest(latch) + (isSet(latch) ? 2 : 1));
+    return new Note(latch, "", nextNumber(latch) | 1);
+  }
+
+  /** The note that leaves it clear. Only the named cluster takes it. */
+  public Note clear(Note.Kind latch, long cluster) {
+    long next = nextNumber(latch);
+    return clearing(latch, cluster, next + next % 2);
+  }
+
+  private long nextNumber(Note.Kind latch) {
+    return Math.max(highest(latch), highest(Note.Kind.TICKET)) + 1;
   }
 
   /**
-   * The notes that leave it clear, to be saved one after the other. They end only a setting that
-   * they have seen and saved, so no later one can have a lower number, even if they reach only a
+   * The notes that set or clear a latch, to be saved one after the other. A majority has the number
+   * before any node has the change. So a later change outbids this one, even if this reaches only a
    * minority.
    */
-  public List<Note> clear(Note.Kind latch, long cluster) {
-    long seen = highest(latch);
-    return isSet(latch)
-        ? List.of(new Note(latch, "", seen), clearing(latch, cluster, seen + 1))
-        : List.of(clearing(latch, cluster, seen));
+  public static List<Note> change(Note latch) {
+    return List.of(new Note(Note.Kind.TICKET, "", latch.number()), latch);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -56,8 +57,18 @@ public final class FleetKey {
 
   private final List<Secret> secrets;
 
-  private FleetKey(List<Secret> secrets) {
-    this.secrets = secrets;
+  /** A key that is listed twice counts once, or its shares of a pack key would cancel. */
+  private FleetKey(List<Secret> listed) {
+    secrets = new ArrayList<>();
+    for (Secret secret : listed) {
+      boolean isNew = true;
+      for (Secret earlier : secrets) {
+        isNew &= !Arrays.equals(earlier.bytes(), secret.bytes());
+      }
+      if (isNew) {
+        secrets.add(secret);
+      }
+    }
   }
 
   public static FleetKey generate() {

@@ -28,6 +28,10 @@ public record NodeStatus(
   /** Joins a state to the reason why the node or a build has no room. */
   public static final String FULL = ", but full: ";
 
+  /** Among those reasons, it comes before the {@link Scope#ownerOf owners} that it is about. */
+  public static final String CROWDED =
+      "its status leaves out the least used builds whose fingerprints end in ";
+
   static final int KIND = 6;
 
   /**
@@ -118,6 +122,13 @@ public record NodeStatus(
     if (named.stream().map(build -> Scope.ownerOf(build.fingerprint)).distinct().count() > 1) {
       throw new IOException("several services have a build named '" + name + "'; use one's key");
     }
+  }
+
+  /** Whether it leaves out builds of this one's service. */
+  public boolean lacksKinOf(Hash fingerprint) {
+    int at = state.indexOf(CROWDED);
+    String owner = Scope.ownerOf(fingerprint);
+    return at >= 0 && !owner.isEmpty() && state.indexOf(owner, at) >= 0;
   }
 
   /** How many distinct members have answered so. */

@@ -51,9 +51,34 @@ public record Note(Kind kind, String text, long number) {
      * Its chunk is no text, but a seeder's profiles, from that millisecond of the epoch. It is
      * large, so no pack has it and every quota counts. See {@link Request.Inherit}.
      */
-    PROFILES;
+    PROFILES,
+    /** Reserves its number for a latch, and changes none. See {@link BuildNotes#change}. */
+    TICKET;
 
-    /** Whether an operator sets and clears it; see {@link BuildNotes#set}. */
+    /** The limit on the size of a note's text. */
+    public int mostBytes() {
+      return switch (this) {
+        case PROFILES -> Limits.CHUNK_BYTES;
+        case TRAITS -> 80 << 10;
+        case RUN -> 8 << 10;
+        case CANNOT_SEED -> 2 << 10;
+        default -> 512;
+      };
+    }
+
+    /** Null for a routine of a runtime, or a kind of note from a later release. */
+    public static @Nullable Kind of(String routine) {
+      if (isNote(routine)) {
+        for (Kind kind : values()) {
+          if (kind.routine().equals(routine)) {
+            return kind;
+          }
+        }
+      }
+      return null;
+    }
+
+    /** Whether an operator sets and clears it; see {@link BuildNotes#change}. */
     public boolean isLatch() {
       return this == PIN || this == REVOKED;
     }
@@ -119,9 +144,9 @@ public record Note(Kind kind, String text, long number) {
     return entry.label().routine().equals(PROFILES_ROUTINE);
   }
 
-  /** Whether it is one of the notes that are few and tiny. */
+  /** Whether it is a note that nodes take only if it is small. */
   public static boolean isTiny(Entry entry) {
-    return isNote(entry) && !holdsProfiles(entry);
+    return Kind.of(entry.label().routine()) != null && !holdsProfiles(entry);
   }
 
   /** Whether the entry sets or clears a {@link Kind#isLatch latch}. */
@@ -132,13 +157,12 @@ public record Note(Kind kind, String text, long number) {
 
   /** Returns null for a routine of a runtime, or a kind of note from a later release. */
   public static @Nullable Note of(Received entry) {
-    for (Kind kind : Kind.values()) {
-      if (kind.routine().equals(entry.routine())) {
-        ByteReader code = entry.code();
-        return new Note(kind, new String(code.raw(code.remaining()), UTF_8), entry.hotness());
-      }
+    Kind kind = Kind.of(entry.routine());
+    if (kind == null) {
+      return null;
     }
-    return null;
+    ByteReader code = entry.code();
+    return new Note(kind, new String(code.raw(code.remaining()), UTF_8), entry.hotness());
   }
 
   /** The entry's only chunk. */

@@ -67,7 +67,7 @@ public sealed interface Request {
 
     static Publish read(ByteReader in) {
       return new Publish(
-          Hash.read(in), in.unsigned(), Fields.readEntries(in), Fields.readChunks(in));
+          Hash.read(in), in.natural(), Fields.readEntries(in), Fields.readChunks(in));
     }
 
     @Override
@@ -330,7 +330,7 @@ public sealed interface Request {
               steps[in.below(steps.length)],
               Hash.read(in),
               in.unsigned(),
-              in.unsigned(),
+              in.natural(),
               in.unsigned(),
               new ArrayList<>());
       for (int left = in.below(Byte.MAX_VALUE); left > 0; left--) {

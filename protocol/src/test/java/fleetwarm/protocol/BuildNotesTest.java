@@ -9,18 +9,22 @@ import org.junit.jupiter.api.Test;
 
 class BuildNotesTest {
   @Test
-  void pin_afterAnUnpinWhoseLastNoteOnlyAMinorityHas_counts() {
+  void change_afterOneThatOnlyAMinorityHas_outbidsIt() {
     for (int seen = 0; seen < 4; seen++) {
       BuildNotes before = new BuildNotes(List.of(new Note(Note.Kind.PIN, "", seen)));
-      List<Note> unpin = before.unpin(7);
-      BuildNotes majority = new BuildNotes(unpin.subList(0, unpin.size() - 1));
-      BuildNotes all = before.and(new BuildNotes(unpin));
-      // A majority has the number before any even one.
-      BuildNotes known = seen == 2 ? new BuildNotes(List.of(BuildNotes.NONE.pin())) : majority;
+      for (Note failed : List.of(before.pin(), before.clear(Note.Kind.PIN, 7))) {
+        BuildNotes majority = with(before, BuildNotes.change(failed).get(0));
+        BuildNotes all = with(majority, failed);
 
-      assertThat(all.pinned()).isFalse();
-      assertThat(all.and(new BuildNotes(List.of(known.pin()))).pinned()).isTrue();
+        assertThat(majority.pinned()).isEqualTo(before.pinned());
+        assertThat(with(all, majority.pin()).pinned()).isTrue();
+        assertThat(with(all, majority.clear(Note.Kind.PIN, 7)).pinned()).isFalse();
+      }
     }
+  }
+
+  private static BuildNotes with(BuildNotes notes, Note more) {
+    return notes.and(new BuildNotes(List.of(more)));
   }
 
   @Test

@@ -1,10 +1,15 @@
 package fleetwarm.node.http;
 
+import fleetwarm.protocol.Sealer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -20,6 +25,11 @@ final class Admission extends ChannelInboundHandlerAdapter {
   private final AtomicInteger open;
   private final Logger log;
   private final Set<Channel> strangers = new LinkedHashSet<>();
+
+  /** The nonce of the frame by which each open connection has shown a key. */
+  private final Map<Channel, ByteBuffer> proofs = new HashMap<>();
+
+  private final Set<ByteBuffer> usedProofs = new HashSet<>();
   private long loggedNs = System.nanoTime() - LOG_INTERVAL_NS;
 
   Admission(int limit, AtomicInteger open, Logger log) {
@@ -53,14 +63,28 @@ final class Admission extends ChannelInboundHandlerAdapter {
             .closeFuture()
             .addListener(
                 closed -> {
-                  spare(socket);
+                  forget(socket);
                   open.decrementAndGet();
                 });
   }
 
-  /** Call when the connection has brought a request under a key. */
-  synchronized void spare(Channel socket) {
+  /**
+   * Call when the connection has brought a frame under a key. Returns whether that counts: anybody
+   * can record a frame, so each speaks for one connection at a time.
+   */
+  synchronized boolean spare(Channel socket, byte[] frame) {
+    ByteBuffer proof = ByteBuffer.wrap(Sealer.nonce(frame));
+    if (!strangers.contains(socket) || !usedProofs.add(proof)) {
+      return false;
+    }
     strangers.remove(socket);
+    proofs.put(socket, proof);
+    return true;
+  }
+
+  private synchronized void forget(Channel socket) {
+    strangers.remove(socket);
+    usedProofs.remove(proofs.remove(socket));
   }
 
   private synchronized void closeOldestStranger() {

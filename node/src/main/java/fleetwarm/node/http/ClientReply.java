@@ -1,5 +1,6 @@
 package fleetwarm.node.http;
 
+import fleetwarm.codec.MalformedException;
 import fleetwarm.node.serve.Reply;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
@@ -76,7 +77,17 @@ final class ClientReply implements Reply {
     // A client hangs up when another node has answered it, and that is no refusal.
     timer.stop(
         answer instanceof Answer.Refused refused && !isAbandoned() ? refused.reason() : null);
-    responder.frames(() -> incoming.answer(answer), null);
+    responder.frames(() -> seal(answer), null);
+  }
+
+  private byte[] seal(Answer answer) {
+    try {
+      return incoming.answer(answer);
+    } catch (MalformedException tooLarge) {
+      return incoming.answer(
+          new Answer.Refused(
+              Answer.Reason.FULL, "the answer is too large: " + tooLarge.getMessage()));
+    }
   }
 
   @Override

@@ -47,18 +47,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       Unpooled.unreleasableBuffer(
           Unpooled.directBuffer().writeBytes(Heartbeat.RESPONSE.getBytes(UTF_8)));
 
+  /** A refusal or a receipt needs no room, as the limit on connections bounds them all. */
+  private static final int TINY_ANSWER_BYTES = 256;
+
+  private static final byte[] NO_ROOM =
+      "too many answers are waiting to be read; try again\n".getBytes(UTF_8);
+
   private final SocketChannel socket;
   private final Deadline deadline;
   private final Admission admission;
-  private final BodyBudget budget;
+  private final BodyBudget.Share room;
   private final Routes routes;
   private final Consumer<Throwable> onBug;
   private @Nullable HttpRequest head;
   private byte[] body = EMPTY;
   private int announced;
   private int received;
-  private int charged;
-  private volatile int reserved;
+
   private boolean answering;
   private boolean closing;
   private boolean hasShownKey;
@@ -77,7 +82,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     this.socket = socket;
     this.deadline = deadline;
     this.admission = admission;
-    this.budget = budget;
+    room =
+        budget
+        .new Share(
+            () ->
+                socket
+                    .eventLoop()
+                    .execute(
+                        () -> {
+                          var unused = socket.close();
+                        }));
     this.routes = routes;
     this.onBug = onBug;
   }
@@ -99,6 +113,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     if (!closing && piece instanceof LastHttpContent && head != null) {
       answering = true;
       deadline.answering();
+      room.arrived();
       byte[] whole = body;
       body = EMPTY;
       routes.route(head, whole, this);
@@ -138,11 +153,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     int needed = received + bytes.readableBytes();
     if (needed > body.length) {
       int capacity = Math.min(announced, Math.max(needed, 2 * body.length));
-      if (!budget.tryTake(capacity - charged, announced)) {
+      if (!room.tryHold(capacity, announced)) {
         refuse(SERVICE_UNAVAILABLE, "too many requests are arriving; try again");
         return;
       }
-      charged = capacity;
+
       body = Arrays.copyOf(body, capacity);
     }
     bytes.readBytes(body, received, needed - received);
@@ -157,18 +172,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   @Override
-  public void noteKey() {
-    if (!hasShownKey) {
-      hasShownKey = true;
-      admission.spare(socket);
-    }
+  public void noteKey(byte[] frame) {
+    hasShownKey = hasShownKey || admission.spare(socket, frame);
   }
 
   @Override
   public boolean reserve(int bytes) {
-    boolean taken = budget.tryTake(bytes, bytes);
-    reserved = taken ? bytes : 0;
-    return taken;
+    return room.tryHold(bytes, bytes);
   }
 
   @Override
@@ -243,11 +253,19 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void write(HttpResponseStatus status, String type, byte[] first, @Nullable Stretch rest) {
+    if (first.length <= TINY_ANSWER_BYTES) {
+      room.release();
+    } else if (!room.tryHold(first.length, first.length)) {
+      if (rest != null) {
+        rest.release().run();
+      }
+      write(SERVICE_UNAVAILABLE, TEXT, NO_ROOM, null);
+      return;
+    }
     if (head == null || !HttpUtil.isKeepAlive(head)) {
       readNoMore();
     }
     head = null;
-    release();
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
     if (type.equals(BYTES)) {
@@ -280,8 +298,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void onWritten() {
-    budget.giveBack(reserved);
-    reserved = 0;
+    room.release();
     answering = false;
     if (closing) {
       deadline.linger();
@@ -291,18 +308,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     }
   }
 
-  private void release() {
-    budget.giveBack(charged);
-    charged = 0;
-  }
-
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     uncount();
     unlist();
     // A request that is being worked on holds its memory until it is answered.
     if (!answering) {
-      release();
+      room.release();
     }
   }
 
@@ -312,7 +324,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void fail(Throwable cause) {
-    release();
+    room.release();
     var unused = socket.close();
     if (!(cause instanceof IOException)) {
       onBug.accept(cause);

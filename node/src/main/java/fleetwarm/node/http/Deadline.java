@@ -57,6 +57,11 @@ final class Deadline extends ChannelInboundHandlerAdapter {
     context.fireChannelRead(bytes);
   }
 
+  /** The time that a body of this size has, unless its headway earns it more. */
+  static long usualMs(int bytes) {
+    return READ_MS + bytes / BODY_BYTES_PER_MS;
+  }
+
   void expectBody(int bytes) {
     deadlineNs += TimeUnit.MILLISECONDS.toNanos(bytes / BODY_BYTES_PER_MS);
   }

@@ -53,7 +53,7 @@ final class FleetGauge {
     return owner.isEmpty() ? fingerprint.toString() : owner;
   }
 
-  private static String serviceOf(NodeStatus.Build build) {
+  static String serviceOf(NodeStatus.Build build) {
     return Scope.ownerOf(build.fingerprint()).isEmpty()
         ? build.notes().names().stream().map(BuildName::stemOf).findFirst().orElse("")
         : build.service();

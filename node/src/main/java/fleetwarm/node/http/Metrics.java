@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,8 @@ final class Metrics {
     setRoom(now);
     setNotes(status.builds());
     setServices(status.builds());
+    plainStarts.know(
+        status.builds().stream().map(FleetGauge::serviceOf).collect(Collectors.toSet()));
     FleetGauge.set(
         gauge(
             "instances",

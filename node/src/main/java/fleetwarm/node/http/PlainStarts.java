@@ -6,7 +6,7 @@ import fleetwarm.protocol.Phrase;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,11 +32,16 @@ final class PlainStarts {
           "jvm-options",
           "fleetwarm-options",
           "key",
-          "installation");
+          "installation",
+          "other");
 
   private final Counter starts;
   private final Gauge latest;
-  private final Set<String> services = new HashSet<>();
+
+  /** Those that the node has no build of, the one that was counted longest ago first. */
+  private final Set<String> strangers = new LinkedHashSet<>();
+
+  private Set<String> known = Set.of();
 
   /** Both have the labels service and cause. */
   PlainStarts(Counter starts, Gauge latest) {
@@ -44,7 +49,14 @@ final class PlainStarts {
     this.latest = latest;
   }
 
-  void count(String uri) {
+  /** Takes the services that have builds here, whose series no stranger can displace. */
+  synchronized void know(Set<String> services) {
+    known.stream().filter(gone -> !services.contains(gone)).forEach(strangers::add);
+    strangers.removeAll(services);
+    known = services;
+  }
+
+  synchronized void count(String uri) {
     Map<String, List<String>> query;
     try {
       query = new QueryStringDecoder(uri).parameters();
@@ -64,11 +76,20 @@ final class PlainStarts {
     return SERVICE.matcher(service).matches() ? service : "unknown";
   }
 
-  private synchronized String admit(String service) {
-    if (services.size() < MOST_SERVICES) {
-      services.add(service);
+  private String admit(String service) {
+    if (!known.contains(service)) {
+      strangers.remove(service);
+      strangers.add(service);
     }
-    return services.contains(service) ? service : "other";
+    while (strangers.size() > MOST_SERVICES) {
+      String oldest = strangers.iterator().next();
+      strangers.remove(oldest);
+      for (String cause : CAUSES) {
+        starts.remove(oldest, cause);
+        latest.remove(oldest, cause);
+      }
+    }
+    return service;
   }
 
   private static String valueOf(String parameter, Map<String, List<String>> query) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends one exchange. Send one answer, from any thread. */
 interface Responder {
-  /** Notes, on the event loop, that the request has opened under a key. */
-  void noteKey();
+  /** Notes, on the event loop, that the request's frame has opened under a key. */
+  void noteKey(byte[] frame);
 
   /** Before a large answer: takes memory for it until it is written, or returns false. */
   boolean reserve(int bytes);

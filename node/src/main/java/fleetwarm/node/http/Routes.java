@@ -14,11 +14,9 @@ import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Workshop;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
-import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Relaying;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roster;
-import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.SealException;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.Supplier;
@@ -55,8 +53,7 @@ final class Routes {
     boolean isRelayed = head.uri().endsWith(Relaying.QUERY);
     try {
       switch ((method.equals("HEAD") ? "GET" : method) + " " + path) {
-        case "POST " + Request.PATH ->
-            serveClient(new Incoming(shop.sealer(), body), isRelayed, responder);
+        case "POST " + Request.PATH -> serveClient(body, isRelayed, responder);
         case "POST " + PeerFrames.PATH -> servePeer(body, responder);
         case "POST " + PlainStarts.PATH -> {
           metrics.plainStarts.count(head.uri());
@@ -66,7 +63,7 @@ final class Routes {
         case "GET " + Roster.PATH ->
             responder.text(OK, String.join("\n", roster.get().names()) + "\n");
         case "GET /ready" -> tellReadiness(responder);
-        case "GET /metrics" -> service.status(Scope.ALL, status -> tellMetrics(status, responder));
+        case "GET /metrics" -> tellMetrics(responder);
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");
       }
     } catch (SealException e) {
@@ -86,8 +83,16 @@ final class Routes {
     metrics.badRequests.inc();
   }
 
-  private void tellMetrics(NodeStatus status, Responder responder) {
-    responder.text(OK, metrics.text(status, service.gauges()));
+  private void tellMetrics(Responder responder) {
+    service.scrape(
+        status -> metrics.text(status, service.gauges()),
+        responder::isAbandoned,
+        text -> responder.text(OK, text),
+        refusal -> tellRefusal(refusal, responder));
+  }
+
+  private static void tellRefusal(Answer.Refused refusal, Responder responder) {
+    responder.text(SERVICE_UNAVAILABLE, refusal.message() + "\n");
   }
 
   /** A node without its packs already serves, but cannot yet boot an instance in time. */
@@ -104,7 +109,7 @@ final class Routes {
 
   private void servePeer(byte[] frame, Responder responder) {
     PeerMessage request = peerFrames.openRequest(frame);
-    responder.noteKey();
+    responder.noteKey(frame);
     shop.replica()
         .withReplica(
             replica -> {
@@ -129,18 +134,21 @@ final class Routes {
     }
     service.findSegment(
         nonce,
+        responder::isAbandoned,
         found -> {
-          if (found == null) {
+          if (found.isEmpty()) {
             responder.text(NOT_FOUND, "this node has no such segment\n");
           } else {
-            metrics.followBytes.inc(found.length());
-            responder.frames(() -> new byte[0], found);
+            metrics.followBytes.inc(found.get().length());
+            responder.frames(() -> new byte[0], found.get());
           }
-        });
+        },
+        refusal -> tellRefusal(refusal, responder));
   }
 
-  private void serveClient(Incoming incoming, boolean isRelayed, Responder responder) {
-    responder.noteKey();
+  private void serveClient(byte[] body, boolean isRelayed, Responder responder) {
+    Incoming incoming = new Incoming(shop.sealer(), body);
+    responder.noteKey(body);
     ClientReply reply = new ClientReply(incoming, isRelayed, responder, metrics);
     if (incoming.isInScope()) {
       service.handle(incoming.request(), reply);

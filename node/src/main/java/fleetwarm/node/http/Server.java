@@ -27,7 +27,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
   private static final int BACKLOG = 8_192;
 
   private final Metrics metrics;
-  private final BodyBudget budget = new BodyBudget();
+  private final BodyBudget budget;
   private final Admission admission;
   private final Routes routes;
   private final Consumer<Throwable> onBug;
@@ -41,6 +41,7 @@ public final class Server extends ChannelInitializer<SocketChannel> {
       Consumer<Throwable> onBug) {
     metrics = new Metrics(shop.room().steps);
     admission = new Admission(maxConnections, metrics.connections, shop.log());
+    budget = new BodyBudget(shop.clockMs());
     this.onBug = onBug;
     routes = new Routes(service, shop, metrics, roster);
   }

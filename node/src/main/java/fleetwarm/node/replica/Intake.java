@@ -33,6 +33,9 @@ final class Intake {
    */
   private static final long PULLED_SLACK_BYTES = 16 << 20;
 
+  /** Up to this number, no limit keeps a pin or a revocation from being set or cleared. */
+  private static final long FREE_LATCH_NUMBERS = 1_024;
+
   private final Store store;
   private final Quotas quotas;
   private final Host host;
@@ -95,17 +98,25 @@ final class Intake {
     // A build must be pinned or named when the cache is full too, and notes are few and tiny.
     // Pins decide what may go to make room, so they may use the ballast. So may a revocation.
     // But no service may fill the others' room with what it calls notes.
-    boolean areLatches = entries.stream().allMatch(Note::isLatch);
+    boolean areLatches = entries.stream().allMatch(entry -> isOperatorsWord(entry, build));
     boolean exempt =
-        (lacking.isEmpty() || areLatches || freeBytes > NOTE_RESERVE_BYTES)
-            && entries.stream().allMatch(Note::isTiny)
-            && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null;
+        areLatches
+            || ((lacking.isEmpty() || freeBytes > NOTE_RESERVE_BYTES)
+                && entries.stream().allMatch(Note::isTiny)
+                && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null);
     if (why != null && !exempt) {
       return full(why);
     }
     return !lacking.isEmpty() && store.isBacklogged()
         ? new Refused(Reason.BUSY, "the disk is behind")
         : null;
+  }
+
+  /** A build has only a few such entries for each number, and they make no new build. */
+  private static boolean isOperatorsWord(Entry entry, Holding build) {
+    return (Note.isLatch(entry) || Note.Kind.of(entry.label().routine()) == Note.Kind.TICKET)
+        && entry.label().hotness() <= FREE_LATCH_NUMBERS
+        && build.bytes() > 0;
   }
 
   private static Refused full(String why) {

@@ -17,7 +17,7 @@ public record Position(long run, long sequence) {
   }
 
   static Position read(ByteReader in) {
-    return new Position(in.unsigned(), in.unsigned());
+    return new Position(in.unsigned(), in.natural());
   }
 
   void write(ByteWriter out) {

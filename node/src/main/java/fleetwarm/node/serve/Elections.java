@@ -29,6 +29,7 @@ final class Elections {
 
   private final Workshop shop;
   private final Revocations revocations;
+  private final Readings readings;
 
   /** The one that was used last comes last. */
   private final Map<Contest, Election> elections = new LinkedHashMap<>(16, 0.75f, true);
@@ -37,7 +38,8 @@ final class Elections {
   private volatile long beatAtMs;
   private volatile long listensUntilMs = Long.MIN_VALUE;
 
-  Elections(Workshop shop, Revocations revocations) {
+  Elections(Workshop shop, Revocations revocations, Readings readings) {
+    this.readings = readings;
     this.shop = shop;
     this.revocations = revocations;
     beat(/* isReady= */ false);
@@ -73,7 +75,7 @@ final class Elections {
               // On the small side of a partition, a seeder could save nothing.
               if (replica.standing().isReady()) {
                 int rank = rank(bid, replica.place(), inTouch(replica));
-                shop.workers().execute(() -> reply.answer(answer(bid, rank)));
+                readings.answer(reply, () -> answer(bid, rank));
               } else {
                 reply.answer(replica.standing().refusal());
               }

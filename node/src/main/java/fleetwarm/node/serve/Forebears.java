@@ -34,7 +34,7 @@ final class Forebears {
 
   Found find(Inherit heir) {
     long nowMs = System.currentTimeMillis();
-    return shelf.builds().stream()
+    return reader.kinOf(heir.fingerprint()).stream()
         .filter(build -> isOfItsService(build, heir))
         .flatMap(this::candidatesIn)
         .max(
@@ -48,9 +48,7 @@ final class Forebears {
   /** Its key says which service a build is of. With the fleet key, only its name can. */
   private boolean isOfItsService(Holding build, Inherit heir) {
     String owner = Scope.ownerOf(heir.fingerprint());
-    if (build.entries() == 0 || !Scope.ownerOf(build.id().fingerprint()).equals(owner)) {
-      return false;
-    }
+
     BuildNotes notes = reader.status(build, 0, 0).notes();
     List<String> names = notes.names().isEmpty() ? List.of("") : notes.names();
     return !notes.revoked()

@@ -11,14 +11,17 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -29,13 +32,63 @@ final class NoteReader {
   private static final List<String> ROUTINES =
       Stream.of(Note.Kind.values()).map(Note.Kind::routine).toList();
 
-  private record Reading(Holding build, long noteEntries, BuildNotes notes, Traits traits) {}
+  /** What the builds of one service may take of a status, whose frame all services share. */
+  private static final long SERVICE_BYTES = 2 << 20;
+
+  private static final long KEPT_BYTES = 48 << 20;
+
+  /** Earlier releases stored texts of any size. It reads no further in a kind that has so much. */
+  private static final long KIND_BYTES = 16 << 20;
+
+  /** About what a build and a note take in a status, beside the texts. */
+  private static final int BUILD_BYTES = 64;
+
+  private static final int NOTE_BYTES = 12;
+
+  /** The builds that a status has room for, and the owners of those that it has not. */
+  record Selection(List<Holding> builds, Set<String> crowdedOwners) {}
+
+  private record Reading(
+      Holding build, long noteEntries, BuildNotes notes, Traits traits, long statusBytes) {
+    long heapBytes() {
+      return 2 * (statusBytes + traits.text().length());
+    }
+  }
 
   private final Shelf shelf;
   private final Map<Hash, Reading> readings = new ConcurrentHashMap<>();
+  private final AtomicLong keptBytes = new AtomicLong();
 
   NoteReader(Shelf shelf) {
     this.shelf = shelf;
+  }
+
+  /** Of each service it takes the first builds, until their notes have filled its share. */
+  Selection select(List<Holding> builds) {
+    Selection selection = new Selection(new ArrayList<>(), new HashSet<>());
+    Map<String, Long> taken = new HashMap<>();
+    for (Holding build : builds) {
+      String owner = Scope.ownerOf(build.id().fingerprint());
+      if (owner.isEmpty() || taken.getOrDefault(owner, 0L) < SERVICE_BYTES) {
+        taken.merge(owner, readingOf(build).statusBytes(), Long::sum);
+        selection.builds().add(build);
+      } else if (build.bytes() > 0) {
+        selection.crowdedOwners().add(owner);
+      }
+    }
+    return selection;
+  }
+
+  /** The builds with entries that have this one's owner, as far as a status has room for them. */
+  List<Holding> kinOf(Hash fingerprint) {
+    String owner = Scope.ownerOf(fingerprint);
+    return select(
+            shelf.builds().stream()
+                .filter(build -> build.entries() > 0)
+                .filter(build -> Scope.ownerOf(build.id().fingerprint()).equals(owner))
+                .sorted(Comparator.comparingLong(Holding::lastSequence).reversed())
+                .toList())
+        .builds();
   }
 
   NodeStatus.Build status(Holding build, long lastUsedMs, long lastSeenInUseMs) {
@@ -57,39 +110,54 @@ final class NoteReader {
   }
 
   private Reading readingOf(Holding build) {
+    if (keptBytes.get() > KEPT_BYTES) {
+      keptBytes.set(0);
+      readings.clear();
+    }
     return readings.compute(
         build.id().fingerprint(),
-        (fingerprint, last) -> last != null && last.build().equals(build) ? last : read(build));
+        (fingerprint, last) -> {
+          if (last != null && last.build().equals(build)) {
+            return last;
+          }
+          Reading next = read(build);
+          keptBytes.addAndGet(next.heapBytes() - (last == null ? 0 : last.heapBytes()));
+          return next;
+        });
   }
 
   private Reading read(Holding build) {
+    BuildId id = build.id();
     List<Note> notes = new ArrayList<>();
+    Traits traits = Traits.NONE;
     long count = 0;
-    Set<String> listed = shelf.listed(build.id(), ROUTINES);
+    Set<String> listed = shelf.listed(id, ROUTINES);
     for (Note.Kind kind : Note.Kind.values()) {
       if (!listed.contains(kind.routine())) {
         continue;
       }
-      List<Listing> listings = shelf.listings(build.id(), kind.routine());
+      List<Listing> listings = shelf.listings(id, kind.routine());
       count += listings.size();
-      Set<Long> variants = new HashSet<>();
-      listings.stream()
-          .sorted(Comparator.comparingLong(Listing::hotness).reversed())
-          .filter(listing -> variants.add(listing.variant()))
-          .limit(kind == Note.Kind.TRAITS ? 1 : BuildNotes.mostOf(kind))
-          .forEach(listing -> add(build.id(), kind, listing, notes));
+      if (Latches.isNumbered(kind)) {
+        notes.add(new Note(kind, "", Latches.highest(shelf, id, kind)));
+      } else if (kind == Note.Kind.TRAITS) {
+        for (Note note : highest(id, kind, listings, 1)) {
+          traits = Traits.parse(note.text());
+        }
+      } else {
+        notes.addAll(highest(id, kind, listings, BuildNotes.mostOf(kind)));
+      }
     }
-    Traits traits =
-        notes.stream()
-            .filter(note -> note.kind() == Note.Kind.TRAITS)
-            .map(note -> Traits.parse(note.text()))
-            .findFirst()
-            .orElse(Traits.NONE);
     String program = traits.get(Traits.MAIN_CLASS);
     if (!traits.isEmpty()) {
       notes.add(new Note(Note.Kind.PROGRAM, program == null ? "" : program, firstSavedAtS(build)));
     }
-    return new Reading(build, count, new BuildNotes(notes), traits);
+    BuildNotes kept = new BuildNotes(notes);
+    long bytes =
+        kept.notes().stream()
+            .mapToLong(note -> NOTE_BYTES + (long) note.text().getBytes(UTF_8).length)
+            .sum();
+    return new Reading(build, count, kept, traits, BUILD_BYTES + bytes);
   }
 
   private long firstSavedAtS(Holding build) {
@@ -99,12 +167,23 @@ final class NoteReader {
         .orElse(0);
   }
 
-  /** A note whose build is being retired is left out. */
-  private void add(BuildId build, Note.Kind kind, Listing listing, List<Note> notes) {
-    Entry entry = shelf.entry(build, listing.name());
-    byte[] text = entry == null ? null : shelf.chunk(build, entry.code());
-    if (text != null) {
-      notes.add(new Note(kind, new String(text, UTF_8), listing.hotness()));
+  /** Each text once. A note is left out if it is too large, or its build is being retired. */
+  private List<Note> highest(BuildId build, Note.Kind kind, List<Listing> listings, int most) {
+    listings.sort(Comparator.comparingLong(Listing::hotness).reversed());
+    List<Note> notes = new ArrayList<>();
+    Set<Long> variants = new HashSet<>();
+    Set<Hash> texts = new HashSet<>();
+    long bytes = 0;
+    for (int i = 0; i < listings.size() && notes.size() < most && bytes < KIND_BYTES; i++) {
+      Listing listing = listings.get(i);
+      Entry entry = variants.add(listing.variant()) ? shelf.entry(build, listing.name()) : null;
+      byte[] text =
+          entry != null && texts.add(entry.code()) ? shelf.chunk(build, entry.code()) : null;
+      bytes += text == null ? 0 : text.length;
+      if (text != null && text.length <= kind.mostBytes()) {
+        notes.add(new Note(kind, new String(text, UTF_8), listing.hotness()));
+      }
     }
+    return notes;
   }
 }

@@ -2,7 +2,6 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
-import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
@@ -54,11 +53,7 @@ final class Revocations {
     }
     Reading reading = readings.get(id.fingerprint());
     if (reading == null || !reading.build.equals(build)) {
-      long highest =
-          shelf.listings(id, Note.Kind.REVOKED.routine()).stream()
-              .mapToLong(Listing::hotness)
-              .max()
-              .orElse(0);
+      long highest = Latches.highest(shelf, id, Note.Kind.REVOKED);
       // A retire may have emptied the listings since the build was read.
       if (highest == 0 && !shelf.hasEntries(id)) {
         return State.RETIRED;

@@ -3,21 +3,18 @@ package fleetwarm.node.serve;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
 import java.util.Comparator;
-import java.util.List;
+import java.util.stream.Stream;
 
 /** A build with what its seeders said of it, to compare with one that has no entries. */
 record SeededBuild(NodeStatus.Build status, Traits traits) {
   /**
-   * It looks only at the same service. Of equally near builds it takes the one that was named last,
-   * and then the largest.
+   * The builds must be of the same service. Of equally near builds it takes the one that was named
+   * last, and then the largest.
    */
-  static Answer.Nearest nearest(Request.Nearest request, List<SeededBuild> builds) {
-    String owner = Scope.ownerOf(request.fingerprint());
-    return builds.stream()
-        .filter(build -> Scope.ownerOf(build.status.fingerprint()).equals(owner))
+  static Answer.Nearest nearest(Request.Nearest request, Stream<SeededBuild> builds) {
+    return builds
         .filter(build -> build.status.entries() > 0 && build.traits.hasParts())
         .filter(build -> !build.status.fingerprint().equals(request.fingerprint()))
         .min(

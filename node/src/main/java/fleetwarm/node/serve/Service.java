@@ -21,10 +21,12 @@ import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The entry point for every request of a client. Any thread may call it. */
 public final class Service {
@@ -33,6 +35,10 @@ public final class Service {
   private static final int BEATS_PER_SECOND = 10;
   private static final int MAX_FETCHES = 4_096;
   private static final int FEW_ENTRIES = 8;
+  private static final int MAX_READINGS = 16_384;
+
+  /** They need no key, and each reads every build. */
+  private static final int MAX_SCRAPES = 16;
 
   private final Workshop shop;
   private final Supplier<Standing> standing;
@@ -43,6 +49,10 @@ public final class Service {
   private final Revocations revocations;
   private final Elections elections;
   private final Forebears forebears;
+  private final Readings readings;
+  private final Readings hints;
+  private final Readings scrapes;
+  private final Readings relayed;
   private final Attendance attendance = new Attendance();
   private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
@@ -57,7 +67,11 @@ public final class Service {
     usage = new Usage(shop, wallClock);
     notes = new NoteReader(shop.shelf());
     revocations = new Revocations(shop.shelf());
-    elections = new Elections(shop, revocations);
+    readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
+    hints = new Readings(shop.bulk(), MAX_FETCHES, shop.log());
+    scrapes = new Readings(shop.workers(), MAX_SCRAPES, shop.log());
+    relayed = new Readings(shop.workers(), MAX_FETCHES, shop.log());
+    elections = new Elections(shop, revocations, readings);
     forebears = new Forebears(shop.shelf(), notes);
     warmUp = new WarmUp(shop, usage, channels);
     shop.replica().withReplica(replica -> replica.share(usage));
@@ -101,7 +115,7 @@ public final class Service {
     try {
       if (request instanceof Request.Status) {
         noteFollowers();
-        status(reply.scope(), reply::answer);
+        withStatus(reply.scope(), status -> readings.answer(reply, status));
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups =
             attendance.groups(shop.nowMs()).stream()
@@ -186,7 +200,7 @@ public final class Service {
     } else if (request instanceof Request.Nearest nearest) {
       findNearest(nearest, reply);
     } else if (request instanceof Request.Inherit heir) {
-      shop.bulk().execute(() -> reply.answer(forebears.find(heir)));
+      hints.answer(reply, () -> forebears.find(heir));
     } else if (request instanceof Request.Bid bid) {
       elections.hear(bid, reply);
     }
@@ -225,6 +239,7 @@ public final class Service {
               try {
                 claimSizes.check(publish, store);
                 stamped = Ownership.stamp(publish, reply.scope(), store);
+                NoteCheck.check(publish, store);
               } catch (MalformedException e) {
                 reply.answer(invalid(e));
                 return;
@@ -256,7 +271,8 @@ public final class Service {
     shop.replica()
         .completeView(
             build,
-            view -> shop.workers().execute(() -> finish.accept(view.vouchFor(read.get()))),
+            view ->
+                readings.run(reply::isAbandoned, () -> view.vouchFor(read.get()), finish, finish),
             finish::accept);
   }
 
@@ -273,17 +289,21 @@ public final class Service {
 
   /** It is a hint, so it waits for no peer. */
   private void findNearest(Request.Nearest request, Reply reply) {
-    shop.bulk()
-        .execute(
-            () -> {
-              List<SeededBuild> builds = shop.shelf().builds().stream().map(notes::seeded).toList();
-              reply.answer(SeededBuild.nearest(request, builds));
-            });
+    hints.answer(
+        reply,
+        () ->
+            SeededBuild.nearest(
+                request, notes.kinOf(request.fingerprint()).stream().map(notes::seeded)));
   }
 
-  /** Gives null if no pack or feed has a segment under that nonce. */
-  public void findSegment(byte[] nonce, Consumer<@Nullable Stretch> then) {
-    shop.workers().execute(() -> then.accept(shop.room().spool.find(nonce)));
+  /** Gives nothing if no pack or feed has a segment under that nonce. */
+  public void findSegment(
+      byte[] nonce,
+      BooleanSupplier isAbandoned,
+      Consumer<Optional<Stretch>> then,
+      Consumer<Refused> onRefusal) {
+    relayed.run(
+        isAbandoned, () -> Optional.ofNullable(shop.room().spool.find(nonce)), then, onRefusal);
   }
 
   /** Whoever reads a {@link Stretch} waits for the disk. */
@@ -305,32 +325,50 @@ public final class Service {
     return warmUp.isDone();
   }
 
-  /** Calls back on another thread than the replica's: the first call reads every build's notes. */
-  public void status(Scope scope, Consumer<NodeStatus> then) {
+  /** Puts the status into words, for a caller without a key. */
+  public void scrape(
+      Function<NodeStatus, String> words,
+      BooleanSupplier isAbandoned,
+      Consumer<String> then,
+      Consumer<Refused> onRefusal) {
+    withStatus(
+        Scope.ALL,
+        status -> scrapes.run(isAbandoned, () -> words.apply(status.get()), then, onRefusal));
+  }
+
+  /** Get the status on another thread than the replica's: it may read every build's notes. */
+  private void withStatus(Scope scope, Consumer<Supplier<NodeStatus>> then) {
     shop.replica()
         .withReplica(
             replica -> {
               Member member = replica.member();
               Standing now = replica.standing();
               List<NodeStatus.Peer> peers = replica.peers();
-              shop.workers().execute(() -> then.accept(status(member, now, peers, scope)));
+              then.accept(() -> status(member, now, peers, scope));
             });
   }
 
   private NodeStatus status(Member member, Standing now, List<NodeStatus.Peer> peers, Scope scope) {
-    List<NodeStatus.Build> builds =
+    List<Holding> held =
         shop.shelf().builds().stream()
             .filter(build -> scope.admits(build.id().fingerprint()))
             .filter(build -> !build.id().fingerprint().equals(BallotBox.BUILD))
-            .map(this::status)
             .toList();
+    NoteReader.Selection shown = notes.select(usage.lastUsedFirst(held));
+    List<NodeStatus.Build> builds = shown.builds().stream().map(this::status).toList();
     String full = fullness(scope).words();
+    if (!shown.crowdedOwners().isEmpty()) {
+      full +=
+          (full.isEmpty() ? "" : "; ")
+              + NodeStatus.CROWDED
+              + String.join(", ", shown.crowdedOwners());
+    }
     return new NodeStatus(
         member,
         now.isReady(),
         now.isConfirmed(),
         now.words() + (full.isEmpty() ? "" : NodeStatus.FULL + full),
-        builds.stream().mapToLong(NodeStatus.Build::bytes).sum(),
+        held.stream().mapToLong(Holding::bytes).sum(),
         channels.followers(),
         peers,
         builds);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Turn {
   private static final Refused NO_ROOM =
       new Refused(Reason.FULL, "the node's disk has no room for packs; retire a build");
-  private static final Refused ABANDONED = new Refused(Reason.BUSY, "the client has hung up");
+  static final Refused ABANDONED = new Refused(Reason.BUSY, "the client has hung up");
   private static final Refused LAGGED =
       new Refused(Reason.NOT_READY, "the node has lagged, and cannot tell which entries are new");
 

@@ -9,6 +9,7 @@ import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Lists;
 import fleetwarm.protocol.Hash;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,6 +118,14 @@ final class Usage implements Uses {
       learn(build.id(), use.atMs);
     }
     return knownMs(build.id());
+  }
+
+  /** Those that are empty come last. */
+  synchronized List<Holding> lastUsedFirst(List<Holding> builds) {
+    return builds.stream()
+        .sorted(
+            Comparator.comparingLong(build -> build.bytes() == 0 ? 0 : -lastUsedAnywhereMs(build)))
+        .toList();
   }
 
   synchronized List<String> cohorts(Holding build) {
