@@ -17,7 +17,7 @@ def starts(cache, count):
 
 
 def case():
-    old, new, other = local(0, 1, 2), local(0, 1, 3), local(2, 4, 5)
+    old, other = local(0, 1, 2), local(2, 4, 5)
     nodes = cluster(old)
     seeder = Engine(old).booted()
     seeder("get query shared")

@@ -50,8 +50,10 @@ final class Ending {
           && Raw.UNSAFE.getReference(helper, offsetOf(helper, "appClass")) instanceof Class<?> main
           && VmClass.isInitialized(main)
           && (isMainStatic(helper) || wasMainCalled(vm.classOf(main)));
-    } catch (NoSuchFieldException | Redefined unknown) {
+    } catch (NoSuchFieldException unknown) {
       return false;
+    } catch (Redefined e) {
+      return hasMainBegun();
     } finally {
       vm.release();
     }
@@ -80,14 +82,14 @@ final class Ending {
     return false;
   }
 
-  /** In doubt, it was. */
+  /** A method that this JDK lacks counts as called. */
   private boolean wasCalled(Class<?> type, String name, String descriptor) {
     Vm vm = new Vm(loaders);
     try {
       VmMethod method = vm.classOf(type).method(name, descriptor);
       return method == null || MethodState.callsOf(method) > 0;
     } catch (Redefined e) {
-      return true;
+      return wasCalled(type, name, descriptor);
     } finally {
       vm.release();
     }
