@@ -9,6 +9,7 @@ import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Faults;
 import fleetwarm.hotspot.record.Profiles;
 import fleetwarm.hotspot.secrets.Publicity;
+import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.Vm;
@@ -82,6 +83,9 @@ public final class Capturer {
     }
     if (usesVectorApi(compilation)) {
       throw new Refusal(Reason.INTRINSIC, "it uses the Vector API");
+    }
+    if (Exclusions.changesIntrinsics(compilation.method())) {
+      throw new Refusal(Reason.INTRINSIC, "a compiler command or directive changes its intrinsics");
     }
     Naming naming = new Naming(compilation, vm, origins);
     try {

@@ -422,7 +422,7 @@ final class Constants {
       isBeyondMending = true;
     } else if (culprit.isStatic()
         && !Origins.isOfTheJdk(culprit.holder.mirror())
-        && Statics.isAccessor(culprit.read(culprit.holder.mirror()))) {
+        && Statics.isForAccessors(culprit)) {
       // This code may only pass it on, but its other users would be shared with it unfolded.
       throw refusalOfHandle(culprit);
     } else {

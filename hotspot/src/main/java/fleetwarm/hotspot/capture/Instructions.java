@@ -51,6 +51,7 @@ final class Instructions {
   /** A lambda form gets its name from a constant in another method, so this goes round. */
   void claimAll() throws Refusal {
     requireTravel();
+    resolution.requireParameters(compilation.method());
     naming.initialized(compilation.method().holder.mirror());
     List<Parsed> left = inlined;
     for (boolean more = true; more; ) {

@@ -73,8 +73,7 @@ final class Privacy {
   /** For a static that an earlier seeder had to hide. A handle's users would suffer too much. */
   void hideAgain(VmField field) {
     Class<?> type = field.holder.mirror();
-    Object value = field.read(type);
-    if (value != null && !publicity.isDeclared(type, field.name()) && !Statics.isAccessor(value)) {
+    if (!publicity.isDeclared(type, field.name()) && !Statics.isForAccessors(field)) {
       Steering.hide(field);
     }
   }

@@ -7,8 +7,10 @@ import fleetwarm.hotspot.claims.Visible;
 import fleetwarm.hotspot.names.AtSite;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.vm.Bytecode;
+import fleetwarm.hotspot.vm.Descriptors;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
@@ -56,8 +58,25 @@ final class Resolution {
 
   /** Claims the classes of a descriptor, which C2 trusts values to have. */
   void types(String descriptor, VmLoader loader) throws Refusal {
-    for (String name : namesIn(descriptor)) {
+    for (String name : Descriptors.namesIn(descriptor)) {
       type(name, loader, false);
+    }
+  }
+
+  /**
+   * Refuses a compiled method if the class of a parameter could not be loaded. C2 tests any other
+   * value of such a class for null, but not this one, and an instance's loader may find the class.
+   */
+  void requireParameters(VmMethod method) throws Refusal {
+    String descriptor = method.descriptor();
+    int end = 0;
+    while (descriptor.charAt(end) != ')') {
+      end = 1 + (descriptor.charAt(end) == 'L' ? descriptor.indexOf(';', end) : end);
+    }
+    for (String name : Descriptors.namesIn(descriptor.substring(0, end))) {
+      if (type(name, method.holder.loader(), false) == null) {
+        throw new Refusal(Reason.UNTRACED, "the class of a parameter is missing");
+      }
     }
   }
 
@@ -78,7 +97,7 @@ final class Resolution {
     }
     if (declarer.loader() != user.loader()) {
       types(descriptor, declarer.loader());
-      for (String name : namesIn(descriptor)) {
+      for (String name : Descriptors.namesIn(descriptor)) {
         if (!isTheJdks(name) && !agree(name, user.loader(), declarer.loader())) {
           // Only resolving it makes the VM keep the two loaders from disagreeing later.
           naming.present(new AtSite(AtSite.Linkage.RESOLUTION, method, site.bci));
@@ -193,14 +212,5 @@ final class Resolution {
       }
     }
     return null;
-  }
-
-  private static List<String> namesIn(String descriptor) {
-    List<String> names = new ArrayList<>();
-    for (int at = descriptor.indexOf('L'), end; at >= 0; at = descriptor.indexOf('L', end)) {
-      end = descriptor.indexOf(';', at);
-      names.add(descriptor.substring(at + 1, end));
-    }
-    return names;
   }
 }

@@ -64,6 +64,14 @@ final class Statics {
         || kind.endsWith("FieldUpdater$CASUpdater");
   }
 
+  /** The same for a private field. It goes by the type, as a refusal must not show the value. */
+  static boolean isForAccessors(VmField field) {
+    String type = field.descriptor();
+    return type.equals("Ljava/lang/invoke/MethodHandle;")
+        || type.equals("Ljava/lang/invoke/VarHandle;")
+        || (type.startsWith("Ljava/util/concurrent/atomic/") && type.endsWith("FieldUpdater;"));
+  }
+
   /** An instance takes no code that folds a static which its service may overwrite. */
   private static Level ifTrusted(VmField field, boolean isKnown, Level level) {
     return isKnown && VmStatics.trust(field) ? level : Level.PRIVATE;

@@ -23,15 +23,6 @@ public final class Visible extends NameClaim {
     this.given = given;
   }
 
-  /** Tells whether one of the JDK's loaders is sure to give a class, unless it has another. */
-  public static boolean isDelegated(VmLoader user, Class<?> type) {
-    ClassLoader definer = type.getClassLoader();
-    return user.isBuiltIn()
-        && !user.label.equals(VmLoader.BOOT)
-        && type.getModule().getLayer() == ModuleLayer.boot()
-        && (definer == null || definer == ClassLoader.getPlatformClassLoader());
-  }
-
   @Override
   Verdict judge(World world, Object found) {
     VmLoader user = world.loader(loader);
@@ -43,7 +34,7 @@ public final class Visible extends NameClaim {
     if (bound != 0 && bound != VmClass.addressOf(type)) {
       return Verdict.BROKEN;
     }
-    return isDelegated(user, type) || (bound != 0 && (!given || user.asked(name) != null))
+    return user.delegates(type) || (bound != 0 && (!given || user.asked(name) != null))
         ? Verdict.HOLDS
         : Verdict.NOT_YET;
   }

@@ -91,7 +91,7 @@ public final class Installation {
       if (outcome != null) {
         return new Result(outcome, 0);
       }
-      if (Exclusions.limitsIntrinsics(method) || hasForbiddenInlining(image, method, found)) {
+      if (Exclusions.changesIntrinsics(method) || hasForbiddenInlining(image, method, found)) {
         return new Result(Outcome.FORBIDDEN, 0);
       }
       keepLiterals(image, world, found);

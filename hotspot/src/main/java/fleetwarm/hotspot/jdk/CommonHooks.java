@@ -82,9 +82,6 @@ public class CommonHooks {
           + " _ZN14LibraryCallKit19inline_array_copyOfE"
           + " <_ZN14LibraryCallKit13try_to_inlineE";
   public static final String CONSTANT_LONG = "_ZN8TypeLong4makeEl" + " _ZNK8LoadNode5ValueE";
-  public static final String SIGNATURE_CLASSES =
-      "_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread"
-          + " _ZN13CompileBroker14compile_methodE";
   public static final String OMITTED_TRACE =
       "_ZNK8ciMethod20can_omit_stack_traceEv"
           + " _ZN8GraphKit13builtin_throw"

@@ -7,6 +7,7 @@ import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.Descriptors;
 import fleetwarm.hotspot.vm.Processor;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmCompilers;
@@ -58,9 +59,14 @@ public final class Steering {
     }
   }
 
-  /** Asks C2 for a method now, however cold it is. */
+  /**
+   * Asks C2 for a method now, however cold it is. Our threads must run none of the service's code,
+   * so a request that would load a class is left to the thread that makes the method hot.
+   */
   public static void compile(VmMethod method) {
-    VmCompilers.compile(method, Header.TOP_LEVEL);
+    if (Descriptors.areAtHand(method)) {
+      VmCompilers.compile(method, Header.TOP_LEVEL);
+    }
   }
 
   /** Tells whether the VM has stopped its compilers, as it does when the code cache is full. */

@@ -34,7 +34,7 @@ final class Wording {
   /** The type of a field that JFR adds to each class of events. It is seldom loaded. */
   private static final String EVENTS_SETTINGS = "jdk/jfr/internal/event/EventConfiguration";
 
-  /** Generators number what they make. Longer numbers may be anything. */
+  /** Generators number what they make. A longer number, or a second, may be anything. */
   private static final int MOST_DIGITS = 3;
 
   private final Provenance provenance;
@@ -229,12 +229,11 @@ final class Wording {
   }
 
   private boolean isMadeOfWords(String name) {
+    int numbers = 0;
     for (String piece : name.split("\\$")) {
-      if (!isWord(piece)) {
-        for (String part : piece.split("_")) {
-          if (!isWord(part)) {
-            return false;
-          }
+      for (String part : isWord(piece) ? new String[0] : piece.split("_")) {
+        if (!isWord(part) && (!isNumbered(part) || ++numbers > 1)) {
+          return false;
         }
       }
     }
@@ -242,15 +241,20 @@ final class Wording {
   }
 
   private boolean isWord(String piece) {
+    return piece.isEmpty()
+        || GENERATORS_WORDS.contains(piece)
+        || isInSources(piece)
+        || provenance.advice().hasWord(piece);
+  }
+
+  /** Tells whether a piece is a small number, alone or behind a generator's word. */
+  private static boolean isNumbered(String piece) {
     int end = piece.length();
     while (end > 0
         && piece.length() - end < MOST_DIGITS
         && Character.isDigit(piece.charAt(end - 1))) {
       end--;
     }
-    return end == 0
-        || GENERATORS_WORDS.contains(piece.substring(0, end))
-        || isInSources(piece)
-        || provenance.advice().hasWord(piece);
+    return end == 0 || GENERATORS_WORDS.contains(piece.substring(0, end));
   }
 }

@@ -9,7 +9,6 @@ import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.record.Compilation;
-import fleetwarm.hotspot.record.Descriptors;
 import fleetwarm.hotspot.record.Receivers;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
@@ -127,7 +126,6 @@ final class Reader implements Runnable {
         Tap tap = openTap()) {
       opened = tap;
       Receivers.install();
-      Descriptors.loadNothing();
       read(tap, profiling);
     } catch (OutOfMemoryError e) {
       starved = true;

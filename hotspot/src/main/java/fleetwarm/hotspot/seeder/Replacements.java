@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -57,7 +58,11 @@ final class Replacements {
     if (method.hasFlags(Unpublished.METHOD_QUEUED)) {
       return false;
     }
-    VmCompilers.compile(method, level);
+    if (level == Header.TOP_LEVEL) {
+      Steering.compile(method);
+    } else {
+      VmCompilers.compile(method, level);
+    }
     return true;
   }
 }

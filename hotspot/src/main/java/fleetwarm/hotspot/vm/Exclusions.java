@@ -36,8 +36,8 @@ public final class Exclusions {
 
   private Exclusions() {}
 
-  /** Tells whether the user has turned an intrinsic off for this method, and not for all. */
-  public static boolean limitsIntrinsics(VmMethod compiled) {
+  /** Tells whether the user has turned an intrinsic off or on for this method, and not for all. */
+  public static boolean changesIntrinsics(VmMethod compiled) {
     return Native.run(CONTROLS_INTRINSICS, null, null, compiled.address, 0) != 0;
   }
 
@@ -92,8 +92,8 @@ public final class Exclusions {
     Label next = p.here();
     p.set(id, p.add(id, -1));
     p.jumpIfZero(id, done);
-    p.jumpIfZero(p.low(p.call(isOff, directives, id), 1), next);
-    p.jumpUnlessZero(p.low(p.call(isOff, usual, id), 1), next);
+    Word isOffHere = p.low(p.call(isOff, directives, id), 1);
+    p.jumpIf(isOffHere, Test.EQUAL, p.low(p.call(isOff, usual, id), 1), next);
     p.mark(done);
     p.call(RELEASE, usual);
     p.call(RELEASE, directives);

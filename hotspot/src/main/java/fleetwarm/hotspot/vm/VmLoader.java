@@ -93,6 +93,15 @@ public final class VmLoader extends WeakReference<@Nullable ClassLoader> {
     return data == 0;
   }
 
+  /** Tells whether it is one of the JDK's that is sure to give a class, unless it has another. */
+  public boolean delegates(Class<?> type) {
+    ClassLoader definer = type.getClassLoader();
+    return isBuiltIn()
+        && !label.equals(BOOT)
+        && type.getModule().getLayer() == ModuleLayer.boot()
+        && (definer == null || definer == ClassLoader.getPlatformClassLoader());
+  }
+
   public boolean isUnloaded() {
     return !isBuiltIn() && refersTo(null);
   }
