@@ -10,6 +10,9 @@ for tool in shellcheck shfmt black flake8 mypy curl git python3 gcc gdb openssl 
 done
 /usr/bin/python3 -c 'import yaml' 2>/dev/null || missing="$missing python3-yaml"
 [ -e /usr/include/stdio.h ] || missing="$missing libc6-dev"
+for library in libjemalloc.so.2:libjemalloc2 libtcmalloc_minimal.so.4:libtcmalloc-minimal4; do
+  [ -e "/usr/lib/x86_64-linux-gnu/${library%:*}" ] || missing="$missing ${library#*:}"
+done
 if [ -n "$missing" ]; then
   echo "check: installing Debian's$missing" >&2
   $sudo apt-get update -qq

@@ -21,6 +21,7 @@ public final class Native {
   static final String ALLOW_CODE =
       "Allow memory that is both writable and executable, in SELinux, systemd or the sandbox";
   private static final int ONLY_IF_LOADED = 5;
+  private static final int WHOLE_PROCESS = 0;
 
   private Native() {}
 
@@ -62,8 +63,19 @@ public final class Native {
     return Bound.fetch(procedure, one, other, a, b);
   }
 
-  /** The address of something that the C library or the JVM exports. */
+  /**
+   * The address of something that the C library or the JVM exports, as the JVM's own calls find it.
+   * A preloaded library comes first: the C library's {@code free} cannot take a block of jemalloc's.
+   */
   public static long function(String name) {
+    long symbol = Raw.allocate(name);
+    long address = call(inTheJdk("dlsym"), WHOLE_PROCESS, symbol, 0);
+    Raw.UNSAFE.freeMemory(symbol);
+    return address != 0 ? address : inTheJdk(name);
+  }
+
+  /** It searches only the JDK's libraries and those that they name, and needs no native call. */
+  private static long inTheJdk(String name) {
     long address = BootLoader.getNativeLibraries().find(name);
     if (address == 0) {
       throw new UnsupportedJvm("neither this JVM nor its C library exports " + name);
@@ -128,7 +140,7 @@ public final class Native {
   }
 
   static long exported(String variable) {
-    return Raw.word(function(variable));
+    return Raw.word(inTheJdk(variable));
   }
 
   private static final class Bound {

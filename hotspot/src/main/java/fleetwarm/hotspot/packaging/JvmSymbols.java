@@ -75,7 +75,7 @@ final class JvmSymbols {
 
   JvmSymbols(SharedObject library) {
     this.library = library;
-    addresses = library.variable(Needed.values().length);
+    addresses = library.variable(2 * Needed.values().length);
     SymbolFile file =
         new SymbolFile() {
           @Override
@@ -117,6 +117,7 @@ final class JvmSymbols {
       Label other = p.label();
       jumpUnlessNamed(p, name, needed.symbol, other);
       library.store(p, placeOf(needed), p.add(p.load(info, 8), p.load(row, 8)));
+      library.store(p, placeOf(needed) + Long.BYTES, p.load(row, 16));
       p.mark(other);
     }
     p.jump(nextRow);
@@ -134,13 +135,18 @@ final class JvmSymbols {
     }
   }
 
+  /** Of its address, which its size follows. */
   @SuppressWarnings("EnumOrdinal")
   private int placeOf(Needed needed) {
-    return addresses + Long.BYTES * needed.ordinal();
+    return addresses + 2 * Long.BYTES * needed.ordinal();
   }
 
   Word addressOf(Procedure p, Needed needed) {
     return library.load(p, placeOf(needed));
+  }
+
+  Word endOf(Procedure p, Needed needed) {
+    return p.add(addressOf(p, needed), library.load(p, placeOf(needed) + Long.BYTES));
   }
 
   Word valueOf(Procedure p, Needed needed) {

@@ -43,25 +43,32 @@ final class QuestionNotes {
 
     Procedure p = new Procedure();
     Label failed = p.label();
+    Word forField = slotOf(p, Needed.NATIVES_OF_UNSAFE, Needed.FIND_BY_FIELD, failed);
+    Word forName = slotOf(p, Needed.NATIVES_OF_UNSAFE, Needed.FIND_BY_NAME, failed);
+    Word forMember = slotOf(p, Needed.NATIVES_OF_HANDLES, Needed.FIND_BY_MEMBER, failed);
     Word rows = Word.of(EarlyQuestions.MOST + 1);
     Word memory = library.call(p, "calloc", rows, Word.of(EarlyQuestions.ROW_BYTES));
     p.jumpIfZero(memory, failed);
     library.store(p, notes, memory);
-    replace(p, Needed.NATIVES_OF_UNSAFE, Needed.FIND_BY_FIELD, byField);
-    replace(p, Needed.NATIVES_OF_UNSAFE, Needed.FIND_BY_NAME, byName);
-    replace(p, Needed.NATIVES_OF_HANDLES, Needed.FIND_BY_MEMBER, byMember);
+    p.store(forField, 0, library.address(p, byField));
+    p.store(forName, 0, library.address(p, byName));
+    p.store(forMember, 0, library.address(p, byMember));
     p.mark(failed);
     p.give(Word.ZERO);
     return library.addHidden(p);
   }
 
-  /** In a table of natives that the JDK has yet to register. */
-  private void replace(Procedure p, Needed table, Needed function, int replacement) {
+  /**
+   * In a table of natives that the JDK has yet to register. The function is absent if the JVM has
+   * been given this library before, or another installation's, which then takes the notes.
+   */
+  private Word slotOf(Procedure p, Needed table, Needed function, Label absent) {
     Word slot = p.add(symbols.addressOf(p, table), -Long.BYTES);
     Label next = p.here();
     p.set(slot, p.add(slot, NATIVE_BYTES));
+    p.jumpIf(slot, Test.NOT_BELOW, symbols.endOf(p, table), absent);
     p.jumpIf(p.load(slot, 0), Test.UNEQUAL, symbols.addressOf(p, function), next);
-    p.store(slot, 0, library.address(p, replacement));
+    return slot;
   }
 
   /** The note comes first. If it is too late, the question meets the tripwires. */
