@@ -42,7 +42,7 @@ become() {
 case $launcher:${1-}:${2-} in
 *:java:--help | *:doctor:--help) ;;
 *:--count-plain:*) exit 1 ;; # Only the compiled launcher can.
-compiled:java:* | compiled:doctor:* | compiled:--stand-in:?* | compiled:prepare:--aot* | compiled:prepare:--while*)
+compiled:java:* | compiled:doctor:* | compiled:--stand-in:?* | compiled:prepare:--aot* | compiled:prepare:--while* | compiled:prepare:--fetch)
   case $1 in *:*) ;; *) become_launcher "$home/fleetwarm" "$@" ;; esac
   ;;
 esac
@@ -230,7 +230,7 @@ demo | lab)
     -cp "$home/lib/tools/*" fleetwarm.lab.Main "$@"
   ;;
 prepare)
-  case ${2-} in --aot* | --while*)
+  case ${2-} in --aot* | --while* | --fetch)
     fail "prepare --aot needs the compiled launcher, which takes Linux and a C compiler to build."
     ;;
   esac

@@ -62,6 +62,7 @@ version later Release of 17
 compile main -cp v1:main:base Main.java
 compile agent OpenTelemetryAgent.java
 echo 'Premain-Class: io.opentelemetry.javaagent.OpenTelemetryAgent' >manifest
+echo 'Implementation-Vendor: OpenTelemetry' >>manifest
 "$bin/jar" cfm otel.jar manifest -C agent .
 "$bin/jar" cf main.jar -C main .
 "$bin/jar" cf boot.jar manifest

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include "aot_key.h"
+#include "aot_options.h"
 #include "files.h"
 #include "messages.h"
 #include "processes.h"
@@ -17,42 +18,23 @@ enum { LAST_BYTES_SHOWN = 1000, LONGEST_FETCH_MS = 18000, POLL_MS = 20 };
 
 static const char *list_sources(const char *home, Recipe recipe) {
   Answer sources =
-      ask(ITEMS(recipe.java, format("@%s/conf/aot-tool.options", home), "-cp",
-                format("%s/lib/hotspot/hotspot.jar", home), "fleetwarm.hotspot.aot.AotSources",
-                format("=%s", recipe.jar), format("=%s", recipe.class_path),
-                format("=%s", recipe.module_path), format("=%s", recipe.agents)),
-          ERRORS_SHOWN);
+      ask_java(ITEMS(recipe.java, format("@%s/conf/aot-tool.options", home), "-cp",
+                     format("%s/lib/hotspot/hotspot.jar", home), "fleetwarm.hotspot.aot.AotSources",
+                     format("=%s", recipe.jar), format("=%s", recipe.class_path),
+                     format("=%s", recipe.module_path), format("=%s", recipe.agents)),
+               ERRORS_SHOWN);
   if (!sources.succeeded) exit(1);
   return sources.output;
-}
-
-// Some follow from the collector and from the size of the heap, so the JVM is asked.
-static List find_layout(Recipe recipe) {
-  List command = {0}, layout = {0};
-  ADD(&command, recipe.java, "-XX:+UnlockExperimentalVMOptions");
-  for (size_t i = 0; i < recipe.options.count; i++) {
-    if (is_about_layout(recipe.options.items[i])) ADD(&command, recipe.options.items[i]);
-  }
-  ADD(&command, "-XX:+PrintFlagsFinal", "-version");
-  Answer flags = ask(command.items, ERRORS_IN_OUTPUT);
-  if (!flags.succeeded) fail(format("java does not start with these options: %s", flags.output));
-  List lines = split(flags.output, '\n');
-  for (size_t i = 0; i < lines.count; i++) {
-    char name[64], value[64];
-    if (sscanf(lines.items[i], "%*s %63s = %63s", name, value) != 2) continue;
-    if (equal(name, "ObjectAlignmentInBytes")) ADD(&layout, format("-XX:%s=%s", name, value));
-    if (MATCHES(name, "UseCompressedOops", "UseCompactObjectHeaders", "CompactStrings")) {
-      ADD(&layout, format("-XX:%c%s", equal(value, "true") ? '+' : '-', name));
-    }
-  }
-  return layout;
 }
 
 Making begin_making(const char *home, const char *folder, Recipe recipe) {
   const char *listed = list_sources(home, recipe), *sum = sum_sources(split(listed, '\n'));
   if (!recipe.options_sum || !sum) fail("cannot read all of the service's files.");
   const char *draft = format("%s/cache", drafts_in(folder));
-  return (Making){home, folder, draft, recipe, listed, sum, find_layout(recipe)};
+  Layout layout = find_layout(recipe.java, recipe.options);
+  if (layout.flags.count == 0)
+    fail(format("java does not start with these options: %s", layout.output));
+  return (Making){home, folder, draft, recipe, listed, sum, layout.flags};
 }
 
 static int open_folder(const char *folder) {
@@ -123,7 +105,7 @@ void dump_classes(const Making *making, const char *classes) {
   if (*class_path && !*recipe.agents) ADD(&command, "-cp", class_path);
   if (*recipe.module_path) ADD(&command, "-p", recipe.module_path);
   if (*recipe.module) ADD(&command, "-m", recipe.module);
-  Answer dump = ask(command.items, ERRORS_IN_OUTPUT);
+  Answer dump = ask_java(command.items, ERRORS_IN_OUTPUT);
   if (!dump.succeeded || !is_file(making->draft)) {
     size_t length = strlen(dump.output);
     remove_drafts(making->folder);
@@ -132,13 +114,14 @@ void dump_classes(const Making *making, const char *classes) {
   }
 }
 
-void install_draft(const Making *making) {
+void install_draft(const Making *making, const char *name) {
   List sources = split(making->listed, '\n');
   const char *sum_now = sum_sources(sources), *folder = making->folder;
   bool is_same = sum_now && equal(sum_now, making->sources_sum);
+  AotKey key = {making->recipe.options_sum,           making->sources_sum, name,
+                about_layout(making->recipe.options), making->layout,      sources};
   bool is_written = is_same && (remove(aot_key_in(folder)) == 0 || errno == ENOENT) &&
-                    rename(making->draft, aot_cache_in(folder)) == 0 &&
-                    write_aot_key(folder, making->recipe.options_sum, making->sources_sum, sources);
+                    rename(making->draft, aot_cache_in(folder)) == 0 && write_aot_key(folder, key);
   const char *why = strerror(errno);
   remove_drafts(folder);
   if (!is_same) fail("the service's files changed meanwhile, so no cache was made.");

@@ -30,7 +30,8 @@ void await_folder(const char *folder);
 void dump_classes(const Making *making, const char *classes);
 
 // Makes the draft the folder's cache, unless the service's files have changed meanwhile.
-void install_draft(const Making *making);
+// "name" is the one under which the cluster carries it, or NULL.
+void install_draft(const Making *making, const char *name);
 
 // A child JVM may still be writing there, so some may stay.
 void remove_drafts(const char *folder);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "aot_key.h"
+#include "aot_options.h"
 #include "checksum.h"
 #include "files.h"
 #include "messages.h"
@@ -11,6 +12,7 @@
 // Anybody with a key can try guesses against the name. So a property is part of it only if its
 // value is no secret, and is left out only if it has no say in how classes are loaded.
 static bool is_public(const char *option) {
+  if (MATCHES(option, "-XX:*=*")) return !MATCHES(after(option, '='), "*[!0-9.kKmMgG]*");
   return !MATCHES(option, "-D*") ||
          MATCHES(option, "-Djdk.util.jar.*", "-Djdk.util.zip.*", "-Djdk.module.*", "-Djava.lang.*",
                  "-Djdk.internal.lambda.*", "-Djava.class.path=*", "-Djarmode*");
@@ -31,23 +33,17 @@ static const char *size_and_time(const char *path) {
   return format("%lld %lld", (long long)file.st_size, (long long)file.st_mtime);
 }
 
-// The JVM turns a cache away if a jar has another time, so the times count too. NULL if it has
-// none.
-static const char *name_of(const Making *making) {
+const char *name_of(const Making *making) {
   Recipe recipe = making->recipe;
   Jdk jdk = jdk_of(recipe.java);
   const char *image = format("%s/lib/modules", jdk.folder);
   const char *image_sum = jdk.is_linked ? sum_file(image) : "";
-  List lines = {0}, sources = split(making->listed, '\n');
-  ADD(&lines, "AOT cache 1", real_path(jdk.folder),
+  List lines = {0};
+  ADD(&lines, "AOT cache 2", real_path(jdk.folder),
       read_file(format("%s/release", jdk.folder), NULL), size_and_time(image),
       size_and_time(format("%s/lib/server/libjvm.so", jdk.folder)), image_sum ? image_sum : "",
       recipe.jar, *recipe.jar ? "" : recipe.class_path, recipe.module_path, recipe.module,
       making->sources_sum, join(making->layout, " "));
-  for (size_t i = 0; i < sources.count; i++) {
-    if (MATCHES(sources.items[i], "jar *"))
-      ADD(&lines, size_and_time(after(sources.items[i], ' ')));
-  }
   for (size_t i = 0; i < recipe.options.count; i++) {
     const char *option = recipe.options.items[i];
     if (is_beside_the_point(option)) continue;
@@ -60,26 +56,31 @@ static const char *name_of(const Making *making) {
   return sum_text(join(lines, "\n"));
 }
 
-static Answer carry(const Making *making, const char *way, const char *file, const char *sum,
-                    const char *build) {
-  const char *name = name_of(making);
-  if (!name) return (Answer){false, ""};
-  return ask(
-      ITEMS(making->recipe.java, format("@%s/conf/aot-tool.options", making->home), "-cp",
-            format("%s/lib/hotspot/hotspot.jar", making->home), "fleetwarm.hotspot.aot.AotCarrier",
-            way, format("=%s", making->recipe.words), name, format("=%s", file), sum, build),
-      ERRORS_SHOWN);
+static Answer carry(const char *home, Recipe recipe, const char *way, const char *name,
+                    const char *const *more) {
+  List command = {0};
+  ADD(&command, recipe.java, format("@%s/conf/aot-tool.options", home), "-cp",
+      format("%s/lib/hotspot/hotspot.jar", home), "fleetwarm.hotspot.aot.AotCarrier", way,
+      format("=%s", recipe.words), name);
+  for (; more && *more; more++) ADD(&command, format("=%s", *more));
+  return ask_java(command.items, ERRORS_SHOWN);
 }
 
-bool fetch_draft(const Making *making, const char *build) {
-  Answer published = carry(making, "fetch", making->draft, "", build);
+bool fetch_draft(const Making *making, const char *name, const char *build) {
+  Answer published =
+      carry(making->home, making->recipe, "fetch", name, ITEMS(making->draft, build));
   const char *sum = published.succeeded ? sum_file(making->draft) : NULL;
   bool is_whole = sum && equal(sum, published.output);
   if (published.succeeded && !is_whole) say("the AOT cache from the cluster is damaged");
   return is_whole;
 }
 
-bool publish_cache(const Making *making, const char *build) {
+bool publish_cache(const Making *making, const char *name, const char *build) {
   const char *cache = aot_cache_in(making->folder), *sum = sum_file(cache);
-  return sum && carry(making, "publish", cache, sum, build).succeeded;
+  return sum &&
+         carry(making->home, making->recipe, "publish", name, ITEMS(cache, build, sum)).succeeded;
+}
+
+void drop_if_revoked(const char *home, const char *folder, Recipe recipe, const char *name) {
+  carry(home, recipe, "drop-if-revoked", name, ITEMS(aot_key_in(folder), aot_cache_in(folder)));
 }

@@ -5,8 +5,14 @@
 
 #include "aot_cache.h"
 
+// NULL if the cluster is to carry no such cache.
+const char *name_of(const Making *making);
+
 // Into the draft.
-bool fetch_draft(const Making *making, const char *build);
+bool fetch_draft(const Making *making, const char *name, const char *build);
 
 // From the folder, once the draft is installed.
-bool publish_cache(const Making *making, const char *build);
+bool publish_cache(const Making *making, const char *name, const char *build);
+
+// Takes the cache out of the folder if a node says that it is revoked.
+void drop_if_revoked(const char *home, const char *folder, Recipe recipe, const char *name);

@@ -6,17 +6,23 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "aot_options.h"
 #include "checksum.h"
 #include "files.h"
 
 #define MAKE_AGAIN ". Make or fetch it again, with 'fleetwarm prepare --aot'."
-#define FORMAT_NAME "fleetwarm's key 2"
+#define FORMAT_NAME "fleetwarm's key 3"
 
-enum { FORMAT, OPTIONS_SUM, CACHE_SUM, SOURCES_SUM, FIRST_SOURCE };
+enum { FORMAT, OPTIONS_SUM, CACHE_SUM, SOURCES_SUM, LAYOUT_OPTIONS, LAYOUT, NAME, FIRST_SOURCE };
 
 const char *aot_cache_in(const char *folder) { return format("%s/fleetwarm.aot", folder); }
 
 const char *aot_key_in(const char *folder) { return format("%s/fleetwarm.key", folder); }
+
+static struct stat facts_of(const char *path) {
+  struct stat file;
+  return stat(path, &file) == 0 ? file : (struct stat){0};
+}
 
 // A runtime that jlink has made may hold modules of the service's, and the JVM compares only its
 // size.
@@ -26,6 +32,10 @@ const char *sum_options(const Jdk *jdk, const JvmOptions *jvm) {
   List lines = {0};
   add_all(&lines, jvm->class_options.items);
   ADD(&lines, jvm->jar, *jvm->jar ? jvm->jar : jvm->class_path, jvm->module_path, image);
+  ADD(&lines, read_file(format("%s/release", jdk->folder), NULL));
+  for (const char **part = ITEMS("lib/modules", "lib/server/libjvm.so"); *part; part++) {
+    ADD(&lines, format("%lld", (long long)facts_of(format("%s/%s", jdk->folder, *part)).st_size));
+  }
   return sum_text(join(lines, "\n"));
 }
 
@@ -44,11 +54,14 @@ static const char *listing(const char *folder, const char *pattern, bool sorted)
 
 // What counts of one source, or NULL if it is not as it should be.
 static const char *describe(const char *kind, const char *path) {
-  if (MATCHES(kind, "jar", "agent")) return sum_file(path);
+  if (equal(kind, "agent")) return sum_file(path);
+  if (equal(kind, "jar")) {
+    const char *sum = sum_file(path);
+    return sum ? format("%s %lld", sum, (long long)facts_of(path).st_mtime) : NULL;
+  }
   if (equal(kind, "link")) return realpath(path, NULL);
   if (equal(kind, "absent")) return exists(path) ? NULL : "";
-  if (MATCHES(kind, "jars", "ordered-jars"))
-    return listing(path, "*.[jJ][aA][rR]", equal(kind, "jars"));
+  if (equal(kind, "jars")) return listing(path, "*.[jJ][aA][rR]", false);
   bool is_listable = equal(kind, "folder") && euidaccess(format("%s/", path), R_OK) == 0;
   return is_listable ? listing(path, "*", true) : NULL;
 }
@@ -79,25 +92,41 @@ static unsigned long long stamp_files(const char *folder, List sources) {
   return stamp;
 }
 
-bool write_aot_key(const char *folder, const char *options_sum, const char *sources_sum,
-                   List sources) {
+bool write_aot_key(const char *folder, AotKey key) {
   const char *cache_sum = sum_file(aot_cache_in(folder)),
              *draft = format("%s.new", aot_key_in(folder));
-  FILE *key = cache_sum ? fopen(draft, "w") : NULL;
-  if (!key) return false;
-  int written = fprintf(key, FORMAT_NAME "\n%s\n%s\n%s\n%s\n", options_sum, cache_sum, sources_sum,
-                        join(sources, "\n"));
-  return fclose(key) == 0 && written > 0 && rename(draft, aot_key_in(folder)) == 0;
+  FILE *file = cache_sum ? fopen(draft, "w") : NULL;
+  if (!file) return false;
+  List lines = {0};
+  ADD(&lines, FORMAT_NAME, key.options_sum, cache_sum, key.sources_sum,
+      join(key.layout_options, " "), join(key.layout, " "),
+      key.name ? format("carried %s", key.name) : "local");
+  add_all(&lines, key.sources.items);
+  int written = fprintf(file, "%s\n", join(lines, "\n"));
+  return fclose(file) == 0 && written > 0 && rename(draft, aot_key_in(folder)) == 0;
 }
 
 static bool differs(const char *sum, const char *kept) { return !sum || !equal(sum, kept); }
 
+// The same options give the same layout, unless they take a share of the memory of a machine that
+// is too large for compressed references.
+static bool has_layout(List key, const Jdk *jdk, const JvmOptions *jvm) {
+  const char *options = join(jvm->layout_options, " ");
+  bool is_large = sysconf(_SC_PHYS_PAGES) > (30LL << 30) / sysconf(_SC_PAGESIZE);
+  return (equal(options, key.items[LAYOUT_OPTIONS]) && !(is_large && strstr(options, "RAM"))) ||
+         equal(join(find_layout(jdk->java, jvm->layout_options).flags, " "), key.items[LAYOUT]);
+}
+
+// It checks what the JVM would too. One that refuses a cache also does without the JDK's own
+// archive of classes, and so is another build.
 AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm) {
   List key = split(read_file(aot_key_in(folder), NULL), '\n');
   if (jvm->unfit_option) {
     return (AotFit){
         .misfit = format("no AOT cache is known to be right with %s. Leave out that, or --aot.",
                          jvm->unfit_option)};
+  } else if (strchr(folder, ':')) {
+    return (AotFit){.misfit = "the JVM takes none from a path with ':'. Rename the folder."};
   } else if (key.count <= FIRST_SOURCE || !equal(key.items[FORMAT], FORMAT_NAME)) {
     return (AotFit){.misfit =
                         "there is none; make it with 'fleetwarm prepare --aot', or by a seeder."};
@@ -108,9 +137,16 @@ AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm) 
   if (differs(sum_options(jdk, jvm), key.items[OPTIONS_SUM])) {
     fit.misfit = "it was made for other options, or another runtime image" MAKE_AGAIN;
   } else if (differs(sum_sources(sources), key.items[SOURCES_SUM])) {
-    fit.misfit = "it was made for other jars, or in another place" MAKE_AGAIN;
+    fit.misfit =
+        "it was made for other jars, for jars with other times or in another order, or in another "
+        "place" MAKE_AGAIN;
   } else if (differs(sum_file(aot_cache_in(folder)), key.items[CACHE_SUM])) {
     fit.misfit = "it is damaged" MAKE_AGAIN;
+  } else if (!has_layout(key, jdk, jvm)) {
+    fit.misfit =
+        "it was made for a heap or collector that lays out objects in another way" MAKE_AGAIN;
+  } else if (MATCHES(key.items[NAME], "carried *")) {
+    fit.name = after(key.items[NAME], ' ');
   }
   return fit;
 }

@@ -2,9 +2,11 @@
 // its AOT cache. So the cache's folder has a key, whose lines are:
 //
 //   the name of this format
-//   the checksum of the options that bear on classes, and of a linked runtime
+//   the checksum of the options that bear on classes, and of the JDK
 //   the checksum of the cache
 //   the checksum of the service's files, as they were before the cache was made
+//   the options about the layout of objects, and then the layout that they gave
+//   "carried" and its name in the cluster, or "local"
 //   the service's files, as AotSources lists them
 #pragma once
 
@@ -17,13 +19,19 @@ const char *aot_key_in(const char *folder);
 const char *sum_options(const Jdk *jdk, const JvmOptions *jvm);
 const char *sum_sources(List sources);
 
+typedef struct {
+  const char *options_sum, *sources_sum;
+  const char *name;  // In the cluster, or NULL.
+  List layout_options, layout, sources;
+} AotKey;
+
 // The key appears whole or not at all. Returns whether it did.
-bool write_aot_key(const char *folder, const char *options_sum, const char *sources_sum,
-                   List sources);
+bool write_aot_key(const char *folder, AotKey key);
 
 typedef struct {
   const char *misfit;        // Why the folder does not fit this start, or NULL.
   unsigned long long stamp;  // Which jars were checked, as CachedJars works it out.
+  const char *name;          // That of a fitting cache in the cluster, or NULL.
 } AotFit;
 
 AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm);

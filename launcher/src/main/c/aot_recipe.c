@@ -1,5 +1,6 @@
 #include "aot_recipe.h"
 
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -71,10 +72,14 @@ const char *keep_recipe(const char *folder, Recipe recipe) {
   ADD(&texts, recipe.java, recipe.jar, recipe.class_path, recipe.module_path, recipe.module,
       recipe.agents, recipe.options_sum, recipe.words);
   add_all(&texts, recipe.options.items);
+  sighandler_t on_size = signal(SIGXFSZ, SIG_IGN);
   for (size_t i = 0; i < texts.count; i++)
     fwrite(texts.items[i], 1, strlen(texts.items[i]) + 1, file);
   bool failed = ferror(file);
-  return fclose(file) != 0 || failed ? NULL : format("%s" LIST_ENDING, path);
+  failed |= fclose(file) != 0;
+  signal(SIGXFSZ, on_size);
+  if (failed) unlink(path);
+  return failed ? NULL : format("%s" LIST_ENDING, path);
 }
 
 Recipe recipe_beside(const char *class_list) {

@@ -1,5 +1,4 @@
-// A checksum of 64 bits against damage and changed files. Each start with an AOT cache sums over
-// 100 MB, so it must run at the speed of memory, and on any processor.
+// The SHA-256 of a text or a file, in hexadecimal.
 #pragma once
 
 const char *sum_text(const char *text);

@@ -145,9 +145,9 @@ bool may_limit_avx(const Jdk *jdk, const JvmOptions *jvm) {
   if (jdk->is_linked) {
     modules = ask(ITEMS(jdk->java, "--list-modules"), ERRORS_IN_OUTPUT);
   } else if (*jvm->module_path) {
-    modules = ask(ITEMS(jdk->java, "-p", jvm->module_path, "--add-modules", "ALL-MODULE-PATH",
-                        "--show-module-resolution", "-version"),
-                  ERRORS_IN_OUTPUT);
+    modules = ask_java(ITEMS(jdk->java, "-p", jvm->module_path, "--add-modules", "ALL-MODULE-PATH",
+                             "--show-module-resolution", "-version"),
+                       ERRORS_IN_OUTPUT);
   }
   return modules.succeeded && !strstr(modules.output, "jdk.incubator.vector");
 }

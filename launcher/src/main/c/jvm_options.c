@@ -4,6 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "aot_options.h"
 #include "environment.h"
 #include "files.h"
 #include "words.h"
@@ -78,34 +79,6 @@ static void note_for_agent(JvmOptions *jvm, const char *option, const char *valu
                before(option, '=')),
         .remedy = "Make the archive in a run of its own, and leave that option out here");
   }
-}
-
-bool is_about_layout(const char *option) {
-  return MATCHES(option, "-Xmx*", "-XX:MaxHeapSize=*", "-XX:MaxRAM*", "-XX:[+-]Use*GC",
-                 "-XX:[+-]UseCompressedOops", "-XX:[+-]UseCompactObjectHeaders",
-                 "-XX:ObjectAlignmentInBytes=*", "-XX:[+-]CompactStrings");
-}
-
-static void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
-  if (is_about_layout(option)) ADD(&jvm->layout_options, option);
-  // A cache is made only beside an agent that AotSources knows, and fits only that very jar.
-  if (MATCHES(option, "-javaagent:*")) {
-    option = before(option, '=');
-    ADD(&jvm->agents, after(option, ':'));
-  }
-  if (MATCHES(option, "-agentlib:*", "-agentpath:*", "-Xrun*", "-Xshare:*", "-Xbootclasspath*",
-              "--patch-module=*", "--upgrade-module-path=*", "--source=*",
-              "-Djava.system.class.loader=*", "-XX:Shared*File=*", "-XX:*AOT*=*", "-XX:[+-]AOT*") ||
-      (MATCHES(option, "-Duser.dir=*") && !is_same_file(value, "."))) {
-    jvm->unfit_option = before(before(option, '='), '/');
-    return;
-  }
-  bool is_harmless = MATCHES(option, "-Djava.*", "-Djdk.*", "-Dsun.*", "-Djarmode*")
-                         ? MATCHES(option, "-Djava.awt.*", "-Djava.io.*", "-Djava.library.*",
-                                   "-Djava.net.*", "-Djava.security.egd=*", "-Djava.util.logging.*")
-                         : MATCHES(option, "-D*", "-XX:*", "-Xm[nsx]*", "-Xss*", "-Xlog*",
-                                   "-verbose*", "-server", "--class-path=*", "--module-path=*");
-  if (!is_harmless) ADD(&jvm->class_options, option);
 }
 
 static void note_for_stacks(JvmOptions *jvm, const char *option, const char *value) {

@@ -42,9 +42,6 @@ JvmOptions read_jvm_options(const char *const *arguments);
 // Takes one more, with its value behind "=".
 void note_option(JvmOptions *jvm, const char *option);
 
-// Whether the option may change how objects are laid out, which a cache must have been made for.
-bool is_about_layout(const char *option);
-
 #define ADD_AGENTS_MODULE "--add-modules=java.instrument"
 bool lacks_agents_module(const JvmOptions *jvm);
 

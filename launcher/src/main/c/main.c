@@ -75,14 +75,14 @@ int main(int count, char **given) {
   if (count > 2 && equal(words[0], "--become")) become(words[1], words + 1);
   if (count > 2 && equal(words[0], "--stand-in")) stand_in(home, find_java(words[1]), words + 1);
 
-  if (count > 3 && equal(words[0], COUNT_PLAIN)) {
-    tell_a_node(words[1], words[2]);
+  if (count > 2 && equal(words[0], COUNT_PLAIN)) {
+    tell_a_node(words[1], variable(HELPERS_WORDS));
     return 0;
   }
   if (count > 3 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 2);
   if (count > 1 && MATCHES(words[0], "java", "doctor")) run_java(home, words);
   const char *prepared = count > 2 && equal(words[0], "prepare") ? words[1] : "";
-  if (!MATCHES(prepared, "--aot*", "--while*")) run_tool(home, words);
+  if (!MATCHES(prepared, "--aot*", "--while*", "--fetch")) run_tool(home, words);
   List options = {0}, arguments = {0};
   divide(words + 1, &options, &arguments);
   prepare_aot(home, options, arguments);

@@ -17,5 +17,8 @@ typedef struct {
 // that it starts, so this removes it.
 OwnOptions take_own_options(const char *home, List words);
 
+// The variable in which a helper gets the agent's words. CannotSeed has the same name.
+#define HELPERS_WORDS "FLEETWARM_HELPER_OPTIONS"
+
 // The text that Arguments.ofAgent reads.
 const char *agent_words(const OwnOptions *own);

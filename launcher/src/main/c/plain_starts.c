@@ -13,6 +13,7 @@
 
 #include "environment.h"
 #include "files.h"
+#include "own_options.h"
 #include "processes.h"
 
 enum { WAIT_FOR_A_NODE_S = 2, LONGEST_LIFE_S = 30, LONGEST_DELAY_MS = 50 };
@@ -37,7 +38,8 @@ static const char *cache_in(const char *words) {
 
 void count_plain_start(const char *home, const char *cause, const char *words) {
   if (*cache_in(words)) {
-    start_unseen(ITEMS(format("%s/fleetwarm", home), COUNT_PLAIN, cause, words), LONGEST_DELAY_MS);
+    start_unseen(ITEMS(format("%s/fleetwarm", home), COUNT_PLAIN, cause),
+                 ITEMS(format(HELPERS_WORDS "=%s", words)), LONGEST_DELAY_MS);
   }
 }
 

@@ -2,7 +2,7 @@
 // works, and its container may have no room for a second, so a small process of ours does it.
 #pragma once
 
-// The launcher's first word in that process. The agent's PlainStart gives it too.
+// The launcher's first word in that process.
 #define COUNT_PLAIN "--count-plain"
 
 // Starts that process if a cache is named, as start_unseen does. "words" are the agent's options.

@@ -1,6 +1,5 @@
 #include "prepare.h"
 
-#include <errno.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,10 +19,26 @@
 // For the handler of signals.
 static volatile sig_atomic_t service, traffic, is_stopped;
 
+enum { GRACE_S = 30 };
+
+static void signal_both(int signal) {
+  if (service > 0) kill(service, signal);
+  if (traffic > 0) kill(traffic, signal);
+}
+
+// The JVM has listed each class as it loaded it, so nothing is lost.
+static void kill_both(__attribute__((unused)) int signal) { signal_both(SIGKILL); }
+
+static void end_both(void) {
+  signal_both(SIGTERM);
+  signal(SIGALRM, kill_both);
+  unsigned left_s = alarm(0);
+  alarm(left_s > 0 ? left_s : GRACE_S);
+}
+
 static void stop_training(int signal) {
   is_stopped = signal;
-  if (service > 0) kill(service, SIGTERM);
-  if (traffic > 0) kill(traffic, SIGTERM);
+  end_both();
 }
 
 // Standard output is kept for the folder's name.
@@ -46,19 +61,21 @@ static const char *train(List command, const char *sender) {
     if (signal(*ending, stop_training) == SIG_IGN) signal(*ending, SIG_IGN);
   }
   int status = status_of(sender ? traffic : service);
-  if (sender && service > 0) {
-    kill(service, SIGTERM);
-    status_of(service);
+  const char *ended = sender ? "the command of --while" : "the service";
+  if (sender) {
+    traffic = 0;
+    bool was_running = is_running(service);
+    end_both();
+    int own = status_of(service);
+    alarm(0);
+    // That command may itself have stopped it.
+    if (!was_running && own != 0 && own != 128 + SIGTERM && own != 128 + SIGINT) {
+      ended = status == 0 ? "the service" : ended;
+      status = status == 0 ? own : status;
+    }
   }
   if (is_stopped) return "a signal has stopped the run";
-  if (status == 0) return NULL;
-  return format("%s ended with the status %d", sender ? "the command of --while" : "the service",
-                status);
-}
-
-static void remove_file(const char *path) {
-  if (remove(path) != 0 && errno != ENOENT)
-    fail(format("cannot remove %s: %s", path, strerror(errno)));
+  return status == 0 ? NULL : format("%s ended with the status %d", ended, status);
 }
 
 static Making begin(const char *home, const char *folder, const Jdk *jdk, JvmOptions *jvm,
@@ -66,6 +83,8 @@ static Making begin(const char *home, const char *folder, const Jdk *jdk, JvmOpt
   Obstacle obstacle = obstacle_to_agent(home, jdk, jvm);
   if (obstacle.why)
     fail(format("cannot make an AOT cache: %s. %s.", in_words(obstacle), obstacle.remedy));
+  if (strchr(folder, ':'))
+    fail(format("the JVM takes no AOT cache from a path with ':'; rename %s.", folder));
   if (jvm->unfit_option) {
     fail(format("no AOT cache is known to be right with %s; leave that out.", jvm->unfit_option));
   }
@@ -75,8 +94,6 @@ static Making begin(const char *home, const char *folder, const Jdk *jdk, JvmOpt
 // A child JVM may copy the service's options, so each JVM writes a list of its own.
 static void make_from_a_run(const char *home, const char *java, const char *folder, List arguments,
                             const char *sender) {
-  remove_file(aot_key_in(folder));
-  remove_file(aot_cache_in(folder));
   JvmOptions jvm = read_jvm_options(arguments.items);
   Jdk jdk = jdk_of(java);
   // Only to fail before the run. The files count as they are after it.
@@ -99,7 +116,7 @@ static void make_from_a_run(const char *home, const char *java, const char *fold
   Making making = begin_making(home, folder, recipe_for(&jdk, &jvm, ""));
   dump_classes(&making, read_file(class_list, NULL));
   if (is_stopped) fail("a signal has stopped the run, so no cache was made.");
-  install_draft(&making);
+  install_draft(&making, NULL);
   puts(folder);
 }
 
@@ -123,19 +140,22 @@ static void make_from_a_seeder(const char *home, const char *class_list, const c
   Recipe recipe = recipe_beside(class_list);
   const char *classes = read_file(class_list, NULL);
   if (!is_told_to_seed(recipe)) spare_the_service(classes);
-  lock_folder(folder, true);
+  await_folder(folder);
+  if (!lock_folder(folder, false))
+    fail(format("made no AOT cache: another process is at work in %s.", folder));
   Making making = begin_making(home, folder, recipe);
-  bool is_fetched = fetch_draft(&making, build);
+  const char *name = name_of(&making);
+  bool is_fetched = name && fetch_draft(&making, name, build);
   if (!is_fetched) dump_classes(&making, classes);
-  install_draft(&making);
+  install_draft(&making, name);
   say(format("the AOT cache is in %s", folder));
-  if (!is_fetched && !publish_cache(&making, build)) exit(1);
+  if (!is_fetched && !(name && publish_cache(&making, name, build))) exit(1);
 }
 
-static bool has_fitting_cache(const char *home, const char *folder, const Jdk *jdk,
-                              List arguments) {
+static AotFit fit_of(const char *home, const char *folder, const Jdk *jdk, List arguments) {
   JvmOptions jvm = read_jvm_options(arguments.items);
-  return !obstacle_to_agent(home, jdk, &jvm).why && !check_aot_key(folder, jdk, &jvm).misfit;
+  const char *obstacle = obstacle_to_agent(home, jdk, &jvm).why;
+  return obstacle ? (AotFit){.misfit = obstacle} : check_aot_key(folder, jdk, &jvm);
 }
 
 // This comes before a start, which must go on whatever happens here.
@@ -147,19 +167,22 @@ static void fetch(const char *home, const char *folder, List arguments, const ch
     return;
   }
   Jdk jdk = jdk_of(find_java(NULL));
-  if (has_fitting_cache(home, folder, &jdk, arguments)) exit(0);
+  AotFit fit = fit_of(home, folder, &jdk, arguments);
+  if (fit.name) drop_if_revoked(home, folder, (Recipe){.java = jdk.java, .words = words}, fit.name);
+  if (!fit.misfit) exit(exists(aot_key_in(folder)) ? 0 : 1);
   // Of those that share a folder one fetches, and its failure is theirs too.
   bool is_first = lock_folder(folder, false);
   if (!is_first) await_folder(folder);
-  if (has_fitting_cache(home, folder, &jdk, arguments)) exit(0);
+  if (!fit_of(home, folder, &jdk, arguments).misfit) exit(0);
   if (!is_first) fail(format("another process was to fill %s, and has not.", folder));
   JvmOptions jvm = read_jvm_options(arguments.items);
   Making making = begin(home, folder, &jdk, &jvm, words);
-  if (!fetch_draft(&making, "")) {
+  const char *name = name_of(&making);
+  if (!name || !fetch_draft(&making, name, "")) {
     remove(making.draft);
     exit(1);
   }
-  install_draft(&making);
+  install_draft(&making, name);
   exit(0);
 }
 

@@ -3,7 +3,9 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -12,6 +14,7 @@
 #include "environment.h"
 #include "files.h"
 #include "messages.h"
+#include "words.h"
 
 const char *try_to_become(const char *program, const char *const *command) {
   execvp(program, (char *const *)command);
@@ -30,19 +33,41 @@ void silence(int descriptor) {
   }
 }
 
+bool is_running(int child) {
+  siginfo_t end = {0};
+  return waitid(P_PID, child, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid == 0;
+}
+
 int status_of(int child) {
   int status;
   if (child < 0 || TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) != child) return 127;
   return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
 }
 
-_Noreturn static void become_own(const char *const *command) {
+_Noreturn static void become_own(const char *const *command, const char *const *variables) {
   silence(STDIN_FILENO);
   drop_java_options();
+  for (; variables && *variables; variables++) putenv((char *)*variables);
   become(command[0], command);
 }
 
-Answer ask(const char *const *command, Errors errors) {
+// The file is its standard input, which a script that stands for java passes on.
+_Noreturn static void become_java(const char *const *command) {
+  List shown = {0};
+  ADD(&shown, command[0]);
+  if (*command[1] == '@') ADD(&shown, command[1]);  // One such file cannot name another.
+  const char *text = as_argument_file(command + shown.count);
+  ADD(&shown, "@/proc/self/fd/0");
+  signal(SIGXFSZ, SIG_IGN);
+  int file = memfd_create("arguments", 0);
+  if (write(file, text, strlen(text)) != (ssize_t)strlen(text) || dup2(file, STDIN_FILENO) < 0) {
+    fail(format("cannot write the arguments for %s: %s", command[0], strerror(errno)));
+  }
+  drop_java_options();
+  become(command[0], shown.items);
+}
+
+static Answer answer_of(const char *const *command, Errors errors, bool hides_words) {
   int ends[2];
   if (pipe(ends) != 0) return (Answer){false, ""};
   // A process that ignores this signal gets no status.
@@ -52,7 +77,8 @@ Answer ask(const char *const *command, Errors errors) {
     close(ends[0]);
     dup2(ends[1], STDOUT_FILENO);
     if (errors == ERRORS_IN_OUTPUT) dup2(ends[1], STDERR_FILENO);
-    become_own(command);
+    if (hides_words) become_java(command);
+    become_own(command, NULL);
   }
   close(ends[1]);
   const char *output = read_all(ends[0], NULL);
@@ -61,13 +87,19 @@ Answer ask(const char *const *command, Errors errors) {
   return (Answer){succeeded, output};
 }
 
-void start_detached(const char *const *command) {
+Answer ask(const char *const *command, Errors errors) { return answer_of(command, errors, false); }
+
+Answer ask_java(const char *const *command, Errors errors) {
+  return answer_of(command, errors, true);
+}
+
+void start_detached(const char *const *command, const char *const *variables) {
   pid_t child = fork();
   if (child == 0) {
     if (fork() != 0) _exit(0);
     silence(STDOUT_FILENO);
     silence(STDERR_FILENO);
-    become_own(command);
+    become_own(command, variables);
   }
   status_of(child);
 }
@@ -78,17 +110,17 @@ static long long now_ms(void) {
   return now.tv_sec * 1000LL + now.tv_nsec / 1000000;
 }
 
-void start_unseen(const char *const *command, int longest_ms) {
+void start_unseen(const char *const *command, const char *const *variables, int longest_ms) {
   int adopts = 0;
   prctl(PR_GET_CHILD_SUBREAPER, &adopts);
   if (!adopts && getpid() != 1) {
-    start_detached(command);
+    start_detached(command, variables);
     return;
   }
   pid_t child = fork();
   if (child == 0) {
     silence(STDERR_FILENO);
-    become_own(command);
+    become_own(command, variables);
   }
   long long end_ms = now_ms() + longest_ms;
   while (child > 0 && waitpid(child, NULL, WNOHANG) == 0) {

@@ -16,16 +16,25 @@ typedef struct {
 
 typedef enum { ERRORS_IN_OUTPUT, ERRORS_SHOWN } Errors;
 
-// These two give the command no input, and none of the service's variables for the JVM.
+// These give the command no input, and none of the service's variables for the JVM. Every user can
+// read a command line, so no option of the service's may be among its words.
 Answer ask(const char *const *command, Errors errors);
-void start_detached(const char *const *command);
+
+// For a command of java's whose words may be private. It gets them as an @file with no name.
+Answer ask_java(const char *const *command, Errors errors);
+
+// The command's environment gains these texts of the form NAME=VALUE, which may be private.
+void start_detached(const char *const *command, const char *const *variables);
 
 // Likewise, but it leaves this process no child. One that adopts orphans, as a container's first
 // does, waits for the command instead, and ends it after so long.
-void start_unseen(const char *const *command, int longest_ms);
+void start_unseen(const char *const *command, const char *const *variables, int longest_ms);
 
 // Puts /dev/null, if there is one, in that descriptor's place.
 void silence(int descriptor);
 
 // Waits for a child, and gives its status as a shell does.
 int status_of(int child);
+
+// It leaves the status to be asked for.
+bool is_running(int child);

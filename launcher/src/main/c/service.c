@@ -17,7 +17,7 @@ enum { VISIBLE_BYTES = 4096 };
 // The JVM lists its classes, and AotTraining has the cache made once the traffic is enough.
 static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
                          const OwnOptions *own) {
-  if (!own->may_seed || jvm->unfit_option || strchr(own->aot, '%')) return false;
+  if (!own->may_seed || jvm->unfit_option || strpbrk(own->aot, "%:")) return false;
   if (own->examines) return true;
   const char *class_list = keep_recipe(own->aot, recipe_for(jdk, jvm, agent_words(own)));
   if (class_list) ADD(command, format("-XX:DumpLoadedClassList=%s", class_list));
@@ -115,11 +115,10 @@ void start_service(const char *home, const char *java, List command, const OwnOp
     say(format("running as plain java: %s. %s.", in_words(obstacle), obstacle.remedy));
     count_plain_start(home, obstacle.cause ? obstacle.cause : "jvm-options", agent_words(own));
     if (own->seeds) {
-      List teller = {0};
-      ADD(&teller, java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home));
-      ADD(&teller, "fleetwarm.sharing.cli.CannotSeed", obstacle.why, agent_words(own));
-      add_all(&teller, jvm.program.items);
-      start_detached(teller.items);
+      start_detached(ITEMS(java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home),
+                           "fleetwarm.sharing.cli.CannotSeed", obstacle.why),
+                     ITEMS(format(HELPERS_WORDS "=%s", agent_words(own)),
+                           format("FLEETWARM_HELPER_PROGRAM=%s", join(jvm.program, " "))));
     }
   }
   become(java, command.items);

@@ -5,10 +5,11 @@
 #define LINE_ENDS "\n\r"
 #define SPACES " \t\f" LINE_ENDS
 
+static const char LETTERS[] = "nrtf\"\\", MEANINGS[] = "\n\r\t\f\"\\";
+
 static char unescaped(char letter) {
-  static const char letters[] = "nrtf", meanings[] = "\n\r\t\f";
-  const char *known = strchr(letters, letter);
-  return known ? meanings[known - letters] : letter;
+  const char *known = strchr(LETTERS, letter);
+  return known ? MEANINGS[known - LETTERS] : letter;
 }
 
 // The word has come as far as "end".
@@ -56,4 +57,18 @@ List split_words(const char *text, Syntax syntax) {
   *end = '\0';
   if (in_word && (*word || syntax == VARIABLE)) ADD(&words, word);
   return words;
+}
+
+const char *as_argument_file(const char *const *words) {
+  List lines = {0};
+  for (; *words; words++) {
+    char *escaped = resized(NULL, 2 * strlen(*words) + 1), *end = escaped;
+    for (const char *at = *words; *at; at++) {
+      const char *known = strchr(MEANINGS, *at);
+      if (known) *end++ = '\\';
+      *end++ = known ? LETTERS[known - MEANINGS] : *at;
+    }
+    ADD(&lines, format("\"%.*s\"\n", (int)(end - escaped), escaped));
+  }
+  return join(lines, "");
 }

@@ -1,13 +1,12 @@
 package fleetwarm.hotspot.aot;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import fleetwarm.client.CacheClient;
 import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -22,25 +21,33 @@ public final class AotCarrier {
   private AotCarrier() {}
 
   /**
-   * Takes "publish" or "fetch", "=" and the agent's words, the cache's name, "=" and its file, the
-   * file's sum if it is to be published, and a seeder's fingerprint. Either of the last two may be
-   * empty. A fetch prints the sum that was published.
+   * Takes what to do, the agent's words, the cache's name, and then: for "fetch" its file and a
+   * seeder's fingerprint, which may be empty; for "publish" those and the file's sum; for
+   * "drop-if-revoked" its key and its file. All but the first and third come after a "=". A fetch
+   * prints the sum that was published.
    */
   public static void main(String[] words) throws InterruptedException {
-    boolean publishes = words[0].equals("publish");
+    String failure = "fetched no AOT cache";
     try {
-      CacheClient.Config config = config(words[1].substring(1), words[2]);
       Path file = Path.of(words[3].substring(1));
-      if (publishes) {
-        attach(config, words[5]);
-        publish(config, file, words[4]);
-      } else {
-        System.out.print(new Delivery().fetch(config, file));
-        attach(config, words[5]);
+      String other = words[4].substring(1);
+      switch (words[0]) {
+        case "publish" -> {
+          failure = "published no AOT cache";
+          attach(config(words), other);
+          publish(config(words), file, words[5].substring(1));
+        }
+        case "fetch" -> {
+          System.out.print(new Delivery().fetch(config(words), file));
+          attach(config(words), other);
+        }
+        default -> {
+          failure = "the folder keeps its AOT cache, whether or not that is revoked";
+          dropIfRevoked(config(words), file, Path.of(other));
+        }
       }
     } catch (IOException | UsageException e) {
-      String verb = publishes ? "published" : "fetched";
-      System.err.println("fleetwarm: " + verb + " no AOT cache: " + e.getMessage());
+      System.err.println("fleetwarm: " + failure + ": " + e.getMessage());
       System.exit(1);
     }
     System.out.flush();
@@ -48,10 +55,9 @@ public final class AotCarrier {
   }
 
   /** A cache of classes is the same for every cohort, and no name may come to mean it. */
-  private static CacheClient.Config config(String agentsWords, String name)
-      throws UsageException, IOException {
+  private static CacheClient.Config config(String[] words) throws UsageException, IOException {
     CacheOptions cache = new CacheOptions();
-    Arguments arguments = Arguments.ofAgent(agentsWords);
+    Arguments arguments = Arguments.ofAgent(words[1].substring(1));
     for (String option = arguments.skipToOption();
         option != null;
         option = arguments.skipToOption()) {
@@ -61,9 +67,17 @@ public final class AotCarrier {
     if (!cache.namesACache()) {
       throw new UsageException("name the cache, with --cache or FLEETWARM_CACHE");
     }
-    return new CacheClient.Config(
-            cache.addresses(), cache.key(), Hash.of(("AOT " + name).getBytes(UTF_8)), "")
+    return new CacheClient.Config(cache.addresses(), cache.key(), Attachment.buildOf(words[2]), "")
         .through(cache.approach());
+  }
+
+  private static void dropIfRevoked(CacheClient.Config config, Path key, Path file)
+      throws IOException, InterruptedException {
+    if (new Delivery().findsRevoked(config)) {
+      Files.deleteIfExists(key);
+      Files.deleteIfExists(file);
+      System.err.println("fleetwarm: deleted " + file + ": it is revoked");
+    }
   }
 
   private static void attach(CacheClient.Config config, String build)

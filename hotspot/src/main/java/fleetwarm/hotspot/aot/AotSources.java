@@ -22,29 +22,17 @@ import java.util.jar.Manifest;
  * an AOT cache once one has changed. Each line is a kind and a path:
  *
  * <ul>
- *   <li>{@code jar}: its bytes count.
- *   <li>{@code agent}: likewise, and it is the jar of another agent.
+ *   <li>{@code jar}: its bytes and its time count.
+ *   <li>{@code agent}: its bytes count, and it is the jar of another agent.
  *   <li>{@code link}: where it really lies counts.
  *   <li>{@code absent}: it must stay so.
  *   <li>{@code folder}: the names in it count.
- *   <li>{@code jars}: the names of the jars in it count.
- *   <li>{@code ordered-jars}: their order in the folder does too, since a class is in two jars.
+ *   <li>{@code jars}: the names of the jars in it count, and their order.
  * </ul>
  */
 public final class AotSources {
-  /**
-   * Beside an agent, a cache holds only the JDK's classes. The agent is shown the same bytes of
-   * each, but a supertype comes before its subtype, and not within the subtype's loading. These
-   * agents are known not to depend on that order: journal/aot-cache-from-a-list.md.
-   */
-  private static final Set<String> KNOWN_AGENTS =
-      Set.of("io.opentelemetry.javaagent.OpenTelemetryAgent");
-
   private final List<String> lines = new ArrayList<>();
-  private final List<File> wildcards = new ArrayList<>();
   private final Set<File> seen = new HashSet<>();
-  private final Set<String> classes = new HashSet<>();
-  private boolean hasTwins;
 
   /** Folders and absent entries count only if a jar follows, whose classes they could hide. */
   private final List<String> pending = new ArrayList<>();
@@ -85,9 +73,6 @@ public final class AotSources {
     if (sources.seen.isEmpty()) {
       throw new IOException("it needs jars, named by -jar, -cp or -p");
     }
-    for (File folder : sources.wildcards) {
-      sources.lines.add(line(sources.hasTwins ? "ordered-jars" : "jars", folder));
-    }
     return sources.lines;
   }
 
@@ -105,11 +90,14 @@ public final class AotSources {
     }
   }
 
+  /**
+   * Beside an agent, a cache holds only the JDK's classes. The agent is shown the same bytes of
+   * each, but a supertype comes before its subtype, and not within the subtype's loading. One agent
+   * is known not to depend on that order: journal/aot-cache-from-a-list.md.
+   */
   private static String agentsLine(File file) throws IOException {
     try (JarFile jar = open(file)) {
-      Attributes attributes = attributesOf(jar);
-      if (!KNOWN_AGENTS.contains(String.valueOf(attributes.getValue("Premain-Class")))
-          || attributes.getValue("Boot-Class-Path") != null) {
+      if (!KnownAgent.isIn(jar) || attributesOf(jar).getValue("Boot-Class-Path") != null) {
         throw new IOException("none is known to be right with the agent in " + file);
       }
     }
@@ -117,6 +105,10 @@ public final class AotSources {
   }
 
   private void addModules(File entry) throws IOException {
+    if (!entry.isAbsolute()) {
+      // The cache holds each module's absolute address, from which its resources are read.
+      lines.add(line("link", new File(".")));
+    }
     if (entry.isFile()) {
       addJar(entry);
     } else if (entry.isDirectory()) {
@@ -140,7 +132,7 @@ public final class AotSources {
       return;
     }
     File folder = Objects.requireNonNullElse(file.getParentFile(), new File("."));
-    wildcards.add(folder);
+    lines.add(line("jars", folder));
     for (File each : filesIn(folder)) {
       if (isJar(each)) {
         addNamed(each);
@@ -193,10 +185,6 @@ public final class AotSources {
     }
     lines.add(line("jar", file));
     try (JarFile jar = open(file)) {
-      jar.stream()
-          .map(entry -> entry.getName())
-          .filter(name -> name.endsWith(".class") && !name.endsWith("module-info.class"))
-          .forEach(name -> hasTwins |= !classes.add(name));
       return Objects.requireNonNullElse(attributesOf(jar).getValue("Class-Path"), "");
     }
   }

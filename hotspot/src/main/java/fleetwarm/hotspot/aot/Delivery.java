@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One fetch of an AOT cache. A start may be waiting behind it, so it soon gives up. */
@@ -19,6 +20,8 @@ final class Delivery implements Receiver {
 
   private final Map<String, byte[]> entries = new HashMap<>();
   private long heardNs;
+  private boolean isRevoked;
+  private boolean hasAnswer;
   private Pieces.@Nullable Whole whole;
   private @Nullable String failure;
 
@@ -26,17 +29,25 @@ final class Delivery implements Receiver {
   String fetch(CacheClient.Config config, Path file) throws IOException, InterruptedException {
     Pieces.Whole found;
     try (CacheClient client = CacheClient.start(config, this)) {
-      found = await(client);
+      found = await(client, () -> whole);
     }
     found.write(file);
     return found.sum();
   }
 
-  private synchronized Pieces.Whole await(CacheClient client)
+  /** It waits only for the first of the pieces, as a revoked build has none. */
+  boolean findsRevoked(CacheClient.Config config) throws IOException, InterruptedException {
+    try (CacheClient client = CacheClient.start(config, this)) {
+      return await(client, () -> hasAnswer ? isRevoked : null);
+    }
+  }
+
+  private synchronized <T> T await(CacheClient client, Supplier<@Nullable T> wanted)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     heardNs = startNs;
-    while (whole == null) {
+    T found;
+    while ((found = wanted.get()) == null) {
       long leftNs =
           Math.min(heardNs - startNs + SILENCE_NS, LIMIT_NS) - (System.nanoTime() - startNs);
       if (failure != null || leftNs <= 0) {
@@ -46,12 +57,13 @@ final class Delivery implements Receiver {
       }
       TimeUnit.NANOSECONDS.timedWait(this, leftNs);
     }
-    return whole;
+    return found;
   }
 
   @Override
   public synchronized void received(List<Received> more) {
     heardNs = System.nanoTime();
+    hasAnswer = true;
     if (whole == null) {
       for (Received entry : more) {
         ByteReader code = entry.code();
@@ -63,7 +75,17 @@ final class Delivery implements Receiver {
   }
 
   @Override
-  public void booted() {
+  public synchronized void revoked(boolean isNowRevoked) {
+    if (isNowRevoked) {
+      isRevoked = true;
+      hasAnswer = true;
+      fail("it is revoked");
+    }
+  }
+
+  @Override
+  public synchronized void booted() {
+    hasAnswer = true;
     fail(
         "no seeder has published one for this JDK, these jars and these options. Give one --aot, and the same arguments");
   }
@@ -76,7 +98,7 @@ final class Delivery implements Receiver {
   }
 
   private synchronized void fail(String why) {
-    failure = why;
+    failure = failure == null ? why : failure;
     notifyAll();
   }
 }

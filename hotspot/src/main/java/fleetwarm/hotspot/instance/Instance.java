@@ -295,7 +295,7 @@ public final class Instance implements Runnable {
   private void tellAwait(String why) {
     if (isToldToSeed() && words.contains("--name") && Ancestry.jvmWithOptions(words) == 0) {
       try {
-        startTeller(CannotSeed.command(java(), why, words, program()));
+        startTeller(CannotSeed.command(java(), why));
       } catch (IOException e) {
         // The seeder's log has the reason, and await says that nothing is seeded.
       }
@@ -314,10 +314,11 @@ public final class Instance implements Runnable {
   }
 
   private void startTeller(List<String> teller) throws IOException {
+    var variables = CannotSeed.variables(words, program());
     try {
-      threads.newThread("teller", new Child(teller, CannotSeed.VARIABLES)).start();
+      threads.newThread("teller", new Child(teller, variables, CannotSeed.VARIABLES)).start();
     } catch (UnsupportedJvm | LinkageError cannotCallC) {
-      CannotSeed.start(teller);
+      CannotSeed.start(teller, variables);
     }
   }
 

@@ -1,11 +1,10 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.aot.KnownAgent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.jar.Attributes;
 import java.util.jar.JarFile;
-import java.util.jar.Manifest;
 
 /**
  * Knows the agent for which our start need not wait: OpenTelemetry's. It goes through the classes
@@ -37,27 +36,12 @@ final class Retransformers {
     return known == AddedOptions.countAgents(options) - 1 && !mayHaveExtensions();
   }
 
-  /** It loads only those of the JDK's classes that the JVM needs to start that agent. */
   private static boolean isKnown(String path) {
     try (JarFile jar = new JarFile(path, /* verify= */ false)) {
-      Manifest manifest = jar.getManifest();
-      Attributes main = manifest == null ? new Attributes() : manifest.getMainAttributes();
-      return "io.opentelemetry.javaagent.OpenTelemetryAgent".equals(main.getValue("Premain-Class"))
-          && "OpenTelemetry".equals(main.getValue("Implementation-Vendor"))
-          && !holdsExtensions(jar);
+      return KnownAgent.isIn(jar);
     } catch (IOException e) {
       return false;
     }
-  }
-
-  /** A jar need not have an entry for the folder itself. */
-  private static boolean holdsExtensions(JarFile jar) {
-    for (var entries = jar.entries(); entries.hasMoreElements(); ) {
-      if (entries.nextElement().getName().startsWith("extensions/")) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static boolean mayHaveExtensions() {

@@ -65,7 +65,8 @@ public final class Native {
 
   /**
    * The address of something that the C library or the JVM exports, as the JVM's own calls find it.
-   * A preloaded library comes first: the C library's {@code free} cannot take a block of jemalloc's.
+   * A preloaded library comes first: the C library's {@code free} cannot take a block of
+   * jemalloc's.
    */
   public static long function(String name) {
     long symbol = Raw.allocate(name);

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.client.CacheClient;
+import fleetwarm.hotspot.aot.Attachment;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.wire.Child;
@@ -9,31 +11,45 @@ import java.io.File;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has the launcher make and publish an AOT cache of the classes that a seeder's traffic has loaded.
- * The launcher asks for that by having the JVM list them. A build is seeded without one too, so a
- * failure is only logged.
+ * The launcher asks for that by having the JVM list them. A cache that another process has put into
+ * the folder is attached to the seeder's build. A build is seeded without one too, so a failure is
+ * only logged.
  */
 final class AotTraining {
   private static final String DRAFTS = "fleetwarm.drafts";
   private static final String ENDING = ".classes";
+  private static final long LIMIT_NS = 300_000_000_000L;
 
   private final Supplier<Hash> build;
   private final PrintStream log;
+  private final Callable<CacheClient.Config> config;
   private @Nullable File classList = listOfTheLauncher();
+  private @Nullable File folder;
   private @Nullable Child maker;
+  private @Nullable CacheClient attaching;
+  private long beganNs = System.nanoTime();
 
-  AotTraining(Supplier<Hash> build, PrintStream log) {
+  AotTraining(Supplier<Hash> build, Callable<CacheClient.Config> config, PrintStream log) {
     this.build = build;
+    this.config = config;
     this.log = log;
+    File used = fileIn("AOTCache");
+    folder = used.getName().equals("fleetwarm.aot") ? used.getParentFile() : null;
+  }
+
+  private static File fileIn(String flag) {
+    long text = VmFlags.exists(flag) ? Raw.word(VmFlags.addressOf(flag)) : 0;
+    return new File(text == 0 ? "" : Raw.text(text));
   }
 
   private static @Nullable File listOfTheLauncher() {
-    long text = Raw.word(VmFlags.addressOf("DumpLoadedClassList"));
-    File list = new File(text == 0 ? "" : Raw.text(text));
+    File list = fileIn("DumpLoadedClassList");
     return list.getPath().endsWith(ENDING) && String.valueOf(list.getParent()).endsWith(DRAFTS)
         ? list
         : null;
@@ -58,6 +74,8 @@ final class AotTraining {
       } catch (IOException e) {
         log.println("fleetwarm: cannot make an AOT cache: " + e.getMessage());
       }
+      folder = new File(String.valueOf(classList.getParent())).getParentFile();
+      beganNs = System.nanoTime();
       classList = null;
     }
   }
@@ -66,16 +84,44 @@ final class AotTraining {
   boolean isDone() {
     begin();
     reap();
-    return maker == null;
+    return maker == null && attaching == null;
   }
 
   void reap() {
-    if (maker != null && maker.status() != Child.RUNNING) {
+    int status = maker == null ? Child.UNKNOWN : maker.status();
+    if (status != Child.RUNNING) {
       maker = null;
+      // A maker that succeeds has attached its cache.
+      File unattached = status == 0 ? null : folder;
+      folder = null;
+      attach(unattached);
+    }
+    if ((maker != null || attaching != null) && System.nanoTime() - beganNs > LIMIT_NS) {
+      log.println("fleetwarm: the AOT cache was not saved for this build within five minutes");
+      close();
+    }
+  }
+
+  /** Begins that for a folder, or else sees whether it is saved. */
+  private void attach(@Nullable File unattached) {
+    try {
+      if (unattached != null && new File(unattached, "fleetwarm.aot").exists()) {
+        attaching = Attachment.begin(unattached, config.call());
+      } else if (attaching != null && attaching.save(0).isEmpty()) {
+        close();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (Exception e) {
+      log.println("fleetwarm: cannot attach the AOT cache to this build: " + e.getMessage());
     }
   }
 
   void close() {
+    if (attaching != null) {
+      attaching.close();
+      attaching = null;
+    }
     if (maker != null) {
       maker.stop();
       maker = null;

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.claims.Ledger;
+import fleetwarm.client.CacheClient;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
@@ -23,6 +24,7 @@ import java.lang.instrument.Instrumentation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class Seeder implements Role {
       boolean awaitsOperator,
       Division division,
       Estate estate,
+      Callable<CacheClient.Config> config,
       List<String> java,
       PrintStream log,
       Consumer<String> unable) {}
@@ -92,7 +95,7 @@ public final class Seeder implements Role {
     thread.setDaemon(true);
     thread.start();
     witness = new Witness(setup.evidence, setup.java, sharing);
-    aot = new AotTraining(setup.build, setup.log);
+    aot = new AotTraining(setup.build, setup.config, setup.log);
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class VmFlags {
     return exists(name) && get(name) != 0;
   }
 
-  static boolean exists(String name) {
+  public static boolean exists(String name) {
     return Make.LACKS_FLAGS.isEmpty() || !Make.LACKS_FLAGS.contains(" " + name + " ");
   }
 

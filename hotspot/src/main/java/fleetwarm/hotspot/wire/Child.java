@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A child process, with no input. {@code ProcessBuilder} would start the common pool and the JDK's
@@ -49,9 +50,10 @@ public final class Child implements Runnable {
   /** The end of a pipe from its standard output. */
   private int output = NO_PIPE;
 
-  /** The command starts with a path. The child lacks the variables that are named, and is mute. */
-  public Child(List<String> command, List<String> without) throws IOException {
-    this(command, without, /* isBeside= */ false);
+  /** The command starts with a path. The child gains some variables, lacks others, and is mute. */
+  public Child(List<String> command, Map<String, String> with, List<String> without)
+      throws IOException {
+    this(command, variables(with, without), /* isBeside= */ false);
   }
 
   /**
@@ -59,16 +61,17 @@ public final class Child implements Runnable {
    * is only for its status, as a line of digits: the kernel keeps none if we ignore SIGCHLD.
    */
   public static Child beside(List<String> command, List<String> without) throws IOException {
-    return new Child(command, without, /* isBeside= */ true);
+    return new Child(command, variables(Map.of(), without), /* isBeside= */ true);
   }
 
-  private Child(List<String> command, List<String> without, boolean isBeside) throws IOException {
+  private Child(List<String> command, List<byte[]> environment, boolean isBeside)
+      throws IOException {
     List<byte[]> words = new ArrayList<>();
     for (String word : command) {
       words.add(word.getBytes(UTF_8));
     }
     long arguments = vector(words);
-    long variables = vector(variables(without));
+    long variables = vector(environment);
     long nothing = Raw.allocate("/dev/null");
     long actions = Raw.allocate(ACTIONS_BYTES + Integer.BYTES);
     Native.call(Native.function("posix_spawn_file_actions_init"), actions, 0, 0);
@@ -177,8 +180,11 @@ public final class Child implements Runnable {
     output = NO_PIPE;
   }
 
-  private static List<byte[]> variables(List<String> without) {
+  private static List<byte[]> variables(Map<String, String> with, List<String> without) {
     List<byte[]> kept = new ArrayList<>();
+    for (Map.Entry<String, String> added : with.entrySet()) {
+      kept.add((added.getKey() + "=" + added.getValue()).getBytes(UTF_8));
+    }
     // A JVM that is not dumpable cannot read its /proc/self/environ.
     for (long at = Raw.word(Native.function("environ"));
         at != 0 && Raw.word(at) != 0;
@@ -186,7 +192,8 @@ public final class Child implements Runnable {
       long length = Native.call(Native.function("strlen"), Raw.word(at), 0, 0);
       byte[] bytes = Raw.bytes(Raw.word(at), (int) length);
       String variable = new String(bytes, ISO_8859_1);
-      if (!without.contains(variable.substring(0, Math.max(variable.indexOf('='), 0)))) {
+      String name = variable.substring(0, Math.max(variable.indexOf('='), 0));
+      if (!without.contains(name) && !with.containsKey(name)) {
         kept.add(bytes);
       }
     }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.race;
 
+import fleetwarm.client.CacheClient;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
@@ -15,6 +16,7 @@ import java.lang.instrument.Instrumentation;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** The JVM of {@link InstallRacesTest}. It is its own agent and its own seeder. */
@@ -49,6 +51,10 @@ public final class Races {
             List.of(),
             new Declared(List.of(), List.of(), List.of()),
             Long.MAX_VALUE);
+    Callable<CacheClient.Config> noNodes =
+        () -> {
+          throw new IllegalStateException("there are no nodes");
+        };
     Seeder seeder =
         new Seeder(
             new Seeder.Setup(
@@ -58,10 +64,8 @@ public final class Races {
                 new Evidence(),
                 /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
-                new Estate(
-                    () -> {
-                      throw new IllegalStateException("there are no nodes");
-                    }),
+                new Estate(noNodes),
+                noNodes,
                 List.of(),
                 System.err,
                 why -> fail(Thread.currentThread(), new IllegalStateException(why))),

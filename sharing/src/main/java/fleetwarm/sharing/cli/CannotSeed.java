@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -23,16 +24,20 @@ public final class CannotSeed {
   public static final List<String> VARIABLES =
       List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
 
+  // Every user can read a command line, so these come as variables. The launcher sets them too.
+  private static final String OPTIONS = "FLEETWARM_HELPER_OPTIONS";
+  private static final String PROGRAM = "FLEETWARM_HELPER_PROGRAM";
+
   private CannotSeed() {}
 
-  /** Takes the reason, the agent's options, and the main class or jar with its arguments. */
+  /** Takes the reason, and needs the {@link #variables}. */
   public static void main(String[] words) throws UsageException, IOException, InterruptedException {
     long startedAtMs = startedAtMs();
     CacheOptions cache = new CacheOptions();
     Evidence evidence = new Evidence();
-    read(Arguments.ofAgent(words[1]), cache, evidence);
+    read(Arguments.ofAgent(System.getenv().getOrDefault(OPTIONS, "")), cache, evidence);
     cache.check();
-    String program = String.join(" ", List.of(words).subList(2, words.length));
+    String program = System.getenv().getOrDefault(PROGRAM, "");
     if (cache.name().isEmpty() || (!program.isEmpty() && evidence.excludes(program))) {
       return;
     }
@@ -79,15 +84,19 @@ public final class CannotSeed {
   }
 
   /** That process's command. {@code java} runs a class of ours, but for its name. */
-  public static List<String> command(
-      List<String> java, String why, String options, String program) {
+  public static List<String> command(List<String> java, String why) {
     List<String> command = new ArrayList<>(java);
-    command.addAll(List.of(CannotSeed.class.getName(), why, options, program));
+    command.addAll(List.of(CannotSeed.class.getName(), why));
     return command;
   }
 
+  /** Takes the agent's options, and the main class or jar with its arguments. */
+  public static Map<String, String> variables(String options, String program) {
+    return Map.of(OPTIONS, options, PROGRAM, program);
+  }
+
   /** For a JVM that cannot call C. It starts many classes of the JDK, and some read settings. */
-  public static void start(List<String> command) throws IOException {
+  public static void start(List<String> command, Map<String, String> variables) throws IOException {
     ProcessBuilder teller =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -95,6 +104,7 @@ public final class CannotSeed {
     for (String variable : VARIABLES) {
       teller.environment().remove(variable);
     }
+    teller.environment().putAll(variables);
     teller.start();
   }
 }
