@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.rocksdb.RocksDB;
@@ -22,8 +23,9 @@ import org.rocksdb.WriteBatch;
  *   <li>The first commit writes mark 0, which stays.
  *   <li>Each commit writes its own mark and deletes the one before, so a gap leaves one too many.
  *   <li>After each commit its number goes to a {@link MarkFile}. A store with commits that has lost
- *       the file counts as damaged. If the file is itself damaged, its twin is asked. No power loss
- *       can empty the twin, so a store in which neither can be read counts as damaged too.
+ *       the file counts as damaged. The number also goes to a twin, and the higher of the two
+ *       counts. No power loss can empty the twin, so a store in which neither can be read counts as
+ *       damaged too.
  * </ul>
  */
 final class CommitMark implements AutoCloseable {
@@ -34,6 +36,9 @@ final class CommitMark implements AutoCloseable {
 
   /** The marks' keys sort after all others. */
   private static final byte PREFIX = (byte) 0xFF;
+
+  /** A mark's value, by which the store itself shows that it has a twin. It was empty before. */
+  private static final byte[] HAS_TWIN = {1};
 
   private final MarkFile file;
   private final MarkFile twin;
@@ -75,21 +80,26 @@ final class CommitMark implements AutoCloseable {
     if (last > 0 && Files.notExists(store.resolve(FILE))) {
       throw corruption(FILE + " is missing, so the last commits may be");
     }
-    if (noted(store) > last) {
+    if (noted(db, store, last) > last) {
       throw corruption("the commits after number " + last + " are missing");
     }
     return last;
   }
 
-  private static long noted(Path store) throws RocksDBException, IOException {
-    OptionalLong noted = MarkFile.read(store.resolve(FILE));
-    if (noted.orElse(0) > 0 || Files.notExists(store.resolve(TWIN))) {
-      return noted.orElse(0);
+  private static long noted(RocksDB db, Path store, long last)
+      throws RocksDBException, IOException {
+    // The twin is made before the other file.
+    boolean hasHadTwin =
+        Files.exists(store.resolve(TWIN))
+            || (last == 0
+                ? Files.exists(store.resolve(FILE))
+                : Arrays.equals(db.get(key(last)), HAS_TWIN));
+    OptionalLong first = MarkFile.read(store.resolve(FILE));
+    OptionalLong second = MarkFile.read(store.resolve(TWIN));
+    if (hasHadTwin && second.isEmpty() && first.orElse(0) == 0) {
+      throw corruption(FILE + " and its twin are damaged, so the last commits may be missing");
     }
-    return MarkFile.read(store.resolve(TWIN))
-        .orElseThrow(
-            () ->
-                corruption(FILE + " and its twin are damaged, so the last commits may be missing"));
+    return Math.max(first.orElse(0), second.orElse(0));
   }
 
   private static List<Long> marks(RocksDB db) throws RocksDBException {
@@ -110,12 +120,12 @@ final class CommitMark implements AutoCloseable {
   /** Makes a batch the next commit. */
   void advance(WriteBatch batch) throws RocksDBException {
     if (number == 0) {
-      batch.put(key(), new byte[0]);
+      batch.put(key(0), HAS_TWIN);
     } else {
-      batch.delete(key());
+      batch.delete(key(number));
     }
     number++;
-    batch.put(key(), new byte[0]);
+    batch.put(key(number), HAS_TWIN);
   }
 
   /** Call once that commit is synced, and before it is acknowledged. */
@@ -124,7 +134,7 @@ final class CommitMark implements AutoCloseable {
     twin.write(number);
   }
 
-  private byte[] key() {
+  private static byte[] key(long number) {
     return ByteBuffer.allocate(1 + Long.BYTES).put(PREFIX).putLong(number).array();
   }
 

@@ -44,6 +44,7 @@ class RocksDiskTest {
       put(disk, 2);
     }
     Files.write(lastCommit, beforeThePowerLoss);
+    Files.write(lastCommit.resolveSibling("twin-mark"), beforeThePowerLoss);
     byte[] written = Files.readAllBytes(writeAheadLog());
     Files.write(writeAheadLog(), Arrays.copyOf(written, written.length - 3));
     try (RocksDisk disk = open()) {
