@@ -2,6 +2,7 @@ package fleetwarm.node.cli;
 
 import fleetwarm.client.GivenWords;
 import fleetwarm.node.disk.DiskException;
+import fleetwarm.node.disk.Exit;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
@@ -40,7 +41,11 @@ public final class Main {
   boolean help;
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(withNames(args)));
+    int status = commandLine().execute(withNames(args));
+    if (Exit.isNeeded()) {
+      Exit.now(status);
+    }
+    System.exit(status);
   }
 
   /** Paths stay as the locale has them. Three commands take no names at all. */

@@ -4,6 +4,7 @@ import fleetwarm.client.Address;
 import fleetwarm.node.Node;
 import fleetwarm.node.Settings;
 import fleetwarm.node.disk.DiskException;
+import fleetwarm.node.disk.Exit;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.Quotas;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Option;
     })
 final class NodeCommand implements Callable<Integer> {
   private static final int STOP_SECONDS = 5;
+  private static final long LAST_LINE_MS = 1_000;
 
   @Option(
       names = "--listen",
@@ -105,9 +107,10 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     forgetNamesSoon();
+    ImpatientOutput output = ImpatientOutput.replaceStandardError();
     Settings settings = settings();
     Logger log = LoggerFactory.getLogger("fleetwarm node " + settings.members().selfName());
-    Node node = Node.start(settings, log, failure -> fail(failure, log));
+    Node node = Node.start(settings, log, failure -> fail(failure, log, output));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
     if (untilInputEnds) {
       new Thread(NodeCommand::exitWhenInputEnds).start();
@@ -116,16 +119,18 @@ final class NodeCommand implements Callable<Integer> {
     return 1;
   }
 
-  /** It halts even if the heap has no room for the message. */
-  private static void fail(Throwable failure, Logger log) {
+  /** It exits even if the heap has no room for the message. */
+  private static void fail(Throwable failure, Logger log, ImpatientOutput output) {
     try {
+      Exit.atTheLatestIn(STOP_SECONDS);
       if (failure instanceof DiskException) {
         log.error("stopping: {}", failure.getMessage());
       } else {
         log.error("stopping: {}", failure.getMessage(), failure);
       }
+      output.drain(LAST_LINE_MS);
     } finally {
-      Runtime.getRuntime().halt(1);
+      Exit.now(1);
     }
   }
 
@@ -154,14 +159,15 @@ final class NodeCommand implements Callable<Integer> {
    * not waiting for a slow disk.
    */
   private static void stop(Node node, Logger log) {
+    Exit.atTheLatestIn(2 * STOP_SECONDS);
     CompletableFuture.delayedExecutor(STOP_SECONDS, TimeUnit.SECONDS, Runnable::run)
-        .execute(() -> Runtime.getRuntime().halt(0));
+        .execute(() -> Exit.now(0));
     try {
       node.close();
     } catch (IOException e) {
       log.warn("stopping: {}", e.getMessage());
     }
-    Runtime.getRuntime().halt(0);
+    Exit.now(0);
   }
 
   private static void exitWhenInputEnds() {

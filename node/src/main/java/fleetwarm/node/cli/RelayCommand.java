@@ -39,6 +39,7 @@ final class RelayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeCommand.forgetNamesSoon();
+    ImpatientOutput.replaceStandardError();
     Address local = Address.parseOne(listen);
     InetSocketAddress address = new InetSocketAddress(local.host(), local.port());
     long memoryBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;

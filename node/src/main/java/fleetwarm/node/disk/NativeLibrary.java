@@ -24,6 +24,7 @@ final class NativeLibrary {
     }
     Path folder = Files.createTempDirectory("fleetwarm-rocksdb");
     try {
+      Exit.prepare(folder);
       NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
       RocksDB.loadLibrary();
     } finally {
