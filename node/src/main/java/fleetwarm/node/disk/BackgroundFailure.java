@@ -1,15 +1,20 @@
 package fleetwarm.node.disk;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.BackgroundErrorReason;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Keeps the first failure of a flush, a compaction or other upkeep. Any thread may call it. */
 final class BackgroundFailure extends AbstractEventListener {
   private final AtomicReference<@Nullable RocksDBException> first = new AtomicReference<>();
+
+  /** So many of the errors that RocksDB has counted came from a lack of room. */
+  private final AtomicLong excused = new AtomicLong();
 
   BackgroundFailure() {
     super(EnabledEventCallback.ON_BACKGROUND_ERROR);
@@ -21,6 +26,20 @@ final class BackgroundFailure extends AbstractEventListener {
     if (reason != BackgroundErrorReason.COMPACTION
         || status.getSubCode() != Status.SubCode.NoSpace) {
       note(new RocksDBException(status));
+    } else {
+      excused.incrementAndGet();
+    }
+  }
+
+  /**
+   * RocksDB's Java library tells no listener of a failed write of a flush or a manifest, as it
+   * lacks those reasons. So the store's own count is asked. RocksDB tries again each second, so a
+   * failure that a full disk has hidden still shows once there is room.
+   */
+  void ask(RocksDB db, Headroom headroom) throws RocksDBException {
+    long errors = db.getLongProperty("rocksdb.background-errors");
+    if (errors > excused.getAndAccumulate(errors, Math::max) && headroom.hasRoomToFlush()) {
+      note(new RocksDBException("a table or a manifest could not be written; store/LOG says why"));
     }
   }
 
@@ -31,6 +50,7 @@ final class BackgroundFailure extends AbstractEventListener {
   /** Call when the store has been replaced. */
   void forget() {
     first.set(null);
+    excused.set(0);
   }
 
   @Nullable RocksDBException first() {

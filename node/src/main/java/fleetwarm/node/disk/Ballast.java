@@ -13,7 +13,9 @@ import java.util.SplittableRandom;
  */
 final class Ballast {
   private static final int STEP_BYTES = 1 << 20;
-  private static final int STEPS_PER_CALL = 16;
+
+  /** One call takes all the room that a new store needs for its next start. */
+  private static final int STEPS_PER_CALL = 24;
 
   /** What a retire frees on a full disk is for publishes, so this much of it is left to them. */
   private static final long SPARED_BYTES = 256 << 20;

@@ -23,11 +23,7 @@ final class Headroom {
 
   static final long MAX_BALLAST_BYTES = 192 << 20;
 
-  /** A new store so small, on a disk so roomy, takes room for its next start only after a while. */
-  private static final long SMALL_STORE_BYTES = 4 << 20;
-
   private static final long ROOMY_BYTES = 4L << 30;
-  private static final int ADJUSTMENTS_WHILE_NEW = 20;
 
   /** RocksDB may flush a write buffer somewhat before it is full. */
   private static final long FLUSH_DUE_BYTES = Tuning.WRITE_BUFFER_BYTES / 4 * 3;
@@ -43,7 +39,6 @@ final class Headroom {
   private final SpareFiles spares;
   private volatile boolean compacts;
   private boolean takesBursts;
-  private long adjustments;
 
   Headroom(RocksDB db, Options options, Ballast ballast, SpareFiles spares) {
     this.spares = spares;
@@ -78,6 +73,10 @@ final class Headroom {
     }
   }
 
+  boolean hasRoomToFlush() throws RocksDBException {
+    return hasInodes() && ballast.freeBytes() >= MARGIN_BYTES + unflushedBytes();
+  }
+
   void lendForFlushing() throws RocksDBException, IOException {
     ballast.lend(MARGIN_BYTES + unflushedBytes());
     spares.lend();
@@ -106,10 +105,7 @@ final class Headroom {
   /** Call a few times a second. With compactions off, no number of tables holds up a write. */
   void adjust() throws RocksDBException, IOException {
     long storeBytes = tableBytes() + unflushedBytes();
-    boolean isNew = ++adjustments <= ADJUSTMENTS_WHILE_NEW && ballast.bytes() < NativeLibrary.BYTES;
-    boolean isAtRisk =
-        !isNew || storeBytes > SMALL_STORE_BYTES || ballast.freeBytes() < ROOMY_BYTES;
-    long wantedBytes = storeBytes + MARGIN_BYTES + (isAtRisk ? NativeLibrary.BYTES : 0);
+    long wantedBytes = storeBytes + MARGIN_BYTES + NativeLibrary.BYTES;
     ballast.approach(Math.min(wantedBytes, MAX_BALLAST_BYTES), neededToWrite(0));
     long freeBytes = ballast.freeBytes();
     // Listing the tables is work, and level 0 is never larger than all of them.

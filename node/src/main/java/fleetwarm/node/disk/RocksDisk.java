@@ -32,7 +32,6 @@ public final class RocksDisk implements Disk, AutoCloseable {
   /** How long a start reads the store to look for damage. The rest is read while it serves. */
   private static final long SCRUB_AT_START_MS = 500;
 
-  private static final int SCRUB_PAUSES_PER_READ = 4;
   private static final long TENDING_INTERVAL_NS = 250_000_000;
   private static final long RECLAIM_RETRY_NS = 2_000_000_000;
   private static final byte[] NO_ROOM = new byte[0];
@@ -213,11 +212,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   private void scrub() throws RocksDBException {
-    if (scrubber.hasNext()) {
-      long startNs = System.nanoTime();
-      scrubber.readNext();
-      keepUp(SCRUB_PAUSES_PER_READ * (System.nanoTime() - startNs), this::scrub);
-    }
+    keepUp(scrubber.step(), this::scrub);
   }
 
   private void tend() throws RocksDBException, IOException {
@@ -396,6 +391,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       log.accept("mending the store: " + CommitMark.FILE + " has been deleted, cut or replaced");
       folder.syncStore();
     }
+    tuning.backgroundFailure.ask(db, headroom);
     RocksDBException failed = tuning.backgroundFailure.first();
     Inventory.Flaw flaw = inventory.findFlaw(hasWritten);
     if (flaw != null && flaw.isMendable()) {

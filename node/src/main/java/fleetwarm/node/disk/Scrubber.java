@@ -17,9 +17,9 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /**
- * Reads every table of the store once after a start, to find damage before anybody needs the data.
- * A node need not wait for that: every read checks its own blocks, so damage can stop a node but
- * cannot make it answer wrongly. One thread at a time uses it.
+ * Reads every table of the store after a start, and then slowly again and again, to find damage
+ * before anybody needs the data. A node need not wait for that: every read checks its own blocks,
+ * so damage can stop a node but cannot make it answer wrongly. One thread at a time uses it.
  */
 final class Scrubber {
   /**
@@ -28,11 +28,16 @@ final class Scrubber {
    */
   private static final String SUSPECT = "suspect";
 
+  private static final int PAUSES_PER_READ = 4;
+  private static final long LATER_BYTES_PER_SECOND = 4 << 20;
+  private static final long SECOND_NS = 1_000_000_000;
+
   private final RocksDB db;
   private final Options options;
   private final Path store;
   private final Waits waits;
   private final Queue<Path> unread;
+  private boolean isFirstRound = true;
 
   Scrubber(RocksDB db, Options options, Path store, Waits waits) {
     this.waits = waits;
@@ -56,22 +61,29 @@ final class Scrubber {
       }
     }
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patienceMs);
-    while (hasNext() && System.nanoTime() - deadlineNs < 0) {
-      readNext();
+    while (!unread.isEmpty() && System.nanoTime() - deadlineNs < 0) {
+      read(unread.remove());
     }
     Files.deleteIfExists(suspect);
   }
 
-  boolean hasNext() {
-    return !unread.isEmpty();
-  }
-
-  void readNext() throws RocksDBException {
-    read(unread.remove());
+  /** Reads a table or begins the next round, and returns how many nanoseconds to pause. */
+  long step() throws RocksDBException {
+    Path table = unread.poll();
+    if (table == null) {
+      isFirstRound = false;
+      unread.addAll(tables());
+      return SECOND_NS;
+    }
+    long startNs = System.nanoTime();
+    read(table);
+    long pacedNs =
+        isFirstRound ? 0 : table.toFile().length() * (SECOND_NS / LATER_BYTES_PER_SECOND);
+    return Math.max(pacedNs, PAUSES_PER_READ * (System.nanoTime() - startNs));
   }
 
   private void read(Path table) throws RocksDBException {
-    waits.begin();
+    waits.beginSteps();
     try (SstFileReader reader = new SstFileReader(options)) {
       reader.open(table.toString());
       reader.verifyChecksum();
@@ -81,6 +93,7 @@ final class Scrubber {
         throw new RocksDBException(table + ": " + e.getMessage(), e.getStatus());
       }
     } finally {
+      waits.endSteps();
       waits.end();
     }
   }
