@@ -113,6 +113,7 @@ final class Code implements Roots {
     if (folder != null && inode != null) {
       noteIfNew(folder, inode);
     }
+    noteNewLinkTo(named);
     addAsNamed(named, /* onClassPath= */ true);
   }
 
@@ -205,6 +206,15 @@ final class Code implements Roots {
   private void noteIfNew(File file, Inode inode) {
     if (launch.start.isNew(file, inode)) {
       changed = file;
+    } else if (inode.isLink()) {
+      noteNewLinkTo(file);
+    }
+  }
+
+  private void noteNewLinkTo(File file) {
+    File link = launch.start.newLinkTo(file);
+    if (link != null) {
+      changed = link;
     }
   }
 

@@ -22,6 +22,11 @@ public final class Fingerprint implements Supplier<Hash> {
   /** A service may lock its own jar at any moment. The JVM keeps these open as well. */
   private static final int KEPT_JARS = 8;
 
+  /** These choose among the classes of a multi-release jar. */
+  private static final String[] CHOICE_OF_VERSIONS = {
+    "jdk.util.jar.version", "jdk.util.jar.enableMultiRelease"
+  };
+
   private final Launch launch;
   private final File engine;
   private final Map<String, String> machine;
@@ -106,6 +111,11 @@ public final class Fingerprint implements Supplier<Hash> {
     File moved = launch.start.movedRoot();
     parts.put("code", moved == null ? describe(code) : changed(moved));
     parts.put("module path", launch.hasModulePath() ? "given" : "none");
+    for (String property : CHOICE_OF_VERSIONS) {
+      if (!launch.property(property).isEmpty()) {
+        parts.put(property, describe(Hash.of(launch.property(property).getBytes(Inode.PATHS))));
+      }
+    }
     parts.put("agents", agents());
     parts.put("fleetwarm", describeEngine());
     parts.putAll(machine);

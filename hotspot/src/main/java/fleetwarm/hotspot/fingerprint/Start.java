@@ -2,8 +2,10 @@ package fleetwarm.hotspot.fingerprint;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,23 @@ final class Start implements Roots {
   boolean isSinceStart(long timeNs) {
     long timeMs = timeNs / 1_000_000;
     return timeMs >= startedAtMs && timeMs <= System.currentTimeMillis();
+  }
+
+  /** A link that is newer than the JVM, in a path or in what its links lead to; or null. */
+  @Nullable File newLinkTo(File end) {
+    List<File> paths = new ArrayList<>(List.of(end));
+    for (int i = 0; i < paths.size() && i <= MOST_LINKS; i++) {
+      for (File step = paths.get(i); step != null; step = step.getParentFile()) {
+        Inode inode = steps.contains(step) ? null : Inode.at(step);
+        if (inode != null && inode.isLink()) {
+          if (isNew(step, inode)) {
+            return step;
+          }
+          paths.add(Inode.targetOf(step));
+        }
+      }
+    }
+    return null;
   }
 
   /** The service runs already, so a link or a folder on the way may have been swapped by now. */
