@@ -8,6 +8,8 @@
 
 **Fix.** Both questions of `Ending` are asked again after a redefinition. The other places that catch `Redefined` already ask again, at once or in their next round. The cases' `seed` now fails with the seeder's output if nothing was saved.
 
+That stricter `seed` showed a second way at once, in three runs of the case out of three. After a redefinition, the seeder's probe tried again, got the record of the compile that its first try had begun, and called the JVM unsupported. It now compiles once more.
+
 **Cost.** None.
 
 **Test.** `faults/seeder/redefinition-passes-for-a-signal`.

@@ -74,7 +74,9 @@ final class Probe {
       } catch (Redefined e) {
         require(System.nanoTime() - deadlineNs < 0, "classes are redefined all the time");
       } catch (Refusal e) {
-        require(session.vm.isStale(), "its probe gives no entry: " + e.getMessage());
+        // An earlier try may have begun this compile, before the redefinition that ended it.
+        boolean mayBeOld = e.mended && session != first && System.nanoTime() - deadlineNs < 0;
+        require(session.vm.isStale() || mayBeOld, "its probe gives no entry: " + e.getMessage());
       } finally {
         session.vm.release();
       }
