@@ -132,11 +132,8 @@ final class Follower implements Runnable {
     try {
       call = ask();
     } catch (IOException nobodyAnswered) {
-      if (links.hasSplitName()) {
-        return 0;
-      }
       network.meters.problem = String.valueOf(nobodyAnswered.getMessage());
-      network.bearings.noteFailure();
+      network.directory.noteFailure();
       inbox.reachable(false);
       return moveOn(PROBE_WIDTH);
     }
@@ -216,8 +213,7 @@ final class Follower implements Runnable {
     if (hasCaughtUp || failures > 0 || desk.warmth.isRevoked()) {
       network.directory.learnSoonIfDue();
     }
-    if (links.renew(
-        connected ? links.all().get(node).place.exactly() : network.approach.nearest())) {
+    if (links.renew(connected ? links.all().get(node).address : null)) {
       pace = new Pace(links.size());
       node = 0;
       failures = 0;

@@ -4,6 +4,7 @@ import fleetwarm.client.RetireAttempt.State;
 import fleetwarm.client.RetireException.Fate;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Request.Retire;
 import fleetwarm.protocol.Request.Retire.Step;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Takes {@link RetireAttempt}s to the nodes. It belongs to one thread. */
 final class Retirer {
@@ -22,11 +24,16 @@ final class Retirer {
 
   private final Links links;
   private final long timeoutMs;
+
+  /** Who has last answered at each address. */
+  private @Nullable Member[] members;
+
   private String problem = "";
 
   Retirer(Links links, long timeoutMs) {
     this.links = links;
     this.timeoutMs = timeoutMs;
+    members = new Member[links.size()];
   }
 
   /** See {@link CacheAdmin#retire(Hash, Function)}. */
@@ -34,7 +41,6 @@ final class Retirer {
       throws RetireException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff(); ; Thread.sleep(backoff.nextMs())) {
-      links.renew();
       RetireAttempt attempt = new RetireAttempt(fingerprint, Chance.RANDOM.nextLong(), objections);
       run(attempt);
       if (attempt.state() == State.RETIRED) {
@@ -59,8 +65,9 @@ final class Retirer {
             "the build stays, as retiring needs every member, in touch with all others ("
                 + problem
                 + ")");
+      } else if (links.lookForOthers()) {
+        members = new Member[links.size()];
       }
-      links.lookForOthers();
     }
   }
 
@@ -91,19 +98,27 @@ final class Retirer {
         problem =
             others.isEmpty()
                 ? whyAllAnswersFallShort(request.step())
-                : others.stream().map(Retirer::problemOf).collect(Collectors.joining("; "));
+                : others.stream().map(this::problemOf).collect(Collectors.joining("; "));
         return;
       }
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof Answer.Retiring told) {
-        others.remove(event.call());
-        attempt.answered(request.step(), told);
+        Member member = told.receipt().member();
+        members[event.call().link.index] = member;
+        if (PublishAttempt.isTheCluster(member, members)) {
+          others.remove(event.call());
+          attempt.answered(request.step(), told);
+        }
       }
     }
     problem = "a member did not hold the build until its vote";
   }
 
-  private static String problemOf(Call call) {
+  private String problemOf(Call call) {
+    Member member = members[call.link.index];
+    if (member != null && !PublishAttempt.isTheCluster(member, members)) {
+      return call.link.address + ": " + Strays.describe(member.clusterSize(), members.length);
+    }
     String problem = call.problem();
     return Call.isOfAnEarlierRelease(problem)
         ? problem + ", as a node of an earlier release does: upgrade every node first"

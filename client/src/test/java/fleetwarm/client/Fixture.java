@@ -83,7 +83,6 @@ abstract class Fixture {
       }
       nodes.add(node);
     }
-    nodes.forEach(node -> node.peers = addresses(nodes));
     return nodes;
   }
 

@@ -18,7 +18,6 @@ import fleetwarm.protocol.Relaying;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.SealException;
-import fleetwarm.protocol.Sender;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.Supplier;
 
@@ -28,15 +27,15 @@ final class Routes {
       new Answer.Refused(
           Answer.Reason.INVALID, "the build and the key are not of the same service");
 
-  final Supplier<Sender> sender;
+  final Supplier<Roster> roster;
 
   private final Service service;
   private final Workshop shop;
   private final Metrics metrics;
   private final PeerFrames peerFrames;
 
-  Routes(Service service, Workshop shop, Metrics metrics, Supplier<Sender> sender) {
-    this.sender = sender;
+  Routes(Service service, Workshop shop, Metrics metrics, Supplier<Roster> roster) {
+    this.roster = roster;
     this.service = service;
     this.shop = shop;
     this.metrics = metrics;
@@ -62,7 +61,7 @@ final class Routes {
         }
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET " + Roster.PATH ->
-            responder.text(OK, String.join("\n", sender.get().roster().names()) + "\n");
+            responder.text(OK, String.join("\n", roster.get().names()) + "\n");
         case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" -> tellMetrics(responder);
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");
@@ -148,7 +147,7 @@ final class Routes {
   }
 
   private void serveClient(byte[] body, boolean isRelayed, Responder responder) {
-    Incoming incoming = new Incoming(shop.sealer(), body).answeredBy(sender);
+    Incoming incoming = new Incoming(shop.sealer(), body);
     responder.noteKey(body);
     ClientReply reply = new ClientReply(incoming, isRelayed, responder, metrics);
     if (incoming.isInScope()) {
