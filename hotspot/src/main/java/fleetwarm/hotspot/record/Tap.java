@@ -41,10 +41,9 @@ public final class Tap implements AutoCloseable {
     Raw.UNSAFE.fullFence();
     Pause pause = new Pause();
     try {
-      Hooks hooks = new Hooks(writeEnd, open, pause);
-      hooks.install();
+      new Hooks(writeEnd, open, pause).install();
       pause.awaitAll();
-      Steering.prepare(hooks.key);
+      Steering.prepare();
       lastUntraced = lastCompile();
     } catch (RuntimeException | Error e) {
       close();

@@ -292,11 +292,8 @@ final class Reader implements Runnable {
         refusals.shared(method.toString());
       }
     } catch (Refusal refusal) {
-      boolean triesAgain = refusal.mended && schedule.compileAgain(compilation);
-      if (!triesAgain && refusal.reason == Refusal.Reason.RECURSION) {
-        schedule.leaveToC1(compilation);
-      }
-      refusals.add(method.toString(), refusal, triesAgain);
+      refusals.add(
+          method.toString(), refusal, refusal.mended && schedule.compileAgain(compilation));
     } catch (Redefined e) {
       schedule.compileAgain(compilation);
     }
