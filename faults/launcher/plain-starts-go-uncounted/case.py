@@ -105,5 +105,5 @@ post("cause=a%22b&service=c%0Ad")
 is_counted("unknown", "other")
 for i in range(600):
     post(f"cause=jdk&service=s{i}")
-f.expect("services are bounded", len({service for service, _ in until(counts, 120)}) == 501)
+f.expect("services are bounded", len({service for service, _ in until(counts, 120)}) == 500)
 f.finish()
