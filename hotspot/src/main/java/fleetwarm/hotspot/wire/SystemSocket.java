@@ -95,6 +95,9 @@ final class SystemSocket implements Socket {
         socket.await(Descriptor.READABLE, startNs, timeoutMs);
         count = receive(socket, wanted, 0);
       }
+      if (count == 0) {
+        socket.checkOpen(); // Our own close looks like the peer's.
+      }
       Raw.read(socket.buffer, bytes, offset, (int) Linux.check(count));
       return count == 0 && length > 0 ? -1 : (int) count;
     } finally {
