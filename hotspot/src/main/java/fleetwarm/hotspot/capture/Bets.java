@@ -45,6 +45,10 @@ final class Bets {
         replaced.add(method);
       }
     }
+    for (VmMethod method : Builders.skippedIn(compilation, naming.vm)) {
+      naming.claimBytecode(method, method.bytecode());
+      replaced.add(method);
+    }
     return replaced;
   }
 
@@ -61,9 +65,9 @@ final class Bets {
     } else if (holder == Raw.UNSAFE.getClass() && name.contains("Reference")) {
       claimFieldTypes();
     }
-    // A lambda form counts as an intrinsic only for being inlined.
-    if (method.codeSize() == 0
-        || !VmClass.isLinked(holder)
+    // A lambda form counts as an intrinsic only for being inlined. A native method counts, as an
+    // agent can give it a body.
+    if (!VmClass.isLinked(holder)
         || (holder.getPackageName().equals("java.lang.invoke")
             && holder != Jdk.type("java.lang.invoke.MethodHandleImpl"))) {
       return false;

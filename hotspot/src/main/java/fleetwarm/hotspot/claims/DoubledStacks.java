@@ -4,14 +4,14 @@ import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Stacks;
 
 /** All threads have twice plain {@code java}'s stack, so a frame may be twice the interpreter's. */
 public final class DoubledStacks extends Claim<World> {
   @Override
   public Verdict check(World world, Watch watch) {
-    return NameClaim.settled(Native.callOwn("has_wide_stacks") != 0);
+    return NameClaim.settled(Stacks.areDoubled());
   }
 
   @Override
@@ -28,6 +28,7 @@ public final class DoubledStacks extends Claim<World> {
   public String observed(World world) {
     return "this JVM was started without the launcher, with a limit on its address space, or with a"
         + " stack size that is neither on its command line nor in JAVA_TOOL_OPTIONS; or it"
-        + " has had a thread that native code started, or one of over 256 MB";
+        + " has had a thread that native code started, one of over 256 MB, or a virtual one"
+        + " under G1";
   }
 }

@@ -29,7 +29,7 @@ public final class SameBytecode extends NameClaim {
     VmMethod method = world.linkedMethod(subject);
     return method == null
         ? Verdict.NOT_YET
-        : settled(digest.is(method.bytecode().digest()) && !Exclusions.has(method));
+        : settled(digest.is(method.bytecode().digest()) && !isExcluded(method));
   }
 
   @Override
@@ -38,7 +38,12 @@ public final class SameBytecode extends NameClaim {
     if (method == null) {
       return "its class is not linked yet";
     }
-    return Exclusions.has(method) ? "this JVM's options keep C2 off it" : "it has other bytecode";
+    return isExcluded(method) ? "this JVM's options keep C2 off it" : "it has other bytecode";
+  }
+
+  /** A native method runs the same whether its callers are compiled or not. */
+  private static boolean isExcluded(VmMethod method) {
+    return method.codeSize() > 0 && Exclusions.has(method);
   }
 
   @Override

@@ -10,6 +10,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.C1Reports;
+import fleetwarm.hotspot.vm.Stacks;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
@@ -26,8 +27,11 @@ final class Descents {
   /** A thread is deep in its stack if it uses more than one part in 2 to this power. */
   private static final int DEEP_SHIFT = 4;
 
-  /** So many frames of C1's take under a thousandth of a usual stack. */
-  private static final int LONGEST_CYCLE = 6;
+  /**
+   * The most methods of one recursion that go together. Their frames take under a thousandth of a
+   * usual stack.
+   */
+  static final int LONGEST_CYCLE = 6;
 
   private static final int WAIT_US = 1000;
 
@@ -38,9 +42,9 @@ final class Descents {
 
   private Descents() {}
 
-  /** The most methods of one recursion that may be handed over together. */
-  static int longestCycle() {
-    return IS_HOOKED && Native.callOwn("has_wide_stacks") != 0 ? LONGEST_CYCLE : 0;
+  /** Without this, any method may turn out to be part of a recursion that no longer fits. */
+  static boolean areGuarded() {
+    return Stacks.areDoubled() && IS_HOOKED;
   }
 
   /** Call it before the method gets C1's code. */

@@ -109,7 +109,8 @@ final class Transfer {
     }
     // A deep thread would have to wait for C2, so a cycle goes only if it is known to be slow.
     int cycle = Recursions.longestAmong(members);
-    return cycle == 0 || (cycle <= Descents.longestCycle() && isHandicapped(group, vm))
+    return (cycle == 0 || (cycle <= Descents.LONGEST_CYCLE && isHandicapped(group, vm)))
+            && Descents.areGuarded()
         ? costNs
         : NEVER;
   }

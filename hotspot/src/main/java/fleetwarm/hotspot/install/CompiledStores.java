@@ -102,10 +102,7 @@ final class CompiledStores {
   }
 
   private static void trapIfClass(Procedure p, Word kit, Word object) {
-    Word view = valueOf(p, Unexported.CI_ENV_CLASS_KLASS);
-    Word type = p.call(Libjvm.symbol(Unexported.TYPE_KLASS_PTR_MAKE), view, Word.ZERO);
-    Word values = p.load(kit, Unpublished.KIT_VALUES);
-    Word klass = p.call(Libjvm.symbol(Unexported.PHASE_VALUES_MAKECON), values, type);
+    Word klass = Kits.classOf(p, kit, valueOf(p, Unexported.CI_ENV_CLASS_KLASS));
     Word isClass =
         p.call(Libjvm.symbol(Unexported.GRAPH_KIT_GEN_INSTANCEOF), kit, object, klass, Word.ZERO);
     Word kind = Word.of(VmTables.constant("T_INT"));

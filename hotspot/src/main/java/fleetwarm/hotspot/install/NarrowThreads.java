@@ -7,12 +7,14 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.Stacks;
 
 /**
  * The tripwire for a thread without a doubled stack: one that native code attaches, or a huge one.
  * {@code heap.so} has noted it by then, so no claim on doubled stacks holds again. The hooks
  * discard the shared code with large frames before that thread runs any Java. They run on that
- * thread, since a discard by its starter would wait for it for ever.
+ * thread, since a discard by its starter would wait for it for ever. Under G1, the first virtual
+ * thread counts too, before it is made.
  */
 final class NarrowThreads {
   private NarrowThreads() {}
@@ -34,6 +36,12 @@ final class NarrowThreads {
       p.mark(done);
       p.passTo(Detours.callee(hook));
       detours.redirect(hook, p.finish());
+    }
+    if (Stacks.LIMITS_VIRTUAL_THREADS) {
+      Procedure p = new Procedure();
+      p.call(discard, Word.of(Reliances.WIDE_STACKS));
+      p.passTo(Detours.callee(Hook.FIRST_CONTINUATION));
+      detours.redirect(Hook.FIRST_CONTINUATION, p.finish());
     }
   }
 }

@@ -22,7 +22,10 @@ public class CommonHooks {
   public static final String OFFSET_OF_STATIC =
       Unexported.INSTANCE_KLASS_FIELD + " Unsafe_StaticFieldOffset0";
   public static final String ID_OF_STATIC =
-      "_ZN13InstanceKlass10jni_id_forEi" + " jni_GetStaticFieldID" + " jni_FromReflectedField";
+      "_ZN13InstanceKlass10jni_id_forEi"
+          + " jni_GetStaticFieldID"
+          + " jni_FromReflectedField"
+          + " _ZN8JvmtiEnv14GetClassFieldsE";
   public static final String INTRINSIC_OF_C1 =
       "_ZN12GraphBuilder21try_inline_intrinsicsEP8ciMethodb"
           + " _ZN12GraphBuilder10try_inlineE"
@@ -40,6 +43,8 @@ public class CommonHooks {
           + " _ZL12thread_entry";
   public static final String THREAD_ATTACH =
       "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
+  public static final String FIRST_CONTINUATION =
+      "_Z26CONT_RegisterNativeMethodsP7JNIEnv_P7_jclass" + " JVM_RegisterContinuationMethods";
   public static final String LINKING =
       "_ZN13InstanceKlass15link_class_implEP10JavaThread"
           + " _ZN13InstanceKlass10link_classE"
@@ -65,6 +70,8 @@ public class CommonHooks {
           + " <_ZN14MacroAssembler11store_klassE"
           + " _ZN14MacroAssembler30decode_and_move_klass_not_null"
           + " _ZN14MacroAssembler30encode_and_move_klass_not_null";
+  public static final String CALLED_METHOD =
+      "_ZN16ciBytecodeStream10get_methodERbPP11ciSignature" + " _ZN5Parse7do_callE";
   public static final String CALL_PROFILE =
       "_ZN8ciMethod19call_profile_at_bciEi"
           + " _ZN7Compile14call_generator"
@@ -109,6 +116,8 @@ public class CommonHooks {
       Unexported.PHASE_STRING_OPTS_REPLACE_STRING_CONCAT + " _ZN15PhaseStringOptsC1E";
   public static final String CANDIDATE_CHAIN =
       "_ZN15PhaseStringOpts15build_candidateEP18CallStaticJavaNode" + " _ZN15PhaseStringOptsC1E";
+  public static final String SYMBOL_OF_CHAIN =
+      "_ZN15ciObjectFactory12vm_symbol_atE10vmSymbolID" + " _ZN15PhaseStringOpts15build_candidateE";
   public static final String CONSTANT_FIELD =
       "_ZN4Type24make_constant_from_fieldEP10ciInstanceib9BasicType" + " _ZNK8LoadNode5ValueE";
   public static final String MATURE_PROFILE =

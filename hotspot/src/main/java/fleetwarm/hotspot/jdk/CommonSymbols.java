@@ -20,6 +20,8 @@ public class CommonSymbols {
   public static final String BYTECODES_JAVA_CODE = "_ZN9Bytecodes10_java_codeE";
   public static final String BYTECODES_LENGTHS = "_ZN9Bytecodes8_lengthsE";
   public static final String C2_COMPILER_VTABLE = "_ZTV10C2Compiler";
+  public static final String CI_BYTECODE_STREAM_HAS_APPENDIX =
+      "_ZN16ciBytecodeStream12has_appendixEv";
   public static final String CI_ENV_CLASS_KLASS = "_ZN5ciEnv12_Class_klassE";
   public static final String CI_ENV_COMPILE_ID = "_ZN5ciEnv10compile_idEv";
   public static final String CI_ENV_OBJECT_KLASS = "_ZN5ciEnv13_Object_klassE";
@@ -117,10 +119,14 @@ public class CommonSymbols {
       "_ZN12G1OldGenPool16get_memory_usageEv";
   public static final String GC_CAUSE_TO_STRING = "_ZN7GCCause9to_stringENS_5CauseE";
   public static final String GC_CONFIG_ARGUMENTS = "_ZN8GCConfig10_argumentsE";
+  public static final String GRAPH_KIT_GEN_CHECKCAST = "_ZN8GraphKit13gen_checkcastEP4NodeS1_PS1_";
   public static final String GRAPH_KIT_GEN_INSTANCEOF = "_ZN8GraphKit14gen_instanceofEP4NodeS1_b";
   public static final String GRAPH_KIT_NULL_CHECK_COMMON =
       "_ZN8GraphKit17null_check_commonEP4Node9BasicTypebPS1_b";
   public static final String GRAPH_KIT_STOPPED = "_ZN8GraphKit7stoppedEv";
+  public static final String GRAPH_KIT_SYNC_JVMS = "_ZNK8GraphKit9sync_jvmsEv";
+  public static final String GRAPH_KIT_UNCOMMON_TRAP =
+      "_ZN8GraphKit13uncommon_trapEiP7ciKlassPKcbb";
   public static final String HANDLE_MARK_END = "_ZN10HandleMarkD1Ev";
   public static final String HANDLE_MARK_INITIALIZE = "_ZN10HandleMark10initializeEP6Thread";
   public static final String HANDSHAKE_CLOSURE_IS_ASYNC_EXCEPTION =
@@ -214,6 +220,7 @@ public class CommonSymbols {
   public static final String NMETHOD_MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE*";
   public static final String NMETHOD_POST_COMPILED_METHOD_LOAD_EVENT =
       "_ZN7nmethod31post_compiled_method_load_eventEP16JvmtiThreadState";
+  public static final String NODE_SET_REQ_X = "_ZN4Node9set_req_XEjPS_P8PhaseGVN";
   public static final String OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK =
       "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
   public static final String OOP_DESC_OBJ_FIELD_ACQUIRE = "_ZNK7oopDesc17obj_field_acquireEi";
@@ -238,6 +245,8 @@ public class CommonSymbols {
   public static final String PHASE_VALUES_MAKECON = "_ZN11PhaseValues7makeconEPK4Type";
   public static final String POSIX_SIGNALS_HOTSPOT_SIGMASK =
       "_ZN12PosixSignals15hotspot_sigmaskEP6Thread";
+  public static final String PRESERVE_JVM_STATE_END = "_ZN16PreserveJVMStateD1Ev";
+  public static final String PRESERVE_JVM_STATE_NEW = "_ZN16PreserveJVMStateC1EP8GraphKitb";
   public static final String PS_GENERATION_POOL_GET_MEMORY_USAGE =
       "_ZN16PSGenerationPool16get_memory_usageEv";
   public static final String REFLECTION_VERIFY_CLASS_ACCESS =

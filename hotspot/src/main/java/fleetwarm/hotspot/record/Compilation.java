@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param isWhole false if the trace overflowed, or a class has been redefined since. Then nothing
  *     below the method and its number is filled in.
  * @param hasLookalike whether a number of the program's in it equals an address of the VM's
+ * @param hasJoinedChain whether C2 has replaced a chain of a builder's calls by code of its own
  * @param address where the code was put
  * @param parts a copy of each of an {@link Image}'s parts, as it was there
  * @param parsed each method whose instructions C2 parsed, in the order that it met them
@@ -31,6 +32,7 @@ public record Compilation(
     int id,
     boolean isWhole,
     boolean hasLookalike,
+    boolean hasJoinedChain,
     long address,
     byte[][] parts,
     List<Parsed> parsed,

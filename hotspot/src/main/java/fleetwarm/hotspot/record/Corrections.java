@@ -19,7 +19,6 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.lang.reflect.Array;
-import java.lang.reflect.Modifier;
 import java.util.Objects;
 
 /**
@@ -47,6 +46,7 @@ final class Corrections {
     }
     keepTrapsSharp();
     checkReceivers();
+    CallChecks.install(detours);
     checkAllocations();
     redoFailedArrays();
     spellOutCheckedCopies();
@@ -96,14 +96,7 @@ final class Corrections {
     Word trace = p.call(Hooks.GET, key);
     p.jumpIfZero(trace, go);
     Word named =
-        p.call(
-            Libjvm.symbol(Unexported.CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI),
-            p.load(trace, Trace.CALLER),
-            p.load(trace, Trace.CALL_BCI));
-    Word klass = p.load(named, Unpublished.CI_SUBJECT);
-    p.jumpIfZero(klass, go);
-    Word access = p.load(klass, VmTables.offset("Klass::_access_flags"), 2);
-    p.jumpIfZero(p.and(access, Modifier.INTERFACE), go);
+        CallChecks.interfaceAt(p, p.load(trace, Trace.CALLER), p.load(trace, Trace.CALL_BCI), go);
     p.jumpUnlessZero(
         p.low(p.call(Libjvm.symbol(Unexported.CI_KLASS_IS_SUBTYPE_OF), receiver, named), 1), go);
     p.give(Word.ZERO);

@@ -50,7 +50,7 @@ final class Hooks {
 
   private final Detours detours = new Detours();
   private final Traces traces = new Traces();
-  private final Word key = traces.key;
+  final Word key = traces.key;
   private final Word pipe;
   private final Word open;
   private final Pause pause;
@@ -122,6 +122,7 @@ final class Hooks {
     p.store(trace, Trace.ENVIRONMENT, environment);
     p.store(trace, Trace.STEP_COUNT, Word.ZERO);
     p.store(trace, Trace.HAS_LOOKALIKE, Word.ZERO);
+    p.store(trace, Trace.HAS_JOINED_CHAIN, Word.ZERO);
     if (Make.LISTS_INLINED_ON_REQUEST) {
       p.store(environment, Unpublished.ENV_LISTS_INLINED, Word.ONE, 1);
     }

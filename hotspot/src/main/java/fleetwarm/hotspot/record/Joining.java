@@ -13,6 +13,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Prefixes;
 import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmProcedure;
@@ -21,7 +22,7 @@ import fleetwarm.hotspot.vm.VmProcedure;
  * The hooks that let C2 join strings fast, although shared code takes no text for constant. A
  * service can overwrite a literal unseen, and the bytes of a concatenation's own pieces too.
  */
-final class Joining {
+public final class Joining {
 
   // What a chain of a builder's calls does with each of its operands.
   private static final Word STRING = Word.of(0);
@@ -31,18 +32,30 @@ final class Joining {
 
   private static final long ELEMENTS = VmTables.offset("GrowableArray<int>::_data");
 
+  /** A word that is not 0 once no chain may be joined. */
+  private static final long LEAVES_ALL = Raw.allocate(Long.BYTES);
+
   private final Detours detours = new Detours();
+  private final Word key;
 
-  private Joining() {}
+  private Joining(Word key) {
+    this.key = key;
+  }
 
-  /** Only during a {@link Pause}. */
-  static void install() {
+  /** From now on, each chain of a builder's calls runs as it is written. */
+  public static void leaveAllChains() {
+    Raw.UNSAFE.putLongVolatile(null, LEAVES_ALL, 1);
+  }
+
+  /** Only during a {@link Pause}. The key is that of each thread's {@link Trace}. */
+  static void install(Word key) {
     // The end of "testb $IS_CONSTANT, FLAGS(node)", and the start of a far "je".
     int test = Unpublished.NODE_FLAGS | Unpublished.NODE_IS_CONSTANT << 8 | 0x840F << 16;
     Hooks.requireUse(Symbols.find(Unexported.PHASE_STRING_OPTS_COPY_STRING), test);
-    Joining hooks = new Joining();
+    Joining hooks = new Joining(key);
     hooks.loadTexts();
     hooks.leaveChainsThatMayBeEmpty();
+    hooks.leaveSizedBuilders();
     hooks.foldLengthsOfPieces();
     hooks.markListedPieces();
   }
@@ -90,6 +103,11 @@ final class Joining {
             p.argument(0),
             chain));
     Procedure first = new Procedure();
+    Label untraced = first.label();
+    Word trace = first.call(Hooks.GET, key);
+    first.jumpIfZero(trace, untraced);
+    first.store(trace, Trace.HAS_JOINED_CHAIN, Word.ONE);
+    first.mark(untraced);
     first.give(first.call(p.finish(), first.argument(0), first.argument(1), Word.ZERO));
     detours.redirect(Hook.JOINED_CHAIN, first.finish());
   }
@@ -116,6 +134,7 @@ final class Joining {
     Label leave = p.label();
     Label fills = p.label();
     Label done = p.label();
+    p.jumpUnlessZero(p.load(Word.of(LEAVES_ALL), 0), leave);
     Word chain = p.call(original, p.argument(0), p.argument(1));
     p.jumpIfZero(chain, leave);
     Word result = p.variable(Word.ZERO);
@@ -146,6 +165,21 @@ final class Joining {
     p.mark(leave);
     p.give(Word.ZERO);
     detours.redirect(Hook.CANDIDATE_CHAIN, p.finish());
+  }
+
+  /**
+   * A joined chain never allocates the capacity that its builder was given, and so would not throw
+   * if that is too large. With this C2 does not know that constructor, as it does not know others.
+   */
+  private void leaveSizedBuilders() {
+    Procedure p = new Procedure();
+    Label sized = p.label();
+    Word view = p.call(Detours.callee(Hook.SYMBOL_OF_CHAIN), p.argument(0));
+    Prefixes.jumpIfStarts(p, p.load(view, Unpublished.CI_SUBJECT), sized, "(I)V");
+    p.give(view);
+    p.mark(sized);
+    p.give(Word.ZERO);
+    detours.redirect(Hook.SYMBOL_OF_CHAIN, p.finish());
   }
 
   /**

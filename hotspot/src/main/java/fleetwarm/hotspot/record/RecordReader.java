@@ -84,6 +84,7 @@ final class RecordReader {
         id,
         whole,
         Raw.word(trace + Trace.HAS_LOOKALIKE) != 0,
+        Raw.word(trace + Trace.HAS_JOINED_CHAIN) != 0,
         address,
         parts,
         parsed,

@@ -29,8 +29,8 @@ public final class Steering {
 
   private Steering() {}
 
-  /** Only during a {@link Pause}. */
-  static void prepare() {
+  /** Only during a {@link Pause}. The key is that of each thread's {@link Trace}. */
+  static void prepare(Word key) {
     // What C2 finds out about callees that it does not inline has no dependency.
     VmFlags.set("EstimateArgEscape", 0);
     // It takes a box from the JDK's caches to hold the number that it was asked for.
@@ -41,7 +41,7 @@ public final class Steering {
     // objects do not escape. That changes no instruction, so all shared code says it.
     Raw.UNSAFE.putByteVolatile(null, MAY_WALK_HEAP, (byte) 1);
     Folding.restrict();
-    Joining.install();
+    Joining.install(key);
     Processor.deny(Processor.setOf(UNCOMMON));
   }
 

@@ -41,9 +41,10 @@ public final class Tap implements AutoCloseable {
     Raw.UNSAFE.fullFence();
     Pause pause = new Pause();
     try {
-      new Hooks(writeEnd, open, pause).install();
+      Hooks hooks = new Hooks(writeEnd, open, pause);
+      hooks.install();
       pause.awaitAll();
-      Steering.prepare();
+      Steering.prepare(hooks.key);
       lastUntraced = lastCompile();
     } catch (RuntimeException | Error e) {
       close();

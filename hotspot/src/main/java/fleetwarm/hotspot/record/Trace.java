@@ -30,8 +30,11 @@ final class Trace {
   /** The VM's record of the thread that offers it. */
   static final int THREAD = 128;
 
+  /** Not 0 if C2 has replaced a chain of a builder's calls. */
+  static final int HAS_JOINED_CHAIN = 136;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
-  static final int REFERENCES = 136;
+  static final int REFERENCES = 144;
 
   static final int ROW = 16;
   static final int MAX_REFERENCES = 1 << 14;

@@ -292,8 +292,11 @@ final class Reader implements Runnable {
         refusals.shared(method.toString());
       }
     } catch (Refusal refusal) {
-      refusals.add(
-          method.toString(), refusal, refusal.mended && schedule.compileAgain(compilation));
+      boolean triesAgain = refusal.mended && schedule.compileAgain(compilation);
+      if (!triesAgain && refusal.reason == Refusal.Reason.RECURSION) {
+        schedule.leaveToC1(compilation);
+      }
+      refusals.add(method.toString(), refusal, triesAgain);
     } catch (Redefined e) {
       schedule.compileAgain(compilation);
     }

@@ -34,6 +34,15 @@ final class Replacements {
     }
   }
 
+  /** Puts C1's code in the place of C2's for good. The VM then takes the profiling out of it. */
+  void leaveToC1(VmMethod method) {
+    if (VmCompilers.hasCompilerFor(WITH_PROFILE)
+        && !method.hasFlags(Unpublished.METHOD_NOT_FOR_C1)) {
+      method.addFlags(Unpublished.METHOD_NOT_FOR_C2);
+      profileAgain(method);
+    }
+  }
+
   boolean isEmpty() {
     return waiting.isEmpty();
   }

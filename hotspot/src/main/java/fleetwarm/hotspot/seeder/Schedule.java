@@ -141,6 +141,11 @@ final class Schedule {
     return mayTry;
   }
 
+  /** For code whose frame is too large for this JVM's stacks, however C2 was steered. */
+  void leaveToC1(Compilation compilation) {
+    replacements.leaveToC1(compilation.method());
+  }
+
   private boolean tryAgain(VmMethod method, int mostTries) {
     int tries = Objects.requireNonNullElse(recompiles.get(method.address), 0);
     if (tries < mostTries) {

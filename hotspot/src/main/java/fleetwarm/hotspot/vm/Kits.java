@@ -31,13 +31,31 @@ public final class Kits {
     return argument(p, state, p.load(state, offsetOfMap()), index);
   }
 
+  /** The node that lies so many words below the top of a parser's stack. */
+  public static Word operandOf(Procedure p, Word parser, Word depth) {
+    Word state = p.call(Libjvm.symbol(Unexported.GRAPH_KIT_SYNC_JVMS), parser);
+    Word top = topOf(p, state, p.load(parser, Unpublished.KIT_MAP));
+    return p.load(p.subtract(top, p.shift(depth, 3)), 0);
+  }
+
+  /** The constant node for C2's view of a class. */
+  public static Word classOf(Procedure p, Word kit, Word view) {
+    Word type = p.call(Libjvm.symbol(Unexported.TYPE_KLASS_PTR_MAKE), view, Word.ZERO);
+    Word values = p.load(kit, Unpublished.KIT_VALUES);
+    return p.call(Libjvm.symbol(Unexported.PHASE_VALUES_MAKECON), values, type);
+  }
+
   private static Word argument(Procedure p, Word state, Word map, int index) {
+    return p.load(topOf(p, state, map), (long) Long.BYTES * index);
+  }
+
+  private static Word topOf(Procedure p, Word state, Word map) {
     Word first =
         p.add(
             p.load(state, Unpublished.STATE_STACK_START, 4),
             p.load(state, Unpublished.STATE_STACK_DEPTH, 4));
     Word inputs = p.load(map, Unpublished.NODE_INPUTS);
-    return p.load(p.add(inputs, p.shift(first, 3)), (long) Long.BYTES * index);
+    return p.add(inputs, p.shift(first, 3));
   }
 
   /** Where a frame has its nodes. That moves between updates, so the VM shows it. */
