@@ -22,6 +22,6 @@ A model then read every other hook. These verdicts come from reading the hooks a
 | `Joining`: disguised constants | A constant node without its flag, during one replacement | Kept, though HotSpot never has this state. The node's type stays true, and C2 takes the path for any string. |
 | `Receivers` | Fewer rows, or one class in two rows | Kept. Each guess is guarded. |
 | `Profiles`, `Foresight`, `Graft` | Other counts and sizes; receivers that are initialized and fit the call | Kept |
-| `CompiledStores` | Tests that C2's own functions build | Kept |
+| `CompiledStores`, `CallChecks` | Tests that C2's own functions build | Kept |
 
 The reading found one more gap. If a parameter's class is missing in the seeder, C2 is in a state that HotSpot knows, but an instance's loader may find the class. Such code is now refused. No case shows that yet.

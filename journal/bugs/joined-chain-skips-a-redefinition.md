@@ -1,0 +1,13 @@
+# A joined chain skipped an agent's change
+
+**Found by** a model tester.
+
+**Showed as.** Shared code printed a number that an agent masks in `AbstractStringBuilder.append`.
+
+**Cause.** Only the replaced methods were claimed, and not those that they call.
+
+**Fix.** A hook notes that a compile has joined a chain. `capture/Builders` then claims and lists all that those methods reach in the builders and in `String`. If the seeder's own copy of one of these classes is redefined, it joins no more chains.
+
+**Cost.** More claims for such entries. What lies behind other intrinsics, or in other classes such as `StringLatin1`, is still not claimed.
+
+**Test.** `faults/claims/joined-chain-skips-a-redefinition`.
