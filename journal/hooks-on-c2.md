@@ -25,3 +25,5 @@ A model then read every other hook. These verdicts come from reading the hooks a
 | `CompiledStores`, `CallChecks` | Tests that C2's own functions build | Kept |
 
 The reading found one more gap. If a parameter's class is missing in the seeder, C2 is in a state that HotSpot knows, but an instance's loader may find the class. Such code is now refused. No case shows that yet.
+
+The stock JVM's fuzzer now has such parameters, in `Latecomers`.

@@ -6,7 +6,7 @@
 
 **Cause.** G1 limits a parked thread's frames to half a region, and nothing doubles that.
 
-**Fix.** Under G1, stacks no longer count as doubled once `Continuation` is being initialized. A hook there discards the code with large frames.
+**Fix.** Under G1, stacks no longer count as doubled once `VirtualThread` is being initialized. A hook there discards the code with large frames.
 
 **Cost.** A service with virtual threads under G1 compiles those methods for itself, and hands nothing over. It was not timed.
 

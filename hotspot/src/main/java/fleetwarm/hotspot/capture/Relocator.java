@@ -17,6 +17,7 @@ import fleetwarm.hotspot.names.VmValue;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Exclusions;
 import fleetwarm.hotspot.vm.FramedCopy;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmHandles;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -47,6 +48,9 @@ final class Relocator {
 
   /** Where each call of a Java method returns to, from the start of the code. */
   private final BitSet returns = new BitSet();
+
+  /** The methods that join the code's table. C2 need not have looked at them. */
+  private final LongMap<VmMethod> added = new LongMap<>();
 
   Relocator(Compilation compilation, Naming naming, Constants constants, Places places) {
     this.compilation = compilation;
@@ -175,6 +179,7 @@ final class Relocator {
     for (VmMethod method : replaced) {
       if (listed.add(method.address)) {
         addresses.add(method.address);
+        added.put(method.address, method);
       }
     }
     if (Long.BYTES * addresses.size() > Character.MAX_VALUE) {
@@ -371,6 +376,7 @@ final class Relocator {
 
   private int metadataSymbol(long address, byte form) throws Refusal {
     Object found = compilation.metadata().get(address);
+    found = found != null ? found : added.get(address);
     if (found == null) {
       throw new Refusal(Reason.ADDRESS, "it holds a class or method that is not in its record");
     }

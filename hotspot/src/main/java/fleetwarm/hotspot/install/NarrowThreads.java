@@ -5,9 +5,11 @@ import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Stacks;
+import fleetwarm.hotspot.vm.VmClass;
 
 /**
  * The tripwire for a thread without a doubled stack: one that native code attaches, or a huge one.
@@ -39,9 +41,14 @@ final class NarrowThreads {
     }
     if (Stacks.LIMITS_VIRTUAL_THREADS) {
       Procedure p = new Procedure();
+      Label other = p.label();
+      // That class's initializer registers its native methods.
+      p.jumpIf(
+          p.argument(0), Test.UNEQUAL, Word.of(VmClass.addressOf(Stacks.VIRTUAL_THREAD)), other);
       p.call(discard, Word.of(Reliances.WIDE_STACKS));
-      p.passTo(Detours.callee(Hook.FIRST_CONTINUATION));
-      detours.redirect(Hook.FIRST_CONTINUATION, p.finish());
+      p.mark(other);
+      p.passTo(Detours.callee(Hook.REGISTERED_NATIVE));
+      detours.redirect(Hook.REGISTERED_NATIVE, p.finish());
     }
   }
 }

@@ -43,8 +43,8 @@ public class CommonHooks {
           + " _ZL12thread_entry";
   public static final String THREAD_ATTACH =
       "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
-  public static final String FIRST_CONTINUATION =
-      "_Z26CONT_RegisterNativeMethodsP7JNIEnv_P7_jclass" + " JVM_RegisterContinuationMethods";
+  public static final String REGISTERED_NATIVE =
+      "_ZN6Method15register_nativeEP5KlassP6SymbolS3_PhP10JavaThread" + " jni_RegisterNatives";
   public static final String LINKING =
       "_ZN13InstanceKlass15link_class_implEP10JavaThread"
           + " _ZN13InstanceKlass10link_classE"

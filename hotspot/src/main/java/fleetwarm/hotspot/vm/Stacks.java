@@ -11,13 +11,13 @@ public final class Stacks {
   private static final int IN_USE = VmTables.constant("InstanceKlass::being_initialized");
 
   /** The VM loads it at its start, and the first virtual thread initializes it. */
-  private static final Class<?> CONTINUATION = Jdk.type("jdk.internal.vm.Continuation");
+  public static final Class<?> VIRTUAL_THREAD = Jdk.type("java.lang.VirtualThread");
 
   private Stacks() {}
 
   /** Whether all threads so far have had twice plain {@code java}'s room. */
   public static boolean areDoubled() {
     return Native.callOwn("has_wide_stacks") != 0
-        && !(LIMITS_VIRTUAL_THREADS && VmClass.stateOf(CONTINUATION) >= IN_USE);
+        && !(LIMITS_VIRTUAL_THREADS && VmClass.stateOf(VIRTUAL_THREAD) >= IN_USE);
   }
 }

@@ -1,6 +1,7 @@
 package fleetwarm.lab.fuzz;
 
 import fleetwarm.lab.fuzz.generator.Crowd;
+import fleetwarm.lab.fuzz.generator.Latecomers;
 import fleetwarm.lab.fuzz.jvm.Batch;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.program.Findings;
@@ -116,6 +117,7 @@ public final class FuzzCommand implements Callable<Integer> {
       List<Scenario> scenarios = new ArrayList<>(Differential.scenarios(seed + i));
       if (stock) {
         scenarios.add(Crowd.scenario(seed + i));
+        scenarios.add(Latecomers.scenario(seed + i));
       }
       for (Scenario scenario : scenarios) {
         System.out.printf(

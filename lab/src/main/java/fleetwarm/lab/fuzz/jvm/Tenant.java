@@ -2,6 +2,7 @@ package fleetwarm.lab.fuzz.jvm;
 
 import fleetwarm.lab.fuzz.generator.Crowd;
 import fleetwarm.lab.fuzz.generator.Generator;
+import fleetwarm.lab.fuzz.generator.Latecomers;
 import fleetwarm.lab.fuzz.generator.Upgrade;
 import fleetwarm.lab.fuzz.jvm.host.Host;
 import fleetwarm.lab.fuzz.jvm.host.Jolts;
@@ -38,7 +39,8 @@ record Tenant(String name, Scenario scenario, Program program) {
     return List.of(
         of(name, withOtherPieces(Generator.scenario(seed), seed)),
         of(name + "u", Upgrade.scenario(seed)),
-        of(name + "t", Crowd.scenario(seed)));
+        of(name + "t", Crowd.scenario(seed)),
+        of(name + "l", Latecomers.scenario(seed)));
   }
 
   private static Scenario withOtherPieces(Scenario usual, long seed) {
@@ -49,7 +51,12 @@ record Tenant(String name, Scenario scenario, Program program) {
 
   /** A plural, for counts. */
   static String kindOf(String name) {
-    return name.endsWith("u") ? "upgrades" : name.endsWith("t") ? "crowds" : "services";
+    return switch (name.charAt(name.length() - 1)) {
+      case 'u' -> "upgrades";
+      case 't' -> "crowds";
+      case 'l' -> "latecomers";
+      default -> "services";
+    };
   }
 
   private static Tenant of(String name, Scenario scenario) {
