@@ -11,7 +11,9 @@ all_have_code() {
 }
 
 seed "$@" 200000 never
-{ has_entry Joins.chain && ! grep -q 'ensureCapacity' entry.txt; } || broken "the chain was not joined: $(cat entry.txt)"
+# A joined chain makes no builder, and has C2's own literal for the least number.
+{ has_entry Joins.chain && grep -qF '"-2147483648"' entry.txt && ! grep -qx ' *java.lang.StringBuilder' entry.txt; } ||
+  broken "the chain was not joined: $(cat entry.txt)"
 plain "$@" 20 never
 instance_until all_have_code "$@" 20 never
 control "with all left alone"
