@@ -118,7 +118,7 @@ final class Announcer {
     if (note.kind() == Note.Kind.NAME) {
       nameStored |= note.text().equals(run.name()) && note.number() >= namedAtS;
     } else if (note.kind() == Note.Kind.TRAITS) {
-      traitsStored = true;
+      traitsStored |= note.text().equals(traits.text()); // Programs of one jar share a build.
     } else if (note.kind() == Note.Kind.ATTACHED) {
       for (int i = owedAttachments.size() - 1; i >= 0; i--) {
         if (owedAttachments.get(i).text().equals(note.text())

@@ -14,6 +14,9 @@ public final class BuildName {
 
   /** What stands before the version at the name's end; all of a name that has none. */
   public static String stemOf(String name) {
+    if (name.length() > Note.NAME_CHARS) {
+      return name; // The pattern needs a frame of the stack for each part of a version.
+    }
     Matcher matcher = STEM_AND_VERSION.matcher(name);
     return matcher.matches() ? name.substring(0, Math.max(0, matcher.end(1))) : name;
   }

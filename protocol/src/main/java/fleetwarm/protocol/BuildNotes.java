@@ -21,6 +21,8 @@ public record BuildNotes(List<Note> notes) {
   public static final BuildNotes NONE = new BuildNotes(List.of());
 
   private static final int MAX_NAMES = 16;
+  private static final int MAX_PROGRAMS = 16;
+  private static final int MAX_MILESTONES = 3;
 
   /** A run has up to three notes. */
   private static final int MAX_RUN_NOTES = 64;
@@ -33,20 +35,28 @@ public record BuildNotes(List<Note> notes) {
     sorted.addAll(notes);
     List<Note> kept = new ArrayList<>();
     for (Note.Kind kind : Note.Kind.values()) {
-      Set<String> topics = new HashSet<>();
-      for (Note note : sorted) {
-        if (note.kind() == kind
-            && kept.size() < (kind == Note.Kind.TICKET ? MAX_NOTES : MAX_NOTES - 1)
-            && topics.size() < mostOf(kind)
-            && topics.add(topicOf(note))
-            && (kind != Note.Kind.SEEDED
-                || topics.size() == 1
-                || namedAtS(note.subject(), kept) >= 0)) {
-          kept.add(note);
-        }
+      if (kind != Note.Kind.RUN && kind != Note.Kind.ATTACHED) {
+        keep(kind, sorted, kept);
       }
     }
+    keep(Note.Kind.RUN, sorted, kept); // The long lists get the room that is left.
+    keep(Note.Kind.ATTACHED, sorted, kept);
     notes = List.copyOf(kept);
+  }
+
+  private static void keep(Note.Kind kind, Set<Note> sorted, List<Note> kept) {
+    Set<String> topics = new HashSet<>();
+    for (Note note : sorted) {
+      if (note.kind() == kind
+          && kept.size() < MAX_NOTES
+          && topics.size() < mostOf(kind)
+          && topics.add(topicOf(note))
+          && (kind != Note.Kind.SEEDED
+              || topics.size() == 1
+              || namedAtS(note.subject(), kept) >= 0)) {
+        kept.add(note);
+      }
+    }
   }
 
   /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */
@@ -54,7 +64,9 @@ public record BuildNotes(List<Note> notes) {
     return switch (kind) {
       case NAME, CANNOT_SEED -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, REVOKED, TICKET, MINORITY, SERVICE, PROGRAM -> 1;
+      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE -> 1;
+      case PROGRAM -> MAX_PROGRAMS;
+      case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
       case ATTACHED -> MAX_NOTES;
       case TRAITS, PROFILES -> 0;
@@ -64,6 +76,8 @@ public record BuildNotes(List<Note> notes) {
   private static String topicOf(Note note) {
     return note.kind() == Note.Kind.NAME
             || note.kind() == Note.Kind.RUN
+            || note.kind() == Note.Kind.PROGRAM
+            || note.kind() == Note.Kind.ORDER
             || note.kind() == Note.Kind.ATTACHED
         ? note.text()
         : note.subject();
@@ -103,6 +117,25 @@ public record BuildNotes(List<Note> notes) {
   /** When its first code was saved; 0 if its publisher did not say, as in earlier releases. */
   public long firstSavedAtS() {
     return highest(Note.Kind.PROGRAM);
+  }
+
+  /** Higher than in the service's builds that got there earlier; 0 if no node has noted it. */
+  public long order(Milestone milestone) {
+    return notes.stream()
+        .filter(note -> note.kind() == Note.Kind.ORDER && note.text().equals(milestone.name()))
+        .mapToLong(Note::number)
+        .max()
+        .orElse(0);
+  }
+
+  /** The main classes that have saved code, as far as their publishers said. */
+  public List<String> programs() {
+    return notes.stream().filter(note -> note.kind() == Note.Kind.PROGRAM).map(Note::text).toList();
+  }
+
+  /** See {@link Traits#CODE}. It is empty if no publisher said. */
+  public String code() {
+    return textOf(Note.Kind.CODE);
   }
 
   /** The builds that this one serves; none, unless it is an attachment. */

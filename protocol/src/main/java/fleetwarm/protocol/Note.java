@@ -15,7 +15,7 @@ public record Note(Kind kind, String text, long number) {
   /** An instance is warm from this share of work in saved code on. */
   public static final int SEEDED_PERCENT = 95;
 
-  private static final int NAME_CHARS = 128;
+  static final int NAME_CHARS = 128;
   private static final int REASON_CHARS = 400;
   private static final String MARK = "\0note ";
   private static final String PROFILES_ROUTINE = MARK + "PROFILES";
@@ -36,7 +36,7 @@ public record Note(Kind kind, String text, long number) {
     CANNOT_SEED,
     /** The text names the service that owns the build. Only nodes write it. */
     SERVICE,
-    /** The main class and the date of the build's first traits. A node adds it to its status. */
+    /** A main class that saved code, and the date of the first traits. Only a status has it. */
     PROGRAM,
     /** See {@link Run}. */
     RUN,
@@ -53,7 +53,11 @@ public record Note(Kind kind, String text, long number) {
      */
     PROFILES,
     /** Reserves its number for a latch, and changes none. See {@link BuildNotes#change}. */
-    TICKET;
+    TICKET,
+    /** The digest of the build's code, from its traits. Only a status has it. */
+    CODE,
+    /** The text is a {@link Milestone}; see {@link BuildNotes#order}. Only a status has it. */
+    ORDER;
 
     /** The limit on the size of a note's text. */
     public int mostBytes() {
@@ -76,6 +80,11 @@ public record Note(Kind kind, String text, long number) {
         }
       }
       return null;
+    }
+
+    /** Whether a node derives it for its status, so that it is never stored. */
+    public boolean isDerived() {
+      return this == PROGRAM || this == CODE || this == ORDER;
     }
 
     /** Whether an operator sets and clears it; see {@link BuildNotes#change}. */

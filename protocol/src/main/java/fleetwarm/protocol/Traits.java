@@ -8,14 +8,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a fingerprint as names and values, the most telling first. They only explain why two
- * builds differ, and no code relies on them. Whoever can read the build can read them.
+ * The parts of a fingerprint as names and values, the most telling first. They explain why two
+ * builds differ, and no claim relies on them. Whoever can read the build can read them.
  */
 public final class Traits {
   public static final Traits NONE = new Traits(Map.of());
 
   /** The trait that tells programs apart. It is no part of the fingerprint. */
   public static final String MAIN_CLASS = "main class";
+
+  /** The trait that is the same for the builds of one release, whatever their JVMs. */
+  public static final String CODE = "code";
 
   private static final int MAX_COUNT = 128;
   private static final int NAME_CHARS = 80;

@@ -32,7 +32,10 @@ final class CacheOptions {
 
   CacheAdmin connect() throws IOException {
     List<Address> addresses = Address.parseList(cache);
-    FleetKey used = service == null ? key.read() : key.read().forService(service);
-    return CacheAdmin.ofMembers(addresses, used, TIMEOUT);
+    return CacheAdmin.ofMembers(addresses, usedKey(), TIMEOUT);
+  }
+
+  FleetKey usedKey() throws IOException {
+    return service == null ? key.read() : key.read().forService(service);
   }
 }

@@ -58,7 +58,11 @@ final class ExpireCommand implements Callable<Integer> {
       Survey survey = Survey.ofAll(admin);
       List<Build> builds = survey.builds();
       // The service that a misspelt line is meant for would fall under the line for all others.
-      List<String> unknown = policy.unknownAmong(builds);
+      // A service's own key sees no build of the other lines.
+      List<String> unknown =
+          policy.hasLineFor(cache.usedKey().scope().service())
+              ? List.of()
+              : policy.unknownAmong(builds);
       Policy applied = unknown.isEmpty() ? policy : policy.withoutLineForOthers();
       List<Build> chosen =
           new Expiry(applied, running(admin, survey), System.currentTimeMillis()).choose(builds);
@@ -70,9 +74,10 @@ final class ExpireCommand implements Callable<Integer> {
       Lineages.warnOfUnknown(builds, "", command.getErr());
       Expiry.warnOfUndated(builds, command.getErr());
       retire(admin, chosen, builds, command.getOut());
-      if (!unknown.isEmpty() && policy.hasLineForOthers()) {
+      if (policy.failsWithout(unknown)) {
         throw new IOException(
-            "the line for * was not applied; mend or remove the lines of " + unknown);
+            (policy.hasLineForOthers() ? "the line for *" : "a line")
+                + (" was not applied; mend or remove the lines of " + unknown));
       } else if (!dryRun) {
         checkRoom(new Survey(admin.status()));
       }

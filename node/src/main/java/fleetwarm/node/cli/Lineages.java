@@ -1,6 +1,7 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.protocol.BuildName;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
@@ -11,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Hands out the places of each service's last builds. Builds share places only if they say that
- * they are of one service, by their key or by their name but for its version, and have one main
- * class. One that does not say is kept.
+ * Hands out the places of each service's last releases. Builds compete only if they say that they
+ * are of one service, by their key or by their name but for its version, and share a main class.
+ * One that does not say is kept.
  */
 final class Lineages {
   private record Lineage(String owner, String program, String stem) {}
@@ -53,6 +54,11 @@ final class Lineages {
     }
   }
 
+  /** The empty string stands for a main class that is not known. */
+  static List<String> programsOf(Build build) {
+    return build.notes().programs().isEmpty() ? List.of("") : build.notes().programs();
+  }
+
   /**
    * Call it for each build that is not pinned, the last used first. One with no code takes no
    * place, and stays until its owner has enough later builds.
@@ -63,39 +69,60 @@ final class Lineages {
       return seenByOwner.getOrDefault(owner, 0) < places;
     }
     seenByOwner.merge(owner, 1, Integer::sum);
-    String program = build.notes().textOf(Note.Kind.PROGRAM);
-    List<String> names = build.notes().names();
-    if (!owner.isEmpty() || names.isEmpty()) {
-      boolean isUnknown = owner.isEmpty() && !isOneService;
-      String release = names.isEmpty() ? "" : releaseOf(names.get(0));
-      return isUnknown ? places > 0 : take(new Lineage(owner, program, ""), build, release, places);
+    boolean isKept = wouldKeep(build, places);
+    for (Lineage lineage : lineagesOf(build)) {
+      List<Build> holders = kept.computeIfAbsent(lineage, first -> new ArrayList<>());
+      if (isKnown(lineage) && holders.size() < places && !hasTwin(build, lineage)) {
+        holders.add(build);
+      }
     }
-    // Services that run the same code with the fleet key share a build.
-    boolean hasPlace = false;
-    for (String name : names) {
-      hasPlace |= keepsUnder(name, program, build, places);
-    }
-    return hasPlace;
+    return isKept;
   }
 
-  private boolean keepsUnder(String name, String program, Build build, int places) {
-    String stem = BuildName.stemOf(name);
-    if (stem.isEmpty() && !isOneService) {
-      return places > 0;
-    }
-    return take(new Lineage("", program, stem), build, releaseOf(name), places);
+  /** The same for a build with code, which takes no place by this. */
+  boolean wouldKeep(Build build, int places) {
+    boolean mayHaveMorePrograms = programsOf(build).size() >= BuildNotes.mostOf(Note.Kind.PROGRAM);
+    return (mayHaveMorePrograms && places > 0)
+        || lineagesOf(build).stream()
+            .anyMatch(lineage -> holdersOf(lineage).size() < places || hasTwin(build, lineage));
+  }
+
+  /** Programs of one jar share a build. With the fleet key, so do services with the same code. */
+  private static List<Lineage> lineagesOf(Build build) {
+    String owner = Scope.ownerOf(build.fingerprint());
+    List<String> names = build.notes().names();
+    List<String> stems =
+        owner.isEmpty() && !names.isEmpty()
+            ? names.stream().map(BuildName::stemOf).distinct().toList()
+            : List.of("");
+    return programsOf(build).stream()
+        .flatMap(program -> stems.stream().map(stem -> new Lineage(owner, program, stem)))
+        .toList();
+  }
+
+  private boolean isKnown(Lineage lineage) {
+    return isOneService || !lineage.owner().isEmpty() || !lineage.stem().isEmpty();
+  }
+
+  private List<Build> holdersOf(Lineage lineage) {
+    return kept.getOrDefault(lineage, List.of());
+  }
+
+  /** The builds of one release are no successors of each other, and share a place. */
+  private boolean hasTwin(Build build, Lineage lineage) {
+    return holdersOf(lineage).stream()
+        .anyMatch(holder -> areOneRelease(build.notes(), holder.notes()));
   }
 
   /** A name with no version, such as a branch's, is given to one release after another. */
-  private static String releaseOf(String name) {
-    return BuildName.stemOf(name).equals(name) ? "" : name;
-  }
-
-  /** Builds that have one versioned name are no successors of each other, and share a place. */
-  private boolean take(Lineage lineage, Build build, String release, int places) {
-    List<Build> holders = kept.computeIfAbsent(lineage, first -> new ArrayList<>());
-    return holders.contains(build)
-        || holders.stream().anyMatch(holder -> holder.notes().names().contains(release))
-        || (holders.size() < places && holders.add(build));
+  private static boolean areOneRelease(BuildNotes one, BuildNotes other) {
+    boolean isCodeKnown = !one.code().isEmpty() && !other.code().isEmpty();
+    return (isCodeKnown && one.code().equals(other.code()))
+        || one.names().stream()
+            .filter(other.names()::contains)
+            .anyMatch(
+                name ->
+                    !BuildName.stemOf(name).equals(name)
+                        || (!isCodeKnown && name.chars().anyMatch(Character::isDigit)));
   }
 }

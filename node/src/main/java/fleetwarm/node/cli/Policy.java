@@ -23,6 +23,10 @@ record Policy(Map<String, Rule> rules) {
       Pattern.compile(
           "(\\S.*?)\\s+(?:never|unused-for\\s+(\\S+)(?:\\s+keep-last\\s+([1-9]\\d{0,5}))?)");
 
+  /** A name may have spaces, so misplaced words would pass for a part of it. */
+  private static final Pattern MISPLACED =
+      Pattern.compile("\\*|\\snever(\\s|$)|(^|\\s)(unused-for|keep-last)(\\s|$)");
+
   /** A build expires once it has gone unused for so long, unless it is among the last used. */
   record Rule(Duration unusedFor, int keepLast) {
     static final Rule NEVER = new Rule(Duration.ofMillis(Long.MAX_VALUE), Integer.MAX_VALUE);
@@ -52,12 +56,16 @@ record Policy(Map<String, Rule> rules) {
         throw new IllegalArgumentException(file + ", line " + (i + 1) + ": " + e.getMessage(), e);
       }
     }
+    if (rules.isEmpty()) {
+      throw new IllegalArgumentException(file + " has no line for any service");
+    }
     return new Policy(rules);
   }
 
   private static void add(String line, Map<String, Rule> rules) {
     Matcher words = LINE.matcher(line);
-    if (!words.matches()) {
+    if (!words.matches()
+        || (!words.group(1).equals(OTHERS) && MISPLACED.matcher(words.group(1)).find())) {
       throw new IllegalArgumentException(
           "write 'SERVICE unused-for DURATION [keep-last N]', with an N above 0, or 'SERVICE never'");
     }
@@ -75,13 +83,38 @@ record Policy(Map<String, Rule> rules) {
   /** A build that several services share, or that does not say whose it is, is spared most. */
   Rule ruleFor(Build build) {
     return Lineages.servicesOf(build).stream()
-        .map(service -> rules.getOrDefault(service, rules.getOrDefault(OTHERS, Rule.NEVER)))
+        .map(service -> ruleFor(service, /* isCertain= */ !build.service().isEmpty()))
         .reduce(Rule::and)
         .orElse(Rule.NEVER);
   }
 
+  /** Only a key is certain. By its name, {@code ledger-1.4.0-2} may well be a build of ledger. */
+  private Rule ruleFor(String service, boolean isCertain) {
+    Rule own = rules.get(service);
+    return own != null
+        ? own
+        : rules.entrySet().stream()
+            .filter(line -> !isCertain && beginsWithWord(service, line.getKey()))
+            .map(Map.Entry::getValue)
+            .reduce(rules.getOrDefault(OTHERS, Rule.NEVER), Rule::and);
+  }
+
+  private static boolean beginsWithWord(String longer, String word) {
+    return longer.startsWith(word) && !Character.isLetter(longer.charAt(word.length()));
+  }
+
+  /** Whether builds that it is meant to drop would stay, if these services are misspelt. */
+  boolean failsWithout(List<String> unknown) {
+    return unknown.stream()
+        .anyMatch(service -> hasLineForOthers() || !Rule.NEVER.equals(rules.get(service)));
+  }
+
+  boolean hasLineFor(String service) {
+    return rules.containsKey(service);
+  }
+
   boolean hasLineForOthers() {
-    return rules.containsKey(OTHERS);
+    return hasLineFor(OTHERS);
   }
 
   Policy withoutLineForOthers() {

@@ -52,7 +52,7 @@ final class Forebears {
     BuildNotes notes = reader.status(build, 0, 0).notes();
     List<String> names = notes.names().isEmpty() ? List.of("") : notes.names();
     return !notes.revoked()
-        && notes.textOf(Note.Kind.PROGRAM).equals(heir.program())
+        && notes.programs().contains(heir.program())
         && (!owner.isEmpty()
             || names.stream()
                 .map(BuildName::stemOf)

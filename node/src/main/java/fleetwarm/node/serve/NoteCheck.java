@@ -51,7 +51,7 @@ final class NoteCheck {
 
   private static void checkLabel(Note.Kind kind, Entry entry, BuildId build, Shelf shelf) {
     Label label = entry.label();
-    require(kind != Note.Kind.PROGRAM, kind, "is written only by nodes");
+    require(!kind.isDerived(), kind, "is written only by nodes");
     require(
         entry.parts().isEmpty() && label.publisher() == 0,
         kind,

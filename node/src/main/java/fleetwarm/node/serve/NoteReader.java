@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -141,16 +142,20 @@ final class NoteReader {
       if (Latches.isNumbered(kind)) {
         notes.add(new Note(kind, "", Latches.highest(shelf, id, kind)));
       } else if (kind == Note.Kind.TRAITS) {
-        for (Note note : highest(id, kind, listings, 1)) {
-          traits = Traits.parse(note.text());
-        }
+        List<Traits> told =
+            highest(id, kind, listings, BuildNotes.mostOf(Note.Kind.PROGRAM)).stream()
+                .map(note -> Traits.parse(note.text()))
+                .filter(each -> !each.isEmpty())
+                .toList();
+        long firstAtS = listings.stream().mapToLong(Listing::hotness).min().orElse(0);
+        told.forEach(each -> notes.addAll(derivedFrom(each, firstAtS)));
+        traits = told.isEmpty() ? Traits.NONE : told.get(0);
       } else {
         notes.addAll(highest(id, kind, listings, BuildNotes.mostOf(kind)));
       }
-    }
-    String program = traits.get(Traits.MAIN_CLASS);
-    if (!traits.isEmpty()) {
-      notes.add(new Note(Note.Kind.PROGRAM, program == null ? "" : program, firstSavedAtS(build)));
+      if (kind == Note.Kind.SERVICE) {
+        notes.addAll(Stamps.orderOf(listings));
+      }
     }
     BuildNotes kept = new BuildNotes(notes);
     long bytes =
@@ -160,11 +165,10 @@ final class NoteReader {
     return new Reading(build, count, kept, traits, BUILD_BYTES + bytes);
   }
 
-  private long firstSavedAtS(Holding build) {
-    return shelf.listings(build.id(), Note.Kind.TRAITS.routine()).stream()
-        .mapToLong(Listing::hotness)
-        .min()
-        .orElse(0);
+  private static List<Note> derivedFrom(Traits traits, long firstAtS) {
+    return List.of(
+        new Note(Note.Kind.PROGRAM, Objects.toString(traits.get(Traits.MAIN_CLASS), ""), firstAtS),
+        new Note(Note.Kind.CODE, Objects.toString(traits.get(Traits.CODE), ""), 0));
   }
 
   /** Each text once. A note is left out if it is too large, or its build is being retired. */

@@ -44,6 +44,7 @@ public final class Service {
   private final Supplier<Standing> standing;
   private final Channels channels;
   private final Usage usage;
+  private final Stamps stamps;
   private final WarmUp warmUp;
   private final NoteReader notes;
   private final Revocations revocations;
@@ -65,6 +66,7 @@ public final class Service {
     this.standing = standing;
     channels = new Channels(shop);
     usage = new Usage(shop, wallClock);
+    stamps = new Stamps(wallClock);
     notes = new NoteReader(shop.shelf());
     revocations = new Revocations(shop.shelf());
     readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
@@ -238,7 +240,7 @@ public final class Service {
               Request.Publish stamped;
               try {
                 claimSizes.check(publish, store);
-                stamped = Ownership.stamp(publish, reply.scope(), store);
+                stamped = stamps.stamp(publish, reply.scope(), store);
                 NoteCheck.check(publish, store);
               } catch (MalformedException e) {
                 reply.answer(invalid(e));
