@@ -24,8 +24,11 @@ public record BuildNotes(List<Note> notes) {
   private static final int MAX_PROGRAMS = 16;
   private static final int MAX_MILESTONES = 3;
 
-  /** A run has up to three notes. */
-  private static final int MAX_RUN_NOTES = 64;
+  /** Of runs that were started alike, only the latest word counts. */
+  private static final int MAX_RUNS = 64;
+
+  /** A run has several notes, and so may each of its twins. */
+  private static final int MAX_RUN_NOTES = 16 * MAX_RUNS;
 
   /** All that a status has room for. */
   private static final int MAX_NOTES = 126;
@@ -49,7 +52,7 @@ public record BuildNotes(List<Note> notes) {
     for (Note note : sorted) {
       if (note.kind() == kind
           && kept.size() < MAX_NOTES
-          && topics.size() < mostOf(kind)
+          && topics.size() < (kind == Note.Kind.RUN ? MAX_RUNS : mostOf(kind))
           && topics.add(topicOf(note))
           && (kind != Note.Kind.SEEDED
               || topics.size() == 1
@@ -74,6 +77,10 @@ public record BuildNotes(List<Note> notes) {
   }
 
   private static String topicOf(Note note) {
+    Run run = Run.of(note);
+    if (run != null) {
+      return String.join("\t", run.name(), run.cohort(), run.id(), run.program());
+    }
     return note.kind() == Note.Kind.NAME
             || note.kind() == Note.Kind.RUN
             || note.kind() == Note.Kind.PROGRAM
@@ -171,6 +178,13 @@ public record BuildNotes(List<Note> notes) {
       }
     }
     return runs;
+  }
+
+  /** Whether the list of runs is full and ends with this one, so that it may have been cut. */
+  public boolean mayLackRunsBefore(Run run) {
+    List<Note> runs = notes.stream().filter(note -> note.kind() == Note.Kind.RUN).toList();
+    return (runs.size() == MAX_RUNS || notes.size() == MAX_NOTES)
+        && runs.indexOf(run.note()) == runs.size() - 1;
   }
 
   public boolean pinned() {

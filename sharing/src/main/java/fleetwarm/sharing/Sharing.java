@@ -353,7 +353,12 @@ public final class Sharing<W> {
    */
   public void reportRun(Run.State state, String detail) {
     reliances.tell(transport);
-    transport.reportRun(state, detail);
+    Spool known = spool;
+    if (known != null && state == Run.State.SEEDED) {
+      known.reportSeeded(detail);
+    } else {
+      transport.reportRun(state, detail);
+    }
   }
 
   /** Tells whether an operator has vouched for this seeder's traffic. */

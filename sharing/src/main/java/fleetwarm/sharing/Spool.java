@@ -5,11 +5,13 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.Ints;
 import fleetwarm.codec.Memory;
+import fleetwarm.protocol.Run;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a seeder has published, from then until it is saved. Each publish is encoded at once into
@@ -42,6 +44,9 @@ final class Spool {
   private long batchNs;
   private int overflowed;
   private int refused;
+
+  /** The evidence of a final note that waits for the backlog. */
+  private @Nullable String owedEvidence;
 
   Spool(Transport transport, Memory memory, long budgetBytes, long nowNs) {
     this.transport = transport;
@@ -85,6 +90,12 @@ final class Spool {
       }
     }
     send(WINDOW, nowNs);
+  }
+
+  /** The transport holds a final note back only for what it has been handed. */
+  synchronized void reportSeeded(String evidence) {
+    owedEvidence = evidence;
+    reportIfAllSent();
   }
 
   /** Hands the transport all, for its last attempt. */
@@ -159,6 +170,18 @@ final class Spool {
     if (head == tail) {
       head = 0;
       tail = 0;
+    }
+    reportIfAllSent();
+  }
+
+  private void reportIfAllSent() {
+    if (owedEvidence != null && head == tail) {
+      if (overflowed > 0) {
+        transport.reportRun(Run.State.FAILED, "not all of its code could be saved");
+      } else {
+        transport.reportRun(Run.State.SEEDED, owedEvidence);
+      }
+      owedEvidence = null;
     }
   }
 

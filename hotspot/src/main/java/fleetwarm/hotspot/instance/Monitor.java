@@ -25,6 +25,7 @@ final class Monitor {
   private long dueNs = System.nanoTime() + PERIOD_NS;
   private @Nullable ClientTransport transport;
   private boolean seeding;
+  private volatile boolean hasGivenUp;
   private volatile boolean stopped;
 
   /** By the connections before this one. */
@@ -54,13 +55,19 @@ final class Monitor {
     Map<String, Number> statistics = new LinkedHashMap<>();
     source.addStatistics(statistics);
     statistics.put(INSTALLS, installsIn(statistics) + earlierInstalls);
-    String cold = seeding ? Census.SEEDING : whyCold(statistics);
+    String ofSeeder = hasGivenUp ? "cannot seed, as its standard error tells" : Census.SEEDING;
+    String cold = seeding ? ofSeeder : whyCold(statistics);
     statistics.put("warm", cold.isEmpty() ? 1 : 0);
     latest = statistics;
     stopped = false;
     if (transport != null) {
       transport.reportCold(cold);
     }
+  }
+
+  /** The seeder can publish nothing more. Any thread may call this. */
+  void gaveUp() {
+    hasGivenUp = true;
   }
 
   boolean hasReceivedCode() {

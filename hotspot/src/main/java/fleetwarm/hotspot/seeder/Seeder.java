@@ -110,7 +110,8 @@ public final class Seeder implements Role {
         serviceMethods,
         !isSaved || Steering.backlog() > 0 || reader.hasMoreToCome() || setup.estate.isBusy(),
         !published.isEmpty()
-            && (isSeeded || (reader.complete && reader.sawServiceCode && isSaved)));
+            && (isSeeded
+                || (reader.complete && !reader.isCutShort && reader.sawServiceCode && isSaved)));
   }
 
   @Override

@@ -56,6 +56,7 @@ final class AwaitCommand implements Callable<Integer> {
     long startNs = System.nanoTime();
     try (CacheAdmin admin = cache.connect()) {
       boolean mayBeOld = run.id.isEmpty();
+      Duration servesSince = Duration.ZERO;
       while (true) {
         Duration waited = Duration.ofNanos(System.nanoTime() - startNs);
         boolean isLate = timeout.compareTo(waited) <= 0;
@@ -63,10 +64,17 @@ final class AwaitCommand implements Callable<Integer> {
         Verdict verdict = run.in(survey).verdict();
         boolean isOpen = verdict.outcome() == Outcome.OPEN;
         int holdS = verdict.outcome() == Outcome.NO_SOURCE ? NO_SOURCE_HOLD_S : HOLD_S;
-        mayBeOld &= !(survey.isServing() && isOpen) && waited.toSeconds() < holdS;
+        if (survey.isServing()) {
+          mayBeOld &= !isOpen && waited.minus(servesSince).toSeconds() < holdS;
+        } else {
+          servesSince = Duration.ofNanos(System.nanoTime() - startNs);
+        }
         if (isLate || (survey.isServing() && !isOpen && !mayBeOld)) {
           if (!survey.isServing() || verdict.outcome() != Outcome.SEEDED) {
             throw new IOException(reason(survey, verdict));
+          } else if (mayBeOld && !servesSince.isZero()) {
+            throw new IOException(
+                "the cache has only just come back, so its answer may be an earlier seeder's; give --run, or a longer --timeout");
           }
           command.getOut().println(verdict.words());
           return 0;

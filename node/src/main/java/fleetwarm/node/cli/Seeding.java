@@ -70,6 +70,19 @@ final class Seeding {
     return cohorts.stream().flatMap(reports -> candidates(reports).stream()).toList();
   }
 
+  /** The same for each build by itself: a release may run on several kinds of JVM. */
+  List<Report> candidatesOfEachBuild() {
+    return cohorts.stream()
+        .flatMap(
+            reports ->
+                reports.stream()
+                    .collect(Collectors.groupingBy(report -> report.build.fingerprint()))
+                    .values()
+                    .stream())
+        .flatMap(reports -> candidates(reports).stream())
+        .toList();
+  }
+
   /**
    * The latest of each program, back to the declared service's. A probe or a build step is out once
    * it has exited well.
@@ -120,7 +133,12 @@ final class Seeding {
         new Verdict(
             Outcome.NO_SOURCE,
             seeder + "has no source of evidence for its traffic; " + ADD_EVIDENCE);
-    if (!run.program().isEmpty()) {
+    if (run.program().isEmpty() && report.build.notes().revoked()) {
+      return failed(seeder + "has a revoked build, of which no instance gets code");
+    } else if (report.build.notes().mayLackRunsBefore(run)) {
+      return failed(
+          "the build of '" + name + "' has more cohorts than the nodes can list; seed fewer");
+    } else if (!run.program().isEmpty()) {
       String more = run.state() == State.UNABLE ? "; also, it cannot seed: " + run.detail() : "";
       return new Verdict(
           Outcome.NO_SOURCE,

@@ -40,9 +40,16 @@ final class VouchCommand implements Callable<Integer> {
         throw new IOException(Survey.NOT_SERVING + " (" + survey.states() + ")");
       }
       Seeding seeding = run.in(survey);
-      List<Report> open = seeding.candidates().stream().filter(one -> one.run().isOpen()).toList();
-      if (open.isEmpty() && seeding.verdict().outcome() != Outcome.SEEDED) {
+      List<Report> open =
+          seeding.candidatesOfEachBuild().stream().filter(one -> one.run().isOpen()).toList();
+      if (seeding.candidates().stream().noneMatch(open::contains)
+          && seeding.verdict().outcome() != Outcome.SEEDED) {
         throw new IOException("there is no seeder to vouch for: " + seeding.verdict().words());
+      }
+      for (Report report : seeding.candidates()) {
+        if (report.build().notes().revoked()) {
+          throw new IOException(Survey.title(report.build()) + " is revoked");
+        }
       }
       for (Report report : open) {
         // A feed brings each text only once, so the text has the turn too.

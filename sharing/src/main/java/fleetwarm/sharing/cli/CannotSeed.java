@@ -38,7 +38,7 @@ public final class CannotSeed {
     read(Arguments.ofAgent(System.getenv().getOrDefault(OPTIONS, "")), cache, evidence);
     cache.check();
     String program = System.getenv().getOrDefault(PROGRAM, "");
-    if (cache.name().isEmpty() || (!program.isEmpty() && evidence.excludes(program))) {
+    if (cache.name().isEmpty() || evidence.excludes(program)) {
       return;
     }
     // Such a JVM may have no fingerprint, so all these notes go to one build with no code.

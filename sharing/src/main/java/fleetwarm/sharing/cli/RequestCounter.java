@@ -9,7 +9,6 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLConnection;
 import java.util.List;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,9 +24,10 @@ public final class RequestCounter {
   /** A service that boots does not answer, nor have its metric before the first request. */
   private static final int SILENT_POLLS = 60;
 
-  private static final Pattern LABEL = Pattern.compile("\\w+=\"(?:[^\"\\\\]|\\\\.)*+\"");
-  private static final String METRIC = "([\\w:]*)(\\{(?:" + LABEL + ",? ?)*+}|)";
-  private static final Pattern SAMPLE = Pattern.compile(METRIC + "\\s+(\\S+).*");
+  private static final String PAIR = "\\w+\\s*=\\s*\"(?:[^\"\\\\]|\\\\.)*+\"";
+  private static final Pattern LABEL = Pattern.compile(PAIR);
+  private static final String METRIC = "([\\w:]*+)\\s*+(\\{\\s*(?:" + PAIR + "\\s*,?\\s*)*+}|)";
+  private static final Pattern SAMPLE = Pattern.compile("\\s*+" + METRIC + "\\s*+([^\\s{]+).*");
 
   private final URL page;
   private final String metric;
@@ -105,11 +105,16 @@ public final class RequestCounter {
         .filter(sample -> sample.matches() && sample.group(1).equals(metric))
         .filter(sample -> labelsIn(sample.group(2)).containsAll(labels))
         .map(sample -> Double.valueOf(sample.group(3)))
+        .filter(value -> !value.isNaN())
         .reduce(Double::sum)
         .orElseThrow(() -> new IOException("the page has no such metric"));
   }
 
   private static List<String> labelsIn(String braces) {
-    return LABEL.matcher(braces).results().map(MatchResult::group).toList();
+    return LABEL
+        .matcher(braces)
+        .results()
+        .map(label -> label.group().replaceFirst("\\s*=\\s*", "="))
+        .toList();
   }
 }
