@@ -3,6 +3,19 @@
 set -eu
 to=${1:?usage: copy-agent.sh FOLDER}
 from=$(dirname "$0")/..
-mkdir -p "$to/lib"
-cp -R "$from/fleetwarm" "$from/conf" "$to"
-cp -R "$from/lib/hotspot" "$from/lib/libfleetwarm.so" "$to/lib"
+mkdir -p "$to"
+draft=$(mktemp "$to/.copy.XXXXXX")
+trap 'rm -f "$draft" "$draft.file"' EXIT
+
+# A service may be running from that folder, and would crash if its libraries were written in place.
+copy() {
+  if [ -d "$from/$1" ]; then
+    for each in "$from/$1"/*; do copy "$1/${each##*/}"; done
+  else
+    mkdir -p "$(dirname "$to/$1")"
+    cp "$from/$1" "$draft.file"
+    mv -f "$draft.file" "$to/$1"
+  fi
+}
+
+for part in conf lib/hotspot fleetwarm lib/libfleetwarm.so; do copy "$part"; done

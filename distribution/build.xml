@@ -8,7 +8,7 @@
     <attribute name="file"/>
     <sequential>
       <length property="bytes.@{file}">
-        <fileset dir="${fleetwarm.home}" includes="lib/hotspot/@{file}"/>
+        <fileset dir="${fleetwarm.home}" includes="@{file}"/>
       </length>
       <echo file="${fleetwarm.home}/lib/hotspot/lengths" append="true" message="${bytes.@{file}} @{file}${line.separator}"/>
     </sequential>
@@ -39,10 +39,15 @@
       <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
     </copy>
     <!-- By these the launcher knows a copy that was cut short, which would stop the JVM. -->
-    <note-length file="agent.jar"/>
-    <note-length file="boot/agent.jar"/>
-    <note-length file="heap.so"/>
-    <note-length file="heap.so.21"/>
+    <note-length file="lib/hotspot/agent.jar"/>
+    <note-length file="lib/hotspot/boot/agent.jar"/>
+    <note-length file="lib/hotspot/heap.so"/>
+    <note-length file="lib/hotspot/heap.so.21"/>
+    <note-length file="conf/commands"/>
+    <note-length file="conf/java.options"/>
+    <note-length file="conf/profile.options"/>
+    <note-length file="conf/seeder.options"/>
+    <echo file="${fleetwarm.home}/lib/hotspot/lengths" append="true" message="end${line.separator}"/>
     <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">
       <fileset dir="${fleetwarm.home}" includes="lib/instance.jar,conf/instance.options"/>
     </checksum>

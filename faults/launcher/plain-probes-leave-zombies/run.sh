@@ -54,4 +54,6 @@ compare 'control: probes that fleetwarm serves'
 end_of_control
 container "$installed/lib/libfleetwarm.so" $cause
 compare 'probes that run as plain java'
+FLEETWARM_OPTIONS='--seed --name v1 --program Other' container "$installed/lib/libfleetwarm.so" $cause
+compare "probes that have a seeder's options"
 finish

@@ -72,7 +72,7 @@ starts(
     FLEETWARM_KEY_FILE="pay key",
 )
 starts("mart", "jvm-options", "Leave out", "--name", "mart-2", "--", "-XX:TieredStopAtLevel=1")
-serves("--help", "--code", "missing", "--").kill()
+serves("--help", "--stats", "missing/stats.json", "--").kill()
 starts("mart", "key", "--key-file", "--name", "mart-3", "--key-file", "missing", "--")
 
 older = Path(r.work, "older")

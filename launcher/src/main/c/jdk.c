@@ -5,12 +5,11 @@
 #include <sys/utsname.h>
 
 #include "files.h"
+#include "installation.h"
 #include "processes.h"
 
 #define LOG_ARGUMENTS "-Xlog:arguments::none"
 #define USE_ANOTHER_JDK "Name a HotSpot JDK 25 in JAVA_HOME, such as Temurin's or Debian's"
-#define MOVE "Move fleetwarm to a folder with a plain name"
-#define REINSTALL "Install fleetwarm again"
 
 // What follows the label on its line, or NULL if the text has no such label.
 static const char *line_after(const char *text, const char *label) {
@@ -22,10 +21,16 @@ static bool has(const Jdk *jdk, const char *file) {
   return exists(format("%s/%s", jdk->folder, file));
 }
 
+bool is_shim(const char *java) {
+  const char *real = real_path(java);
+  return !MATCHES(real, "*/bin/java") || !exists(format("%s/../release", folder_of(real)));
+}
+
 Jdk jdk_of(const char *java) {
   const char *real = real_path(java);
   Jdk jdk = {.java = java, .folder = folder_of(folder_of(real)), .version = ""};
-  if (!MATCHES(real, "*/bin/java") || !has(&jdk, "release")) {
+  jdk.is_behind_shim = is_shim(java);
+  if (jdk.is_behind_shim) {
     // Behind a shim, only the JVM itself can tell.
     Answer told = ask(ITEMS(java, "-XshowSettings:properties", "-version"), ERRORS_IN_OUTPUT);
     const char *folder = line_after(told.output, " java.home = ");
@@ -39,21 +44,22 @@ Jdk jdk_of(const char *java) {
   return jdk;
 }
 
-const char *agent_in(const char *home) { return format("%s/lib/hotspot/agent.jar", home); }
-
 static bool is_21(const Jdk *jdk) { return MATCHES(jdk->version, "21", "21.*"); }
 
 const char *heap_library_in(const char *home, const Jdk *jdk) {
   return format("%s/lib/hotspot/heap.so%s", home, is_21(jdk) ? ".21" : "");
 }
 
-// jlink can build options into a runtime. Only its JVM can tell them, which here stops at once.
+// jlink can build options into a runtime, and a shim can add some. Only the JVM can tell them,
+// which here stops at once.
 static void note_built_in_options(const Jdk *jdk, JvmOptions *jvm) {
   Answer told = ask(ITEMS(jdk->java, LOG_ARGUMENTS, "-agentpath:/dev/null"), ERRORS_IN_OUTPUT);
   const char *line = line_after(told.output, "jvm_args: ");
   if (!line)
-    jvm->obstacle = OBSTACLE("the JVM does not tell its built-in options",
-                             .remedy = "Link the runtime without --add-options", .cause = "jdk");
+    jvm->obstacle =
+        OBSTACLE("the JVM does not tell its built-in options",
+                 .remedy = "Start java without a script, and link a runtime without --add-options",
+                 .cause = "jdk");
   List options = split(line ? line : "", ' ');
   for (size_t i = 0; i < options.count && !equal(options.items[i], LOG_ARGUMENTS); i++) {
     note_option(jvm, options.items[i]);
@@ -86,54 +92,12 @@ static Obstacle obstacle_in_jdk(const char *home, const Jdk *jdk, const JvmOptio
   return NO_OBSTACLE;
 }
 
-static bool locale_is_utf8(void) {
-  return equal(ask(ITEMS("/usr/bin/locale", "charmap"), ERRORS_IN_OUTPUT).output, "UTF-8\n");
-}
-
-static Obstacle obstacle_in_path(const char *agent) {
-  if (!is_readable_file(agent)) {
-    return OBSTACLE("fleetwarm was not built, or was built without a JDK 25",
-                    .remedy = "Build it with one in JAVA25_HOME");
-  } else if (strpbrk(agent, "=:")) {
-    return OBSTACLE("the JVM takes no agent from a path with '=' or ':'", agent, .remedy = MOVE);
-  } else if (!is_utf8(agent, 3)) {  // The JVM reads it as modified UTF-8.
-    return OBSTACLE("the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path",
-                    agent, .remedy = MOVE);
-  } else if (!is_utf8(agent, 1) && !locale_is_utf8()) {
-    return OBSTACLE("the JVM needs a UTF-8 locale to read the agent's path", agent, .remedy = MOVE);
-  }
-  return NO_OBSTACLE;
-}
-
-// The JVM would stop in an installation whose copying was broken off.
-static Obstacle missing_file(const char *home) {
-  const char *const *name = ITEMS("conf/java.options", "conf/profile.options",
-                                  "conf/seeder.options", "lib/hotspot/lengths");
-  for (; *name; name++) {
-    const char *path = format("%s/%s", home, *name);
-    if (!is_readable_file(path))
-      return OBSTACLE("the installation lacks a file", path, .remedy = REINSTALL);
-  }
-  List lengths = split(read_file(format("%s/lib/hotspot/lengths", home), NULL), '\n');
-  for (size_t i = 0; i < lengths.count; i++) {
-    const char *path = format("%s/lib/hotspot/%s", home, after(lengths.items[i], ' '));
-    size_t length;
-    read_file(path, &length);
-    if (length != strtoul(lengths.items[i], NULL, 10))
-      return OBSTACLE("a file of the installation is missing or cut short", path,
-                      .remedy = REINSTALL);
-  }
-  return NO_OBSTACLE;
-}
-
 Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm) {
   Obstacle obstacle = obstacle_in_jdk(home, jdk, jvm);
   if (obstacle.why) return obstacle;
-  obstacle = obstacle_in_path(agent_in(home));
-  if (!obstacle.why) obstacle = missing_file(home);
-  obstacle.cause = "installation";
+  obstacle = obstacle_in_installation(home);
   if (obstacle.why) return obstacle;
-  if (jdk->is_linked) note_built_in_options(jdk, jvm);
+  if (jdk->is_linked || jdk->is_behind_shim) note_built_in_options(jdk, jvm);
   if (is_21(jdk)) jvm->unfit_option = "JDK 21";
   return obstacle_in(jvm);
 }

@@ -7,11 +7,13 @@ typedef struct {
   const char *java, *folder;
   const char *version;  // Empty if there is no release file.
   bool is_linked;       // Whether jlink has made it.
+  bool is_behind_shim;  // Whether its java is another program, which starts the real one.
 } Jdk;
 
-Jdk jdk_of(const char *java);
+// Whether it is anything but the java of a JDK.
+bool is_shim(const char *java);
 
-const char *agent_in(const char *home);
+Jdk jdk_of(const char *java);
 
 const char *heap_library_in(const char *home, const Jdk *jdk);
 

@@ -64,6 +64,10 @@ static void note_for_agent(JvmOptions *jvm, const char *option, const char *valu
     jvm->has_loader = true;
   } else if (MATCHES(option, "-XX:SharedArchiveFile=*", "-XX:AOTCache=*", "-Xshare:on")) {
     jvm->has_archive = true;
+  } else if (MATCHES(option, "-XX:[+-]UseEpsilonGC")) {
+    jvm->never_collects = strchr(option, '+');
+  } else if (MATCHES(option, "-XX:AllocateHeapAt=*")) {
+    jvm->has_heap_in_file = *value;
   } else if (MATCHES(option, "-XX:UseAVX=*")) {
     jvm->sets_avx = true;
   } else if (MATCHES(option, "-XX:ReservedCodeCacheSize=*")) {
@@ -82,11 +86,12 @@ static void note_for_agent(JvmOptions *jvm, const char *option, const char *valu
 }
 
 static void note_for_stacks(JvmOptions *jvm, const char *option, const char *value) {
+  if (MATCHES(option, "-XX:[+-]AlwaysPreTouchStacks")) jvm->touches_stacks = strchr(option, '+');
   if (MATCHES(option, "-Xss*")) {
     jvm->other_stacks = bytes_in(option + strlen("-Xss"));
   } else if (MATCHES(option, "-XX:ThreadStackSize=*")) {
     jvm->other_stacks = 1024 * bytes_in(value);
-  } else {
+  } else if (!MATCHES(option, "-ss[0-9]*")) {
     return;
   }
   jvm->sizes_stacks_elsewhere = true;
@@ -187,6 +192,13 @@ Obstacle obstacle_in(const JvmOptions *jvm) {
   } else if (jvm->code_cache_is_small) {
     return OBSTACLE("a code cache of under 16 MB has no room for the agent",
                     .remedy = "Raise -XX:ReservedCodeCacheSize");
+  } else if (jvm->never_collects) {
+    return OBSTACLE(
+        "only G1 and the serial and parallel collectors are supported, and ZGC on JDK 25",
+        .remedy = "Give -XX:+UseG1GC in place of Epsilon", .cause = "collector");
+  } else if (jvm->has_heap_in_file) {
+    return OBSTACLE("the heap's file system may have no room for the agent's part of the heap",
+                    .remedy = "Leave out -XX:AllocateHeapAt");
   }
   return jvm->obstacle;
 }

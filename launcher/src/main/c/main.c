@@ -6,6 +6,7 @@
 #include "doctor.h"
 #include "environment.h"
 #include "files.h"
+#include "installation.h"
 #include "messages.h"
 #include "plain_starts.h"
 #include "preload/preload.h"
@@ -40,12 +41,16 @@ _Noreturn static void run_java(const char *home, const char *const *words) {
   divide(words + 1, &options, &command);
   OwnOptions own = take_own_options(home, options);
   if (own.wants_help) run_tool(home, ITEMS(words[0], "--help"));
-  if (own.wrong || command.count == 1) {
+  // A damaged installation may not know the options, and start_service deals with that.
+  bool is_wrong = own.wrong && !obstacle_in_installation(home).why;
+  if (is_wrong || command.count == 1) {
     say(format("%s\nTry 'fleetwarm %s --help'.",
                own.wrong ? own.wrong : "give the JVM's arguments after --", words[0]));
     exit(2);
   }
   if (equal(words[0], "doctor")) examine(home, java, command, own);
+  // A lone --seed or --auto-seed cannot be wrong.
+  own.must_be_right = own.for_agent.count > (own.may_seed ? 1 : 0);
   start_service(home, java, command, &own);
 }
 
@@ -57,9 +62,16 @@ _Noreturn static void stand_in(const char *home, const char *java, const char *c
   start_service(home, java, command, &own);
 }
 
+// If this program is a script's interpreter, the kernel gives it the script's path.
+static const char *own_path(void) {
+  const char *path = (const char *)getauxval(AT_EXECFN),
+             *running = realpath("/proc/self/exe", NULL);
+  return running && !is_same_file(path, running) ? running : path;
+}
+
 int main(int count, char **given) {
   if (count == 0) fail("the launcher was started without a name.");
-  const char *path = (const char *)getauxval(AT_EXECFN), *self = real_path(path);
+  const char *path = own_path(), *self = real_path(path);
   const char *home = folder_of(self), *const *words = (const char *const *)given + 1;
   bool is_stand_in = MATCHES(self, "*/bin/java");
 

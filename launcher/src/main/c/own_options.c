@@ -40,7 +40,8 @@ OwnOptions take_own_options(const char *home, List words) {
   read_words(&own, table, split_words(variable("FLEETWARM_OPTIONS"), OURS));
   unsetenv("FLEETWARM_OPTIONS");
   // A probe or a build step may have got the variable too.
-  if (own.may_seed) ADD(&own.for_agent, "--inherited");
+  own.is_inherited = own.may_seed;
+  if (own.is_inherited) ADD(&own.for_agent, "--inherited");
   read_words(&own, table, words);
   return own;
 }

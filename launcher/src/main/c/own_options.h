@@ -8,6 +8,10 @@ typedef struct {
   const char *aot;    // The folder, or the empty text.
   const char *wrong;  // What is wrong with them, or NULL.
   bool seeds, may_seed, wants_help;
+  bool is_inherited;  // Whether it is FLEETWARM_OPTIONS that lets it seed.
+
+  // Whether a wrong value ends the start. The agent, which reads the values, sees to that.
+  bool must_be_right;
 
   // For "fleetwarm doctor", which runs no service and leaves nothing behind.
   bool examines;

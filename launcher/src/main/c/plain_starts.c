@@ -51,11 +51,6 @@ static const char *key_file_in(const char *words) {
   return *named || !*config ? named : format("%s/fleetwarm/fleet.key", config);
 }
 
-void count_if_keyless(const char *home, const char *words) {
-  const char *key_file = key_file_in(words);
-  if (*key_file && euidaccess(key_file, R_OK) != 0) count_plain_start(home, "key", words);
-}
-
 // The name is the one part of a key that is no secret.
 static const char *service_of(const char *key_file) {
   List lines = split(is_file(key_file) ? read_file(key_file, NULL) : "", '\n');

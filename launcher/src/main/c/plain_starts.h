@@ -8,8 +8,5 @@
 // Starts that process if a cache is named, as start_unseen does. "words" are the agent's options.
 void count_plain_start(const char *home, const char *cause, const char *words);
 
-// Likewise, if the agent will find no key that it can read.
-void count_if_keyless(const char *home, const char *words);
-
 // That process's work. It tells the first node that listens, and ends within half a minute.
 void tell_a_node(const char *cause, const char *words);

@@ -67,7 +67,8 @@ _Noreturn static void become_java(const char *const *command) {
   become(command[0], shown.items);
 }
 
-static Answer answer_of(const char *const *command, Errors errors, bool hides_words) {
+static Answer answer_of(const char *const *command, const char *const *variables, Errors errors,
+                        bool hides_words) {
   int ends[2];
   if (pipe(ends) != 0) return (Answer){false, ""};
   // A process that ignores this signal gets no status.
@@ -78,7 +79,7 @@ static Answer answer_of(const char *const *command, Errors errors, bool hides_wo
     dup2(ends[1], STDOUT_FILENO);
     if (errors == ERRORS_IN_OUTPUT) dup2(ends[1], STDERR_FILENO);
     if (hides_words) become_java(command);
-    become_own(command, NULL);
+    become_own(command, variables);
   }
   close(ends[1]);
   const char *output = read_all(ends[0], NULL);
@@ -87,19 +88,29 @@ static Answer answer_of(const char *const *command, Errors errors, bool hides_wo
   return (Answer){succeeded, output};
 }
 
-Answer ask(const char *const *command, Errors errors) { return answer_of(command, errors, false); }
+Answer ask(const char *const *command, Errors errors) {
+  return answer_of(command, NULL, errors, false);
+}
+
+Answer ask_with(const char *const *command, const char *const *variables) {
+  return answer_of(command, variables, ERRORS_IN_OUTPUT, false);
+}
 
 Answer ask_java(const char *const *command, Errors errors) {
-  return answer_of(command, errors, true);
+  return answer_of(command, NULL, errors, true);
+}
+
+_Noreturn static void become_mute(const char *const *command, const char *const *variables) {
+  silence(STDOUT_FILENO);
+  silence(STDERR_FILENO);
+  become_own(command, variables);
 }
 
 void start_detached(const char *const *command, const char *const *variables) {
   pid_t child = fork();
   if (child == 0) {
     if (fork() != 0) _exit(0);
-    silence(STDOUT_FILENO);
-    silence(STDERR_FILENO);
-    become_own(command, variables);
+    become_mute(command, variables);
   }
   status_of(child);
 }
@@ -110,21 +121,29 @@ static long long now_ms(void) {
   return now.tv_sec * 1000LL + now.tv_nsec / 1000000;
 }
 
+bool is_beside_first_jvm(void) {
+  return getpid() != 1 && (equal(read_file("/proc/1/comm", NULL), "java\n") ||
+                           strstr(read_file("/proc/1/maps", NULL), "/libjvm.so"));
+}
+
 void start_unseen(const char *const *command, const char *const *variables, int longest_ms) {
   int adopts = 0;
   prctl(PR_GET_CHILD_SUBREAPER, &adopts);
-  if (!adopts && getpid() != 1) {
-    start_detached(command, variables);
+  bool would_jvm_adopt = adopts || getpid() == 1 || is_beside_first_jvm();
+  pid_t parent = fork();
+  if (parent != 0) {
+    status_of(parent);
     return;
   }
   pid_t child = fork();
-  if (child == 0) {
-    silence(STDERR_FILENO);
-    become_own(command, variables);
-  }
+  if (child == 0) become_mute(command, variables);
   long long end_ms = now_ms() + longest_ms;
   while (child > 0 && waitpid(child, NULL, WNOHANG) == 0) {
-    if (now_ms() >= end_ms) kill(child, SIGKILL);
+    if (now_ms() >= end_ms) {
+      if (!would_jvm_adopt) break;
+      kill(child, SIGKILL);
+    }
     usleep(500);
   }
+  _exit(0);
 }

@@ -20,14 +20,21 @@ typedef enum { ERRORS_IN_OUTPUT, ERRORS_SHOWN } Errors;
 // read a command line, so no option of the service's may be among its words.
 Answer ask(const char *const *command, Errors errors);
 
+// Its environment gains these texts of the form NAME=VALUE, and its errors are in the output.
+Answer ask_with(const char *const *command, const char *const *variables);
+
 // For a command of java's whose words may be private. It gets them as an @file with no name.
 Answer ask_java(const char *const *command, Errors errors);
 
 // The command's environment gains these texts of the form NAME=VALUE, which may be private.
 void start_detached(const char *const *command, const char *const *variables);
 
-// Likewise, but it leaves this process no child. One that adopts orphans, as a container's first
-// does, waits for the command instead, and ends it after so long.
+// Whether another JVM is this container's first process. A JVM never waits for a child that it has
+// adopted, so each orphan would stay a zombie.
+bool is_beside_first_jvm(void);
+
+// Starts a short command, and leaves this process no child. It waits so long for the command's end,
+// as whoever adopts an orphan may never reap it. Then it ends the command, if a JVM would adopt it.
 void start_unseen(const char *const *command, const char *const *variables, int longest_ms);
 
 // Puts /dev/null, if there is one, in that descriptor's place.

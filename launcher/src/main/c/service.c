@@ -6,6 +6,7 @@
 #include "aot_recipe.h"
 #include "doctor.h"
 #include "files.h"
+#include "installation.h"
 #include "messages.h"
 #include "plain_starts.h"
 #include "processes.h"
@@ -64,6 +65,7 @@ static bool may_widen_profiles(const JvmOptions *jvm, const OwnOptions *own) {
 static void add_our_options(List *command, const char *home, const Jdk *jdk, JvmOptions *jvm,
                             const OwnOptions *own, bool doubles_stacks) {
   ADD(command, "-Dfleetwarm.added=", format("@%s/conf/java.options", home));
+  if (own->must_be_right) ADD(command, "-Dfleetwarm.strict=");
   if (lacks_agents_module(jvm)) ADD(command, ADD_AGENTS_MODULE);
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
@@ -79,7 +81,7 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
 // Returns only if the agent must stay out.
 static Obstacle start_with_agent(const char *home, const char *java, List given, JvmOptions *jvm,
                                  const OwnOptions *own) {
-  if (own->wrong)
+  if (own->wrong && !obstacle_in_installation(home).why)
     return OBSTACLE("FLEETWARM_OPTIONS is wrong", own->wrong,
                     .remedy = "See 'fleetwarm java --help'", .cause = "fleetwarm-options");
   const char *options = join(own->for_agent, " ");
@@ -101,7 +103,6 @@ static Obstacle start_with_agent(const char *home, const char *java, List given,
         "our options would take the command line past the 4 KiB that ProcessHandle reads",
         .remedy = "Put some of yours in an @file");
   }
-  if (!own->examines) count_if_keyless(home, agent_words(own));
   return OBSTACLE("the system does not start java with our options",
                   try_to_become(java, (own->examines ? for_examination(command) : command).items),
                   .remedy = "See whether that java runs by itself");
@@ -114,7 +115,8 @@ void start_service(const char *home, const char *java, List command, const OwnOp
     if (own->examines) refuse(obstacle);
     say(format("running as plain java: %s. %s.", in_words(obstacle), obstacle.remedy));
     count_plain_start(home, obstacle.cause ? obstacle.cause : "jvm-options", agent_words(own));
-    if (own->seeds) {
+    // A probe has the seeder's variable too, and nothing to tell.
+    if (own->seeds && !(own->is_inherited && is_beside_first_jvm())) {
       start_detached(ITEMS(java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home),
                            "fleetwarm.sharing.cli.CannotSeed", obstacle.why),
                      ITEMS(format(HELPERS_WORDS "=%s", agent_words(own)),

@@ -15,8 +15,8 @@ static bool is_unlimited(int resource) {
 }
 
 bool can_double_stacks(const JvmOptions *jvm) {
-  return !jvm->sizes_stacks_elsewhere && is_usual(jvm->main_stack) && is_usual(jvm->other_stacks) &&
-         is_unlimited(RLIMIT_AS) && is_unlimited(RLIMIT_DATA) &&
+  return !jvm->sizes_stacks_elsewhere && !jvm->touches_stacks && is_usual(jvm->main_stack) &&
+         is_usual(jvm->other_stacks) && is_unlimited(RLIMIT_AS) && is_unlimited(RLIMIT_DATA) &&
          *read_file("/proc/sys/vm/overcommit_memory", NULL) != STRICT_OVERCOMMIT;
 }
 

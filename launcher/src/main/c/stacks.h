@@ -3,8 +3,8 @@
 
 #include "jvm_options.h"
 
-// Whether the options that double_main_stack adds would decide that thread's size, and the system
-// has no limit that the larger stacks would count against.
+// Whether the options that double_main_stack adds would decide that thread's size, and the larger
+// stacks would neither take memory unused nor count against a limit.
 bool can_double_stacks(const JvmOptions *jvm);
 
 // The java command makes the main thread before heap.so can act, so only -Xss can size it.

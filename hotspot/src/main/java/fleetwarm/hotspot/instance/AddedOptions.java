@@ -26,6 +26,11 @@ final class AddedOptions {
     return options.contains(FIRST);
   }
 
+  /** Whether the launcher has started this JVM. It also works once they are hidden. */
+  static boolean areOnCommandLine() {
+    return Ancestry.read("self", "cmdline").contains("\0".concat(FIRST));
+  }
+
   /** Call it before main, with the VM's record of its options. */
   static void hide(List<String> options, Instrumentation instrumentation) {
     int first = options.indexOf(FIRST);

@@ -50,11 +50,13 @@ final class ClassPath {
     if (!urls.isEmpty() && urls.getLast().getPath().endsWith(BOOT_AGENT)) {
       leaveBootPath(loader);
     }
+    if (urls.isEmpty() || !urls.getLast().getPath().endsWith(AGENT)) {
+      return;
+    }
     // An agent before ours has had the same search, as under plain java. The JDK may have dropped
     // entries.
-    if (urls.isEmpty()
-        || urls.size() > givenEntries() + 1
-        || !urls.getLast().getPath().endsWith(AGENT)) {
+    if (urls.size() > givenEntries() + 1) {
+      forget(path, urls.getLast());
       return;
     }
     // The jars are left to the collector, as a thread of another agent's may be reading one.
@@ -66,6 +68,19 @@ final class ClassPath {
       unopened.clear();
       for (URL url : urls) {
         unopened.add(url);
+      }
+    }
+  }
+
+  private static void forget(URLClassPath path, URL jar) {
+    synchronized (path) {
+      ClassPath.<List<?>>field(path, "path").removeLast();
+      dropAgent(ClassPath.<Collection<URL>>field(path, "unopenedUrls").iterator());
+      Map<String, ?> opened = field(path, "lmap");
+      for (String name : opened.keySet().toArray(new String[0])) {
+        if (name.endsWith(jar.getFile())) {
+          ClassPath.<List<?>>field(path, "loaders").remove(opened.remove(name));
+        }
       }
     }
   }

@@ -79,10 +79,18 @@ final class Doctor {
     }
   }
 
-  private static void requireMainClass(String name) {
+  private static void requireMainClass(String given) {
+    String name = given;
+    Module main =
+        ModuleLayer.boot().findModule(System.getProperty("jdk.module.main", "")).orElse(null);
+    if (main != null && given.equals(main.getName())) {
+      name = main.getDescriptor().mainClass().orElse("");
+    } else if (main != null) {
+      name = given.substring(main.getName().length() + 1);
+    }
     try {
       // A source file is run by a class of that module.
-      if (System.getProperty("jdk.module.main") == null && !name.startsWith("jdk.compiler.")) {
+      if (!name.startsWith("jdk.compiler.")) {
         Class.forName(name, /* initialize= */ false, ClassLoader.getSystemClassLoader());
       }
     } catch (ClassNotFoundException | LinkageError e) {

@@ -51,6 +51,9 @@ public final class Instance implements Runnable {
   private static final long SEEDER_WAIT_MS = 660_000;
   private static final long EXIT_CHECK_MS = 10;
 
+  private static final String WRONG_OPTIONS =
+      "fleetwarm's options are wrong, as its standard error tells";
+
   final Instrumentation instrumentation;
 
   /** Not System.err, which the service may replace, lock or send to its logger. */
@@ -104,10 +107,14 @@ public final class Instance implements Runnable {
     AddedOptions.hide(all, instrumentation);
     List<String> arguments = AddedOptions.withoutHeapLibrary(all);
     String words = AddedOptions.areIn(arguments) ? own : InjectedOptions.complete(own);
+    boolean isStrict = System.clearProperty("fleetwarm.strict") != null;
     Instance instance = new Instance(words, engine, arguments, instrumentation);
     try {
       Room.addMetaspace(arguments);
       hideOwnClasses(); // Before a later agent can see the classes that this takes.
+      if (isStrict) {
+        instance.exitIfOptionsAreWrong();
+      }
       Room.hideAddedHeap();
       if (Make.LISTS_INLINED_ON_REQUEST) {
         // The tripwires will discard all code that does not list what it has inlined.
@@ -131,6 +138,17 @@ public final class Instance implements Runnable {
       instrumentation.addTransformer(new LaterAgents(instance));
     } else {
       instance.begin();
+    }
+  }
+
+  /** For {@code fleetwarm java}. With the other ways in, the service runs as plain java. */
+  private void exitIfOptionsAreWrong() {
+    try {
+      Options.check(words);
+    } catch (UsageException e) {
+      log.println("fleetwarm: " + e.getMessage() + "\nTry 'fleetwarm java --help'.");
+      tellAwait(WRONG_OPTIONS);
+      Runtime.getRuntime().halt(2);
     }
   }
 
@@ -195,7 +213,7 @@ public final class Instance implements Runnable {
       }
       // The message quotes options, which are not for the cache's readers.
       tellOfPlainStart(String.valueOf(e.getMessage()), remedy);
-      tellAwait("fleetwarm's options are wrong, as its standard error tells");
+      tellAwait(WRONG_OPTIONS);
     } catch (OutOfMemoryError e) {
       monitor.stopped();
       if (room.await(Room.SETTLE_NS)) {
@@ -243,6 +261,9 @@ public final class Instance implements Runnable {
       new Doctor(this, options, build).examine(launch);
     }
     options.seedOnlyIfAble(log);
+    if (sharing && options.cache.lacksKey() && (awaited != null || awaitNode(options))) {
+      countPlainStart(PlainStart.NO_KEY);
+    }
     if (sharing) {
       new Comeback(this, monitor).share(options, build);
     }
@@ -277,10 +298,14 @@ public final class Instance implements Runnable {
     }
     tellOfPlainStart(why, obstacle.remedy);
     tellAwait(why);
+    countPlainStart(obstacle.kind);
+  }
+
+  private void countPlainStart(String cause) {
     Options options = given;
     SignOfLife life = awaited;
     if (options != null && life != null) {
-      PlainStart.count(obstacle.kind, options.cache, life);
+      PlainStart.count(cause, options.cache, life);
     }
   }
 

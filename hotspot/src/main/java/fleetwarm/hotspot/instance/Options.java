@@ -34,9 +34,32 @@ final class Options {
   @Nullable Address metrics;
 
   private final String program;
+  private @Nullable String unusablePath;
 
   /** Takes the text of {@link Arguments#ofAgent}, and the main class or jar with its arguments. */
   Options(String words, String program, PrintStream log) throws UsageException {
+    this(words, program);
+    dropIfInherited(words, log);
+    if (statsFile != null && !Arguments.isUsablePath(statsFile.getPath())) {
+      log.println("fleetwarm: cannot write " + statsFile + ": " + Arguments.NEEDS_LOCALE);
+      statsFile = null;
+    } else if (statsFile != null) {
+      StatisticsFile.writable(statsFile);
+    }
+    if (unusablePath != null) {
+      throw new UsageException("cannot use " + unusablePath + ": " + Arguments.NEEDS_LOCALE);
+    }
+    cache.check();
+    if ((seed || autoSeed) && !cache.namesACache()) {
+      seed = false;
+      autoSeed = false;
+      log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
+    } else if (seed) {
+      startSeeding(log);
+    }
+  }
+
+  private Options(String words, String program) throws UsageException {
     this.program = program;
     Arguments arguments = Arguments.ofAgent(words);
     for (String option = arguments.nextOption(); option != null; option = arguments.nextOption()) {
@@ -60,23 +83,17 @@ final class Options {
     arguments.expectEnd();
     evidence.checkForJava();
     autoSeed &= !seed;
-    dropIfInherited(words, log);
-    if (statsFile != null) {
-      StatisticsFile.writable(statsFile);
-    }
     for (File root : files.code()) {
-      if (!root.canRead()) {
+      if (unusablePath == null && !root.canRead()) {
         throw new UsageException("--code needs a jar or a folder to read, not '" + root + "'");
       }
     }
-    cache.check();
-    if ((seed || autoSeed) && !cache.namesACache()) {
-      seed = false;
-      autoSeed = false;
-      log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
-    } else if (seed) {
-      startSeeding(log);
-    }
+  }
+
+  /** Throws if the words are wrong, whatever the variables and the locale are. */
+  static void check(String words) throws UsageException {
+    String all = "--cache=unused:1;--relay=;".concat(words);
+    new Options(all, "").cache.check();
   }
 
   /** Whether the agent's words, which may be wrong, have {@code --seed} or {@code --auto-seed}. */
@@ -107,10 +124,11 @@ final class Options {
   }
 
   /** An empty one, as from a variable that is not set, would stand for the current folder. */
-  private static File path(String option, String text) throws UsageException {
+  private File path(String option, String text) throws UsageException {
     if (text.isEmpty()) {
       throw new UsageException(option + " needs a path");
     }
+    unusablePath = Arguments.isUsablePath(text) ? unusablePath : text;
     return new File(text);
   }
 
@@ -142,7 +160,8 @@ final class Options {
                 + ". If this is the service, give it to this JVM alone.");
       }
       seed = false;
-      autoSeed = false;
+      // The launcher passes no option on, so a child that it starts was given this one for itself.
+      autoSeed &= AddedOptions.areOnCommandLine() && !evidence.excludes(program);
       statsFile = null;
       metrics = null;
       cache.setName("");

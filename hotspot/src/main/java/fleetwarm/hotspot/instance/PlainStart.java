@@ -12,15 +12,18 @@ import java.util.HexFormat;
  * which the service could see if we started it.
  */
 final class PlainStart {
+  static final String NO_KEY = "key";
+
   private PlainStart() {}
 
   static void count(String cause, CacheOptions cache, SignOfLife life) {
     String name = HexFormat.of().withPrefix("%").formatHex(cache.name().getBytes(UTF_8));
+    String kind;
     try {
-      life.post(
-          "/plain-starts?cause=" + cause + "&service=" + cache.key().service() + "&name=" + name);
+      kind = cause + "&service=" + cache.key().service();
     } catch (IOException noKey) {
-      // The launcher has counted the start for that.
+      kind = NO_KEY + "&service=";
     }
+    life.post("/plain-starts?cause=" + kind + "&name=" + name);
   }
 }

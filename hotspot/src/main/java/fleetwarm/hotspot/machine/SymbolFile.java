@@ -9,7 +9,8 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 /**
  * Writes the code that maps the file with libjvm.so's symbol table, for the agent and for {@code
  * heap.so}. That is the library itself, or else a file with its build id in one of the places where
- * debuggers look. A file that is cut short counts as none.
+ * debuggers look. A file that is cut short, or whose table contradicts its sections, counts as
+ * none.
  */
 public abstract class SymbolFile {
   // What the procedure finds: the mapped file, the rows of its table, and their names.
@@ -23,6 +24,9 @@ public abstract class SymbolFile {
   /** Here two digits of the build id name a folder, and the others the file. */
   static final String BY_BUILD_ID = "/usr/lib/debug/.build-id/";
 
+  private static final int SECTION_SIZE = 0x20;
+  private static final int ROW_BYTES = 24;
+  private static final int NO_SECTION = 0xFFF1;
   private static final int PATH_BYTES = 4096;
   private static final int NEVER_BLOCK_OR_INHERIT = 0x80800;
   private static final int NOTE_HEADER = 16;
@@ -85,22 +89,58 @@ public abstract class SymbolFile {
     // Linkers and objcopy put the list of sections behind all of them.
     Word sections = p.add(file, p.load(file, 0x28)); // e_shoff
     Word section = p.add(sections, p.shift(p.load(file, 0x3C, 2), 6)); // e_shnum, of 64 bytes each
+    p.jumpIf(length, Test.BELOW, p.subtract(sections, file), unmap);
     p.jumpIf(length, Test.BELOW, p.subtract(section, file), unmap);
     Label next = p.here();
     p.jumpIf(section, Test.EQUAL, sections, unmap);
     p.set(section, p.add(section, -64));
     p.jumpIf(p.load(section, 4, 4), Test.UNEQUAL, Word.of(2), next); // SHT_SYMTAB
-    Word rows = p.add(file, p.load(section, 0x18)); // sh_offset
     Word ofNames = p.add(sections, p.shift(p.load(section, 0x28, 4), 6)); // sh_link
+    p.jumpIf(p.load(section, 0x28, 4), Test.NOT_BELOW, p.load(file, 0x3C, 2), unmap);
+    Word rows = contentOf(section, file, length, unmap);
     p.store(found, START, file);
     p.store(found, LENGTH, length);
     p.store(found, ROWS, rows);
-    p.store(found, ROWS_END, p.add(rows, p.load(section, 0x20))); // sh_size
-    p.store(found, NAMES, p.add(file, p.load(ofNames, 0x18)));
+    p.store(found, ROWS_END, p.add(rows, p.load(section, SECTION_SIZE)));
+    p.store(found, NAMES, contentOf(ofNames, file, length, unmap));
+    checkRows(p.load(ofNames, SECTION_SIZE), sections, p.load(file, 0x3C, 2), unmap);
     p.jump(done);
     p.mark(unmap);
     call(p, "munmap", file, length);
     p.jump(failed);
+    p.mark(done);
+  }
+
+  private Word contentOf(Word section, Word file, Word length, Label outside) {
+    Word offset = p.load(section, 0x18); // sh_offset
+    p.jumpIf(length, Test.BELOW, offset, outside);
+    p.jumpIf(p.subtract(length, offset), Test.BELOW, p.load(section, SECTION_SIZE), outside);
+    return p.add(file, offset);
+  }
+
+  /** Each name must end within the names, and each function or variable lie in its section. */
+  private void checkRows(Word nameBytes, Word sections, Word sectionCount, Label damaged) {
+    Label done = p.label();
+    p.jumpIfZero(nameBytes, damaged);
+    p.jumpUnlessZero(p.load(p.add(p.load(found, NAMES), nameBytes), -1, 1), damaged);
+    Word row = p.add(p.load(found, ROWS), -ROW_BYTES);
+    Word end = p.load(found, ROWS_END);
+    Label next = p.here();
+    p.set(row, p.add(row, ROW_BYTES));
+    p.jumpIf(row, Test.EQUAL, end, done);
+    p.jumpIf(p.subtract(end, row), Test.BELOW, Word.of(ROW_BYTES), damaged);
+    p.jumpIf(p.load(row, 0, 4), Test.NOT_BELOW, nameBytes, damaged); // st_name
+    p.jumpIfZero(p.load(row, 16), next); // st_size
+    Word kind = p.and(p.load(row, 4, 1), 0xF);
+    p.jumpIf(p.add(kind, -1), Test.NOT_BELOW, Word.of(2), next); // STT_OBJECT and STT_FUNC
+    Word index = p.load(row, 6, 2); // st_shndx
+    p.jumpIfZero(index, next);
+    p.jumpIf(index, Test.EQUAL, Word.of(NO_SECTION), next);
+    p.jumpIf(index, Test.NOT_BELOW, sectionCount, damaged);
+    Word section = p.add(sections, p.shift(index, 6));
+    Word offset = p.subtract(p.load(row, 8), p.load(section, 0x10)); // st_value and sh_addr
+    p.jumpIf(offset, Test.BELOW, p.load(section, SECTION_SIZE), next);
+    p.jump(damaged);
     p.mark(done);
   }
 

@@ -59,11 +59,18 @@ class PlainStartIT {
   @CsvSource({
     "--key-file absent.key, cannot read the fleet key",
     "--seed --key-file absent.key, cannot read the fleet key",
-    "--seed --cache=, not seeding: name the cache",
-    "--cache no:such:address, running as plain java"
+    "--seed --cache=, not seeding: name the cache"
   })
   void badOptions(String options, String words) throws Exception {
     expectPlain(shop.with().withOptions(options.split(" ")), words);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void badAddressInAVariable() throws Exception {
+    Guest guest = shop.with().withVariable("FLEETWARM_RELAY", "no:such:address");
+
+    expectPlain(guest, "running as plain java");
   }
 
   @Test

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * parse takes a cold JVM some 300 ms.
  */
 public final class Arguments {
+  public static final String NEEDS_LOCALE =
+      "a path with letters outside ASCII needs a UTF-8 locale, such as LC_ALL=C.UTF-8";
+
   private final String[] words;
   private int next = 1;
   private String option = "";
@@ -33,6 +36,12 @@ public final class Arguments {
       words[i] = decode(words[i]);
     }
     return new Arguments(words);
+  }
+
+  /** Whether the JVM would give the system the very bytes of such a word. */
+  public static boolean isUsablePath(String word) {
+    return word.getBytes(UTF_8).length == word.length()
+        || "UTF-8".equals(System.getProperty("sun.jnu.encoding"));
   }
 
   /** URLDecoder would take a plus for a space, and load classes that the service may yet want. */

@@ -122,7 +122,10 @@ public final class CacheOptions {
       lastKey = key;
       return key;
     } catch (IOException e) {
-      String advice = ". Name it with --key-file or FLEETWARM_KEY_FILE.";
+      String advice =
+          !Arguments.isUsablePath(String.valueOf(keyFile))
+              ? "; " + Arguments.NEEDS_LOCALE
+              : ". Name it with --key-file or FLEETWARM_KEY_FILE.";
       throw new IOException("cannot read the fleet key: " + e.getMessage() + advice, e);
     }
   }

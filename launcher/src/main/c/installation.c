@@ -1,0 +1,64 @@
+#include "installation.h"
+
+#include <stdlib.h>
+#include <string.h>
+
+#include "files.h"
+#include "processes.h"
+
+#define MOVE "Move fleetwarm to a folder with a plain name"
+#define REINSTALL "Install fleetwarm again"
+
+const char *agent_in(const char *home) { return format("%s/lib/hotspot/agent.jar", home); }
+
+static bool locale_is_utf8(void) {
+  return equal(ask(ITEMS("/usr/bin/locale", "charmap"), ERRORS_IN_OUTPUT).output, "UTF-8\n");
+}
+
+static Obstacle obstacle_in_path(const char *agent) {
+  if (!is_readable_file(agent)) {
+    return OBSTACLE("fleetwarm was not built, or was built without a JDK 25",
+                    .remedy = "Build it with one in JAVA25_HOME");
+  } else if (strpbrk(agent, "=:")) {
+    return OBSTACLE("the JVM takes no agent from a path with '=' or ':'", agent, .remedy = MOVE);
+  } else if (MATCHES(agent, "*$LIB*", "*$ORIGIN*", "*$PLATFORM*", "*${*")) {
+    return OBSTACLE("the system replaces $LIB, $ORIGIN and $PLATFORM in a library's path", agent,
+                    .remedy = MOVE);
+  } else if (!is_utf8(agent, 3)) {  // The JVM reads it as modified UTF-8.
+    return OBSTACLE("the JVM garbles emoji, and bytes that are not UTF-8, in an agent's path",
+                    agent, .remedy = MOVE);
+  } else if (!is_utf8(agent, 1) && !locale_is_utf8()) {
+    return OBSTACLE("the JVM needs a UTF-8 locale to read the agent's path", agent, .remedy = MOVE);
+  }
+  return NO_OBSTACLE;
+}
+
+// A user may edit a file in conf, and one that has lost only whole lines stops no JVM.
+static bool is_whole(const char *path, size_t built_length) {
+  size_t length;
+  const char *bytes = read_file(path, &length);
+  if (!MATCHES(path, "*.options")) return length == built_length;
+  return is_readable_file(path) &&
+         (length >= built_length || length == 0 || bytes[length - 1] == '\n');
+}
+
+// The JVM would stop in an installation whose copying was broken off.
+static Obstacle missing_file(const char *home) {
+  const char *path = format("%s/lib/hotspot/lengths", home);
+  List lengths = split(read_file(path, NULL), '\n');
+  bool are_whole = lengths.count > 0 && equal(lengths.items[lengths.count - 1], "end");
+  for (size_t i = 0; are_whole && i + 1 < lengths.count; i++) {
+    path = format("%s/%s", home, after(lengths.items[i], ' '));
+    are_whole = is_whole(path, strtoul(lengths.items[i], NULL, 10));
+  }
+  return are_whole ? NO_OBSTACLE
+                   : OBSTACLE("a file of the installation is missing or cut short", path,
+                              .remedy = REINSTALL);
+}
+
+Obstacle obstacle_in_installation(const char *home) {
+  Obstacle obstacle = obstacle_in_path(agent_in(home));
+  if (!obstacle.why) obstacle = missing_file(home);
+  obstacle.cause = "installation";
+  return obstacle;
+}
